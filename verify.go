@@ -49,7 +49,7 @@ func (v *verdictJSON) proven(verifier *proof.Verifier) (Verdict, error) {
 		return Verdict{}, err
 	}
 	proven := f.verdict()
-	if v.Rejected != nil && f.Kind != proof.State {
+	if v.Rejected != nil && (f.IsVerdict() || f.Kind == proof.Refusal) {
 		proven = f.verdictOn(contents{v.Rejected.Digest, v.Rejected.Change})
 	}
 	if proven.Outcome == Unknown {

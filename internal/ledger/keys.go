@@ -36,7 +36,7 @@ func (l *Ledger) use(shard *pb.ShardState) (err error) {
 func keyName(generation proof.KeyGeneration) string { return fmt.Sprintf("key/%d", generation) }
 
 // rotate makes a later generation the active one. Its key stays for good, for reading.
-func (l *Ledger) rotate(s *state, keyring *pb.Keyring) error {
+func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	generation := proof.KeyGeneration(keyring.Active)
 	if generation <= s.generation() {
 		return nil
@@ -46,6 +46,7 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring) error {
 	if s.Keyring != nil {
 		shard.Keyring.Secret = s.Keyring.Secret
 	}
+	l.recordRotation(s, generation, at)
 	l.store.SetValue(keyName(generation), shard.Keyring.ActiveKey)
 	return l.save(shard)
 }

@@ -83,7 +83,7 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	*result = Result{}
 	s := l.state.Load()
 	if keyring := request.GetInstallKeys(); keyring != nil {
-		return l.rotate(s, keyring)
+		return l.rotate(s, keyring, at)
 	}
 	if result.Status, result.Detail = s.refuses(request); result.Status != pb.Reply_OK || request.GetProbe() != nil {
 		return nil

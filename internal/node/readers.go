@@ -56,6 +56,8 @@ func (r read) run(n *node) {
 		r.busy("the connection has too many replies to read")
 	} else if err := r.ledger.History(n.gate.Cluster, r.request.Object, r.request.GetRead(), r.head, r.reply); err != nil {
 		r.group.readFailed(r.call, err)
+	} else if err := r.ledger.Rotations(n.gate.Cluster, r.request, r.reply); err != nil {
+		r.group.readFailed(r.call, err)
 	} else {
 		n.signing.Put(r.call)
 	}

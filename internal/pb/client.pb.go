@@ -1105,11 +1105,13 @@ func (x *Lookup) GetId() []byte {
 // Read is answered with a fresh state statement, then the receipts asked for, oldest first.
 // There may be fewer than limit, but at least one if from is not above the head.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`        // 16 bytes
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`         // 0 means the head
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`       // 0 asks for the state alone
-	Contents      bool                   `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nonce    []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`        // 16 bytes
+	From     uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`         // 0 means the head
+	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`       // 0 asks for the state alone
+	Contents bool                   `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
+	// After the receipts come the activation and the retirement, if there are such, of each key generation that they name.
+	Rotations     bool `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1170,13 @@ func (x *Read) GetLimit() uint32 {
 func (x *Read) GetContents() bool {
 	if x != nil {
 		return x.Contents
+	}
+	return false
+}
+
+func (x *Read) GetRotations() bool {
+	if x != nil {
+		return x.Rotations
 	}
 	return false
 }
@@ -1742,12 +1751,13 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"b\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x80\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bcontents\x18\x04 \x01(\bR\bcontents\"\xfa\x05\n" +
+	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xfa\x05\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +

@@ -146,7 +146,7 @@ func ParseBody(body []byte) (s Statement, err error) {
 	s.KeyGeneration, s.Shard, s.Epoch = KeyGeneration(number()), uint32(number()), uint32(number())
 	s.Index, s.TimeMillis, s.Object = number(), int64(number()), string(rest)
 	hasReason := s.Kind == Closure || s.Kind == Refusal
-	if s.Kind < Receipt || s.Kind > State || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
+	if (s.Kind < Receipt || s.Kind > State) && !s.IsRotation() || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
 		!bytes.Equal(s.AppendBody(make([]byte, 0, 320)), body) {
 		return Statement{}, errMalformed
 	}
