@@ -38,6 +38,18 @@ type NodeStatus struct {
 	Connections int           `json:"connections"`
 	CPU         time.Duration `json:"cpu_ns"` // used by its process so far
 	MemoryBytes uint64        `json:"memory_bytes"`
+
+	Release       string          `json:"release,omitempty"`
+	Uptime        time.Duration   `json:"uptime_ns"`
+	DiskBytes     uint64          `json:"disk_bytes"` // of the file system that holds its data directory
+	DiskFreeBytes uint64          `json:"disk_free_bytes"`
+	Latency       []LatencyBucket `json:"latency,omitempty"` // of its clients' commits, since it started
+}
+
+// LatencyBucket counts the commits that took longer than the bucket before allows, and at most UpTo.
+type LatencyBucket struct {
+	UpTo  time.Duration `json:"up_to_ns"` // 0 in the last, which has no bound
+	Count uint64        `json:"count"`
 }
 
 // AnchorStatus is one anchor, as the nodes that use it see it.
@@ -65,6 +77,7 @@ type ReplicaStatus struct {
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
 	Last    uint64 `json:"last"`
+	Commits uint64 `json:"commits"` // that it has answered as leader, since its node started
 }
 
 // Healthy reports whether every shard serves and every replica has joined.
@@ -89,11 +102,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}
 	for _, info := range m.GetMap().GetNodes() {
-		n := byID(m.Nodes, info.Id)
-		s.Nodes = append(s.Nodes, NodeStatus{
-			Name: info.Name, Address: info.Address, Zone: info.Zone, Problem: printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
-			Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
-		})
+		s.Nodes = append(s.Nodes, nodeStatus(info, byID(m.Nodes, info.Id)))
 	}
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name)})
@@ -110,6 +119,20 @@ func byID[M interface{ GetId() uint32 }](list []M, id uint32) (found M) {
 		found = list[i]
 	}
 	return found
+}
+
+func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
+	f := n.GetFigures()
+	s := NodeStatus{
+		Name: info.Name, Address: info.Address, Zone: info.Zone, Problem: printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
+		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
+		Release: printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
+		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
+	}
+	for _, b := range f.GetCommit().GetBuckets() {
+		s.Latency = append(s.Latency, LatencyBucket{time.Duration(b.UpToUs) * time.Microsecond, b.Count})
+	}
+	return s
 }
 
 func anchorProblem(m *pb.ClusterStatus, name string) string {
@@ -142,7 +165,10 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 		replica := ReplicaStatus{Node: byID(m.Map.Nodes, member.Node).GetName(), Problem: "its node does not report it"}
 		for _, r := range byID(m.Nodes, member.Node).GetReplicas() {
 			if r.Shard == info.Id {
-				replica = ReplicaStatus{replica.Node, r.Joined, printable(r.Problem), r.Term, r.Applied, r.Last}
+				replica = ReplicaStatus{
+					Node: replica.Node, Joined: r.Joined, Problem: printable(r.Problem),
+					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(),
+				}
 			}
 		}
 		s.Replicas = append(s.Replicas, replica)

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/monitor"
 )
 
 // exitCode is an error that has been reported already, and ends the program with that code.
@@ -64,7 +66,7 @@ func rootCommand() *cobra.Command {
 		Long: `Ledgerlock is a commit authority that proves whether a change happened.
 
 Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused.`,
-		Version:       version(),
+		Version:       monitor.Release(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -77,7 +79,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	}
 	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand())
 	group("Administration:", statusCommand(), enrollCommand(), keysCommand())
-	group("Objects:", idCommand(), commitCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
+	group("Objects:", idCommand(), commitCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	root.AddCommand(
 		benchCommand(),
 		versionCommand(),

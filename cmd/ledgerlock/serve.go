@@ -1,15 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	_ "net/http/pprof" // served only with --pprof
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/web"
 )
 
 func serveCommand() *cobra.Command {
@@ -22,20 +24,35 @@ All its state is under FOLDER/data. Restoring a snapshot is putting back a copy 
 directory, and wiping is emptying it.`,
 		Args: arguments("FOLDER"),
 	}
-	pprof := cmd.Flags().String("pprof", "", "serve Go's profiles, unauthenticated, on this `address`, such as 127.0.0.1:6060")
+	flags := cmd.Flags()
+	metrics := flags.String("metrics", "", "serve /metrics, /healthz and /readyz on this `address`, such as 127.0.0.1:7410 (default $LEDGERLOCK_METRICS, or off)")
+	pprof := flags.String("pprof", "", "serve Go's profiles on this loopback `address`, such as 127.0.0.1:6060")
+	format := flags.String("log-format", "text", "log as text (key=value) or as json")
 	var level slog.Level
-	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "log at this `level` and above: debug, info, warn or error")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "log at this `level` and above: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+		switch options := (&slog.HandlerOptions{Level: level}); *format {
+		case "text":
+			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)))
+		case "json":
+			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)))
+		default:
+			return usageErrorf("--log-format is text or json, not %s", quote(*format))
+		}
 		if *pprof != "" {
-			listener, err := net.Listen("tcp", *pprof)
+			server, err := web.ServeLoopback(*pprof, http.DefaultServeMux)
 			if err != nil {
 				return fmt.Errorf("--pprof: %w", err)
 			}
-			slog.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
-			go func() { slog.Error("profiles are no longer served", "error", http.Serve(listener, nil)) }()
+			defer server.Close()
+			slog.Info("serving profiles", "url", server.URL+"/debug/pprof/")
 		}
-		return deploy.Serve(cmd.Context(), args[0])
+		err := deploy.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
+		if err != nil && *format == "json" { // so that every line is JSON
+			slog.Error("cannot go on", "error", err)
+			return exitError
+		}
+		return err
 	}
 	return cmd
 }

@@ -6,6 +6,7 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type Config struct {
 	Listener wire.Listener
 	Dir      host.Dir
 	Logger   *slog.Logger
+	Figures  *Figures // may be nil
 }
 
 // Register writes, into a new anchor's directory, the first record of each node that uses it.
@@ -78,6 +80,8 @@ func Serve(ctx context.Context, c Config) error {
 		return err
 	}
 	defer d.close()
+	c.Figures = cmp.Or(c.Figures, new(Figures))
+	c.Figures.Serving.Store(true)
 	s := &server{c, d, host.Random() | 1, map[string]bool{}, host.NewMailbox[request](c.Runtime)}
 	var conns wire.Conns
 	defer conns.Close()
@@ -121,7 +125,7 @@ func (s *server) answer(requests []request) error {
 	for i, r := range requests {
 		replies[i] = s.handle(r.from.Peer().Name, r.AnchorRequest)
 	}
-	if err := s.disk.save(); err != nil {
+	if err := s.timedSave(); err != nil {
 		return err
 	}
 	for i, r := range requests {

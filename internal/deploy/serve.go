@@ -12,15 +12,18 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/monitor"
 	"github.com/ledgerlock/ledgerlock/internal/node"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/web"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 // Serve runs the node or anchor whose folder is path, and logs to slog's default logger.
+// Unless metrics is empty, it serves the machine's metrics, health and readiness on that address.
 // It returns nil once ctx has ended, and an error if the machine can't start or must stop.
-func Serve(ctx context.Context, path string) error {
+func Serve(ctx context.Context, path, metrics string) error {
 	f, err := readFolder(path)
 	if err != nil {
 		return err
@@ -32,13 +35,23 @@ func Serve(ctx context.Context, path string) error {
 		return err
 	}
 	defer lock.Close()
+	watched := monitor.New(f.credentials, filepath.Join(path, DataDir))
+	defer context.AfterFunc(ctx, watched.Stopping)()
+	if metrics != "" {
+		server, err := web.Serve(metrics, watched.Handler())
+		if err != nil {
+			return fmt.Errorf("cannot serve metrics: %w", err)
+		}
+		defer server.Close()
+		log.Info("serving metrics", "url", server.URL+"/metrics")
+	}
 	network := wire.TLS{Credentials: f.credentials}
 	listener, err := network.Listen(f.listen, log)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	log.Info("listening", "address", f.listen, "cluster", f.credentials.CA.Cluster.String())
+	log.Info("listening", "address", f.listen, "cluster", f.credentials.CA.Cluster.String(), "release", monitor.Release())
 
 	if self.Role == pki.Anchor {
 		runtime.GOMAXPROCS(3) // one to sync, while others read and reply; more only spin
@@ -46,7 +59,7 @@ func Serve(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Logger: log})
+		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Logger: log, Figures: &watched.Anchor})
 	}
 	i := slices.IndexFunc(f.clusterMap.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
 	if i < 0 {
@@ -54,7 +67,7 @@ func Serve(ctx context.Context, path string) error {
 	}
 	config := node.Config{
 		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: f.rootKeys,
-		Runtime: host.Real, Network: network, Listener: listener, Logger: log,
+		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, DataDir, storeDir),
 	}
 	if config.LogDir, err = host.OpenDir(filepath.Join(path, DataDir, logDir)); err != nil {
@@ -63,5 +76,6 @@ func Serve(ctx context.Context, path string) error {
 	if _, err = host.OpenDir(config.StoreDir); err != nil {
 		return err
 	}
+	go watched.LogChanges(ctx, log)
 	return node.Run(ctx, config)
 }

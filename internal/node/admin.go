@@ -13,7 +13,7 @@ import (
 
 // status describes this node.
 func (n *node) status() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID, Connections: uint32(n.clients.Load())}
+	status := &pb.NodeStatus{Id: n.ID, Connections: uint32(n.clients.Load()), Figures: n.describeFigures()}
 	status.CpuUs, status.MemoryBytes = n.usage()
 	n.anchors.Describe(status)
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
@@ -21,7 +21,9 @@ func (n *node) status() *pb.NodeStatus {
 	}
 	for _, g := range n.groups {
 		if r := g.replica.Load(); r != nil {
-			status.Replicas = append(status.Replicas, r.Status())
+			replica := r.Status()
+			replica.Figures = g.describeFigures()
+			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
 			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "its node has not joined its anchors"})
 		}

@@ -88,7 +88,8 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 		c := p.forwarded[reply.Tag]
 		delete(p.forwarded, reply.Tag)
 		p.requests.owed, p.requests.pinged, p.requests.heard = len(p.forwarded) > 0, false, n.Runtime.Elapsed()
-		p.answered = p.requests.heard
+		now := p.requests.heard
+		p.answered = now
 		p.mu.Unlock()
 		switch {
 		case c == nil:
@@ -101,6 +102,7 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 			g.guess.Store(p.Id)
 			g.served.Store(p.Id)
 			reply.Route, reply.Certificates = &pb.Route{First: g.First, Last: g.Last, Node: p.Id, Address: p.Address}, nil
+			n.timed(c, reply, now)
 			c.answer(reply)
 		}
 	}

@@ -30,6 +30,7 @@ type group struct {
 	ledger  atomic.Pointer[ledger.Ledger]
 	control atomic.Pointer[pb.ControlState]
 	keyed   atomic.Int64 // when the shard last heard from the control group
+	figures groupFigures
 }
 
 func newGroup(n *node, info *pb.ShardInfo) *group {

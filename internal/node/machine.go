@@ -106,6 +106,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		c.Drop()
 		n.moved.Notify()
 	default:
+		m.decided(&m.result, at.Index)
 		c.reply = m.replyTo(c, m.ledger, &m.result)
 		if c.reply.Status == pb.Reply_OK && request.GetRead().GetLimit() > 0 {
 			n.reads.add(read{c, m.ledger, m.result.Object.Head.Version})

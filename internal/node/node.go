@@ -46,6 +46,7 @@ type Config struct {
 	StoreFS  vfs.FS
 	StoreDir string
 	Logger   *slog.Logger
+	Monitor  Monitor // may be nil
 
 	Sizes     replica.Sizes         // zero means the defaults
 	TuneStore func(*pebble.Options) // may be nil
@@ -75,6 +76,7 @@ type node struct {
 	generation atomic.Uint64 // the newest key generation that any reply has named
 	rotated    host.Signal
 	clients    atomic.Int64
+	figures    figures
 
 	opened []*replica.Replica
 }
@@ -101,6 +103,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer n.closeReplicas()
 	defer n.stop(nil)
+	n.showToMonitor()
 	n.reads.start(n)
 	n.start(func() error { return n.join(disk, logs, stores) })
 	n.tasks.Go(n.retry)

@@ -180,6 +180,7 @@ func (c *client) backlog() int { return c.conn.Backlog() }
 func (c *client) answer(call *call, reply *pb.Reply) {
 	n := c.node
 	reply.Tag = call.request.Tag
+	n.answered(call, reply)
 	if generation := reply.KeyGeneration; generation != 0 && call.deadline != 0 {
 		c.told.Store(generation)
 		n.noteGeneration(generation)

@@ -22,7 +22,9 @@ func (n *node) sign() {
 			if len(proofs) > 0 {
 				proof.Attest(n.Signer, proofs)
 			}
+			now := n.Runtime.Elapsed()
 			for _, c := range calls[:count] {
+				n.timed(c, c.reply, now)
 				c.answer(c.reply)
 			}
 			calls = calls[count:]

@@ -895,6 +895,7 @@ type NodeStatus struct {
 	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"`
 	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                   // used by the process so far
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
+	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +986,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFigures() *NodeFigures {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
 type AnchorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1046,6 +1054,7 @@ type ReplicaStatus struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Last          uint64                 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	Figures       *ReplicaFigures        `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1138,13 @@ func (x *ReplicaStatus) GetLast() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetFigures() *ReplicaFigures {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
 type ControlCall_Rotate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // takes effect only if this is the active generation
@@ -1186,7 +1202,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\"\xcb\x01\n" +
+	"ledgerlock\x1a\rfigures.proto\"\xcb\x01\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -1253,7 +1269,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x9f\x02\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xd2\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1263,10 +1279,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x19.ledgerlock.ReplicaStatusR\breplicas\x12 \n" +
 	"\vconnections\x18\x06 \x01(\rR\vconnections\x12\x15\n" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
-	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\"<\n" +
+	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x121\n" +
+	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xb1\x01\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe7\x01\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -1274,7 +1291,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x12\n" +
-	"\x04last\x18\a \x01(\x04R\x04lastB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x04last\x18\a \x01(\x04R\x04last\x124\n" +
+	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -1308,6 +1326,8 @@ var file_cluster_proto_goTypes = []any{
 	(*AnchorStatus)(nil),       // 15: ledgerlock.AnchorStatus
 	(*ReplicaStatus)(nil),      // 16: ledgerlock.ReplicaStatus
 	(*ControlCall_Rotate)(nil), // 17: ledgerlock.ControlCall.Rotate
+	(*NodeFigures)(nil),        // 18: ledgerlock.NodeFigures
+	(*ReplicaFigures)(nil),     // 19: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	1,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -1322,12 +1342,14 @@ var file_cluster_proto_depIdxs = []int32{
 	13, // 9: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
 	15, // 10: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
 	16, // 11: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	6,  // 12: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 12: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	19, // 13: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	6,  // 14: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1335,6 +1357,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_figures_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

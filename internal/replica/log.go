@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/meter"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
@@ -28,6 +29,8 @@ type Log struct {
 	queue *host.Mailbox[*write]
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
+	// Syncs times the fsyncs, and Durable each write until it is anchored too.
+	Syncs, Durable meter.Histogram
 
 	mu          sync.Mutex
 	outstanding []*write // in order
@@ -66,6 +69,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		if len(writes) == 0 {
 			continue
 		}
+		started := l.rt.Elapsed()
 		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
@@ -85,6 +89,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		l.release()
 		l.mu.Unlock()
 		clear(records)
+		l.Syncs.Observe(l.rt.Elapsed() - started)
 	}
 	return nil
 }
@@ -98,11 +103,12 @@ func (l *Log) Anchored(counter uint64) {
 }
 
 func (l *Log) release() {
-	n := 0
+	n, now := 0, l.rt.Elapsed()
 	for _, w := range l.outstanding {
 		if w.counter == 0 || w.counter > l.anchored {
 			break
 		}
+		l.Durable.Observe(now - w.submitted)
 		w.done(w)
 		n++
 	}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+func lookupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "lookup OBJECT ID",
+		Short: "Print an ID's verdict, if it has one, and change nothing",
+		Long: `Print an ID's verdict, if it has one. Unlike resolve it closes nothing, and needs only the right to read.
+So an ID without a verdict is unknown, and may still commit.`,
+		Args: arguments("OBJECT", "ID"),
+	}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := parseID(args[1])
+		if err != nil {
+			return err
+		}
+		return f.converse(cmd, func(c *conversation) error {
+			v, err := c.Lookup(c.ctx, args[0], id)
+			if err != nil {
+				return err
+			}
+			if errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
+				defer note(cmd, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
+			}
+			return f.conclude(cmd, v)
+		})
+	}
+	return cmd
+}

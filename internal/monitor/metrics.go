@@ -1,0 +1,94 @@
+package monitor
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+)
+
+// collector makes the metrics at each scrape, from the same messages that the status is made of.
+// docs/monitoring.md lists them, and a test keeps the two alike.
+type collector struct{ *Machine }
+
+// Describe announces nothing, since the series change with the machine's replicas.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	s, identity := scrape{out: metrics}, c.credentials.Identity
+	s.with("role", string(identity.Role)).with("release", Release()).gauge("info", "The machine's role and release.", 1)
+	s.flag("ready", "Whether /readyz succeeds.", c.ready() == nil)
+	s.gauge("start_time_seconds", "When the process started.", float64(c.started.Unix()))
+	s.gauge("certificate_expiry_time_seconds", "When the machine's certificate ends.", float64(c.credentials.Certificate.NotAfter.Unix()))
+	if size, free := c.diskSpace(); size > 0 {
+		s.gauge("disk_size_bytes", "The size of the data directory's file system.", float64(size))
+		s.gauge("disk_free_bytes", "The space left on it.", float64(free))
+	}
+	if identity.Role == pki.Anchor {
+		s.syncs(c.Anchor.Syncs.Message())
+	} else if view := c.node.Load(); view != nil {
+		s.node(view.Status(), view.Map())
+	}
+}
+
+func (s scrape) syncs(h *pb.Histogram) {
+	s.histogram("sync_duration_seconds", "Each write and fsync of a node's log, or of an anchor's records.", h)
+}
+
+func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
+	f := status.Figures
+	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
+	s.histogram("commit_duration_seconds", "From a client's commit reaching this node to its signed answer leaving.", f.Commit)
+	s.histogram("durable_duration_seconds", "A replica's write, until it is synced and anchored.", f.Durable)
+	s.syncs(f.Sync)
+	for _, c := range f.Closures {
+		s.with("reason", c.Name).counter("closures_total", "IDs that were closed.", c.Count)
+	}
+	s.counter("refusals_total", "Attempts that were refused, and which their client may follow with another.", f.Refusals)
+	s.counter("repeats_total", "Requests that were answered from their ID's record.", f.Repeats)
+	for _, c := range f.Failures {
+		s.with("status", c.Name).counter("failures_total", "Replies to clients that carried no statement.", c.Count)
+	}
+	for _, a := range status.Anchors {
+		s.with("anchor", a.Name).flag("anchor_usable", "Whether the anchor stores this node's writes.", a.Problem == "")
+	}
+	for _, r := range status.Replicas {
+		s.with("shard", fmt.Sprint(r.Shard)).replica(r)
+		if r.Shard == control.Group && r.Joined {
+			s.control(r.Figures, m)
+		}
+	}
+}
+
+func (s scrape) replica(r *pb.ReplicaStatus) {
+	f := r.Figures // nil until the node has joined its anchors
+	s.flag("replica_joined", "Whether the replica is in its group. A stale one is not.", r.Joined)
+	s.flag("replica_leader", "Whether it leads its group.", r.Leader)
+	s.gauge("replica_term", "Its Raft term, which rises with each election.", float64(r.Term))
+	s.gauge("replica_applied_index", "The last entry that it has applied.", float64(r.Applied))
+	if r.Shard == control.Group {
+		return
+	}
+	s.counter("commits_total", "New versions that it has answered for, as leader.", f.GetCommits())
+	s.counter("reads_total", "Reads and opened sessions that it has answered, as leader.", f.GetReads())
+	s.gauge("replica_key_generation", "Its active key generation.", float64(f.GetKeyGeneration()))
+	s.flag("replica_key_overdue", "Whether it would refuse commits, for want of news from the control group.", f.GetOverdue())
+	s.flag("replica_halted", "Whether a client's proof has shown that its shard was rolled back.", f.GetHalted())
+}
+
+// control gives the facts about the whole cluster. Only the control group's members do, so that their
+// number doesn't grow with nodes times shards.
+func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
+	for _, shard := range m.Shards {
+		s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
+	}
+	s.gauge("key_rotation_period_seconds", "The time between scheduled rotations.", float64(m.Settings.RotateEveryMs)/1e3)
+	if f.GetKeyGeneration() > 0 {
+		s.gauge("key_generation", "The active key generation.", float64(f.KeyGeneration))
+		s.gauge("key_retired_below", "Every shard has moved past the generations below this one.", float64(f.RetiredBelow))
+		s.gauge("key_rotation_time_seconds", "When the active generation was made active.", float64(f.RotatedMs)/1e3)
+	}
+}
