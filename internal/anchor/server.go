@@ -40,23 +40,11 @@ func Register(dir host.Dir, m *pb.ClusterMap, anchorName string) error {
 	}
 	for _, node := range m.Nodes {
 		if slices.Contains(node.Anchors, anchorName) {
-			d.state.Nodes = append(d.state.Nodes, &pb.AnchorState_Node{Name: node.Name, Record: firstRecord(m, node.Id)})
+			first := &pb.Record{Version: &pb.Stamp{Counter: 1}, Promises: m.FirstPromises(node.Id), MapVersion: m.Version}
+			d.state.Nodes = append(d.state.Nodes, &pb.AnchorState_Node{Name: node.Name, Record: first})
 		}
 	}
 	return d.save()
-}
-
-// firstRecord promises an empty log for each of the node's replicas.
-func firstRecord(m *pb.ClusterMap, node uint32) *pb.Record {
-	record := &pb.Record{Version: &pb.Stamp{Counter: 1}}
-	for _, shard := range m.Shards {
-		for _, member := range shard.Members {
-			if member.Node == node {
-				record.Promises = append(record.Promises, &pb.Promise{Shard: shard.Id, Replica: member.Replica, Members: shard.Members})
-			}
-		}
-	}
-	return record
 }
 
 type server struct {

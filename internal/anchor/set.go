@@ -85,10 +85,11 @@ func (s *Set) Join(ctx context.Context) (*pb.Record, error) {
 
 // Store sends the node's promises, which must already be on its disk and never change afterwards,
 // and returns the counter by which Anchored will know them.
-func (s *Set) Store(promises []*pb.Promise) uint64 {
+func (s *Set) Store(mapVersion uint64, promises []*pb.Promise) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}, Promises: promises}
+	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
+	s.record = &pb.Record{Version: version, Promises: promises, MapVersion: mapVersion}
 	s.writeAll()
 	return s.record.Version.Counter
 }
@@ -188,7 +189,7 @@ func (s *Set) closeRound() {
 		if s.unknown = highest == nil; s.unknown {
 			return // no record never means a new node
 		}
-		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises}
+		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
 	}
 	for _, l := range s.links {
 		if l.claim != nil {

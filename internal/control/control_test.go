@@ -101,7 +101,7 @@ func newSchedule(t *testing.T) *schedule {
 			s.After(2*time.Second, func() { done(&pb.Reply{Status: pb.Reply_UNAVAILABLE}) })
 		default:
 			s.installed[shard] = request.GetInstallKeys().Active
-			done(&pb.Reply{KeyGeneration: s.installed[shard]})
+			done(&pb.Reply{KeyGeneration: s.installed[shard], LastOwned: m.Shards[shard].Last})
 		}
 	}
 	s.start = func() *machine.Process {

@@ -57,7 +57,7 @@ func members(nodes []*pb.NodeInfo, start, replicas int, load map[uint32]int) (ch
 		if inZone[node.Zone]++; len(chosen) > 0 {
 			load[node.Id]++ // every node starts as many groups as any other
 		}
-		chosen, left = append(chosen, &pb.Member{Replica: uint64(len(chosen) + 1), Node: node.Id}), slices.Delete(left, best, best+1)
+		chosen, left = append(chosen, &pb.Member{Replica: pb.ReplicaID(0, node.Id), Node: node.Id}), slices.Delete(left, best, best+1)
 	}
 	return chosen
 }

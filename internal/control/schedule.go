@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // group, but nothing depends on that: all its calls are safe to repeat, from anywhere.
 type Scheduler struct {
 	Runtime host.Runtime
-	Map     *pb.ClusterMap
+	Map     *pb.ClusterMap // as init made it, for a control group that has none yet
 	Roots   seal.RootKeys
 	// Leading returns the applied state if this node leads the control group, and otherwise nil.
 	Leading func() *pb.ControlState
@@ -28,18 +29,20 @@ type Scheduler struct {
 	due  time.Duration // of the next rotation
 
 	mu        sync.Mutex
-	asking    map[uint32]bool   // groups that owe an answer
-	installed map[uint32]uint64 // the generation that each shard has committed
+	asking    map[uint32]bool      // groups that owe an answer
+	installed map[uint32]*pb.Reply // each shard's latest answer to its keys
 }
 
 const recheckAfter = 50 * time.Millisecond
 
 // Run schedules until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
-	s.asking, s.installed = map[uint32]bool{}, map[uint32]uint64{}
+	s.asking, s.installed = map[uint32]bool{}, map[uint32]*pb.Reply{}
 	for ctx.Err() == nil {
-		if state := s.Leading(); state != nil {
+		if state := s.Leading(); state.GetMap() != nil {
 			s.step(state)
+		} else if state != nil {
+			s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{FirstMap: s.Map}) })
 		}
 		s.Wake.Wait(ctx, recheckAfter)
 	}
@@ -49,28 +52,31 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	active, now := state.Keyring.GetActive(), s.Runtime.Elapsed()
 	if active != s.seen {
 		// The wall clock only carries the schedule across a change of leader, and within bounds.
-		period := time.Duration(s.Map.Settings.RotateEveryMs) * time.Millisecond
+		period := time.Duration(state.Map.Settings.RotateEveryMs) * time.Millisecond
 		left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
 		s.seen, s.due = active, now+min(max(left, period/2), period)
 	}
 	if now >= s.due {
-		s.ask(Group, func() *pb.Request { return controlRequest(Rotation(state.Keyring, s.Roots, false)) })
+		s.ask(Group, func() *pb.Request { return Request(Rotation(state.Keyring, s.Roots, false)) })
 	}
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
-	everywhere := true
-	for _, shard := range s.Map.Shards[1:] {
+	// What counts is the range that each shard had when it took them: it may have split just before.
+	var covered uint64 // every hash below this one is
+	everywhere := false
+	for _, shard := range state.Map.Shards[1:] {
 		s.mu.Lock()
-		behind := s.installed[shard.Id] < active
+		installed := s.installed[shard.Id]
 		s.mu.Unlock()
-		if behind {
-			everywhere = false
+		if installed.GetKeyGeneration() < active {
 			s.ask(shard.Id, func() *pb.Request {
 				return &pb.Request{Shard: shard.Id, Call: &pb.Request_InstallKeys{InstallKeys: state.Keyring}}
 			})
+		} else if active > 0 && shard.First <= covered {
+			covered, everywhere = max(covered, installed.LastOwned+1), everywhere || installed.LastOwned == math.MaxUint64
 		}
 	}
 	if everywhere && state.RetiredBelow < active {
-		s.ask(Group, func() *pb.Request { return controlRequest(&pb.ControlCall{RetireBelow: active}) })
+		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active}) })
 	}
 }
 
@@ -87,12 +93,13 @@ func (s *Scheduler) ask(group uint32, request func() *pb.Request) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.asking[group] = false; reply.Status == pb.Reply_OK {
-			s.installed[group] = max(s.installed[group], reply.KeyGeneration)
+			s.installed[group] = reply
 			s.Wake.Notify()
 		}
 	})
 }
 
-func controlRequest(call *pb.ControlCall) *pb.Request {
+// Request addresses a call to the control group.
+func Request(call *pb.ControlCall) *pb.Request {
 	return &pb.Request{Shard: Group, Call: &pb.Request_Control{Control: call}}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -32,13 +33,23 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 		state.Keyring, state.RotatedMs = r.To.CloneVT(), timeMillis
 	}
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
+	state.Map = cmp.Or(state.Map, call.FirstMap)
+	var refusal error
+	if call.Change != nil && state.Map != nil {
+		state.Map, refusal = Changed(state.Map, call.Change)
+	}
 	data, err := state.MarshalVT()
 	s.SetValue(stateName, data)
+	if refusal != nil {
+		state.Refusal = refusal.Error()
+	}
 	return state, err
 }
 
 // Changes reports whether a call needs to be in the log.
-func Changes(call *pb.ControlCall) bool { return call.GetRotate() != nil || call.GetRetireBelow() != 0 }
+func Changes(call *pb.ControlCall) bool {
+	return call.GetRotate() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0
+}
 
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation
 // becomes the active one, except in an emergency, which skips it.

@@ -129,13 +129,13 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 		})
 	}
 	for _, a := range t.Anchors {
-		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address})
+		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.AnchorSet})
 	}
 	m.Shards = control.Place(m.Nodes, t.Shards, t.Replicas)
 	s := m.Settings
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)
 	s.ContentsRetentionMs = cmp.Or(t.ContentsRetention.Milliseconds(), s.ContentsRetentionMs)
-	s.AnchorBudget = uint32(*t.AnchorBudget)
+	s.AnchorBudget, s.Replicas, s.SplitWithGrowth = uint32(*t.AnchorBudget), uint32(t.Replicas), t.Shards == 0
 	return m
 }

@@ -38,7 +38,7 @@ func Open(info *pb.ShardInfo, s *store.Store, roots seal.RootKeys) (*Ledger, err
 	if err != nil {
 		return nil, err
 	}
-	shard := &pb.ShardState{First: info.First, Last: info.Last}
+	shard := &pb.ShardState{First: info.First, Last: info.AsMade().Last}
 	if stored != nil {
 		if shard.Reset(); shard.UnmarshalVT(stored) != nil {
 			return nil, fmt.Errorf("%w: the shard's state is malformed", store.ErrCorrupt)

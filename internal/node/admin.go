@@ -14,18 +14,19 @@ import (
 // status describes this node.
 func (n *node) status() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID, Connections: uint32(n.clients.Load()), Figures: n.describeFigures()}
+	status.MapVersion = n.log.MapVersion()
 	status.CpuUs, status.MemoryBytes = n.usage()
 	n.anchors.Describe(status)
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
 	}
-	for _, g := range n.groups {
+	for _, g := range n.groups() {
 		if r := g.replica.Load(); r != nil {
 			replica := r.Status()
 			replica.Figures = g.describeFigures()
 			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
-			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "its node has not joined its anchors"})
+			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors"})
 		}
 	}
 	return status
@@ -41,8 +42,8 @@ func (n *node) usage() (cpuMicros int64, memory uint64) {
 
 // clusterStatus asks every node about itself, and has every group commit an entry.
 func (n *node) clusterStatus() *pb.ClusterStatus {
-	patience := 3 * n.election
-	nodes, groups := make([]*pb.Reply, len(n.peers)), make([]*pb.Reply, len(n.groups))
+	patience, layout := 3*n.election, n.layout.Load()
+	nodes, groups := make([]*pb.Reply, len(layout.peers)), make([]*pb.Reply, len(layout.groups))
 	var mu sync.Mutex
 	missing, arrived := len(nodes)+len(groups), n.Runtime.NewSignal()
 	into := func(slot **pb.Reply) callback {
@@ -55,10 +56,10 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 			}
 		}
 	}
-	for i, g := range n.groups {
+	for i, g := range layout.groups {
 		n.askWithin(patience, &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
 	}
-	for i, p := range n.peers {
+	for i, p := range layout.peers {
 		n.Runtime.Go(func() { into(&nodes[i])(p.askStatus(patience)) })
 	}
 	arrived.Wait(n.ctx, patience+n.election)
@@ -67,14 +68,14 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	defer mu.Unlock()
 	state := groups[control.Group].GetControl()
 	status := &pb.ClusterStatus{
-		Map: n.Map, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
+		Map: layout.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
 	}
 	for i, reply := range nodes {
-		unknown := &pb.NodeStatus{Id: n.peers[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), errSilent.Error())}
+		unknown := &pb.NodeStatus{Id: layout.peers[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), errSilent.Error())}
 		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))
 	}
 	for i, reply := range groups {
-		shard := &pb.ShardStatus{Id: n.groups[i].Id, Problem: cmp.Or(reply.GetDetail(), "it commits nothing"), KeyGeneration: reply.GetKeyGeneration()}
+		shard := &pb.ShardStatus{Id: layout.groups[i].Id, Problem: cmp.Or(reply.GetDetail(), "it commits nothing"), KeyGeneration: reply.GetKeyGeneration()}
 		if reply != nil && reply.Status == pb.Reply_OK {
 			shard.Serving, shard.Problem, shard.Leader = true, "", cmp.Or(reply.Route.GetNode(), n.ID)
 		}

@@ -102,7 +102,7 @@ type View struct{ node *node }
 func (v View) Status() *pb.NodeStatus { return v.node.status() }
 
 // Map is the cluster's layout.
-func (v View) Map() *pb.ClusterMap { return v.node.Map }
+func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
 // Ready says why clients are better off at another node, if they are. A stale replica is no such reason:
 // the node forwards what it does not lead, and one refusing shard must not take every node out of service.

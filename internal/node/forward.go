@@ -93,7 +93,8 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 		p.mu.Unlock()
 		switch {
 		case c == nil:
-		case reply.Status == pb.Reply_NOT_LEADER && int(reply.Route.GetNode()) <= len(n.peers):
+		case reply.Status == pb.Reply_NOT_LEADER:
+			n.noteBorn(reply.Route.GetShard())
 			c.group.named.Store(reply.Route.GetNode())
 			p.reroute(c, reply.Route.GetNode())
 		default:
@@ -101,7 +102,8 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 			g := c.group
 			g.guess.Store(p.Id)
 			g.served.Store(p.Id)
-			reply.Route, reply.Certificates = &pb.Route{First: g.First, Last: g.Last, Node: p.Id, Address: p.Address}, nil
+			info := g.Info()
+			reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: p.Address}, nil
 			n.timed(c, reply, now)
 			c.answer(reply)
 		}

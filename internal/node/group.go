@@ -19,31 +19,38 @@ const maxQueued = 16 << 20
 
 // group is a shard, or the control group, as one node sees it.
 type group struct {
-	*pb.ShardInfo
+	Id     uint32 //nolint:revive // as in the messages
+	info   atomic.Pointer[pb.ShardInfo]
+	heir   atomic.Pointer[group] // a child that has taken its range over, even if the map doesn't say so yet
 	node   *node
 	guess  atomic.Uint32 // at the leader's node
 	served atomic.Uint32 // the node that last answered a forwarded call
 	named  atomic.Uint32 // as the leader, by the last node that said it wasn't; 0 if it knew none
 
 	// These are set only if the node has a replica.
-	replica atomic.Pointer[replica.Replica]
-	ledger  atomic.Pointer[ledger.Ledger]
-	control atomic.Pointer[pb.ControlState]
-	keyed   atomic.Int64 // when the shard last heard from the control group
-	figures groupFigures
+	replica   atomic.Pointer[replica.Replica]
+	ledger    atomic.Pointer[ledger.Ledger]
+	control   atomic.Pointer[pb.ControlState]
+	keyed     atomic.Int64 // when the shard last heard from the control group
+	figures   groupFigures
+	reporting atomic.Bool // to the control group
 }
 
 func newGroup(n *node, info *pb.ShardInfo) *group {
-	g := &group{ShardInfo: info, node: n}
+	g := &group{Id: info.Id, node: n}
+	g.info.Store(info)
 	g.guess.Store(info.Members[0].Node)
 	return g
 }
 
+// Info is the group in the newest map that has it.
+func (g *group) Info() *pb.ShardInfo { return g.info.Load() }
+
 func (g *group) send(to uint32, m *raftpb.Message) {
 	if f, err := newRaftFrame(g.Id, m); err != nil {
 		g.node.stop(err)
-	} else {
-		g.node.peer(to).sendRaft(f)
+	} else if p := g.node.peer(to); p != nil {
+		p.sendRaft(f)
 	}
 }
 
@@ -51,6 +58,8 @@ func (g *group) send(to uint32, m *raftpb.Message) {
 func (g *group) submit(c *call) {
 	r := g.replica.Load()
 	switch {
+	case r == nil: // it has just been deleted
+		c.Drop()
 	case c.request.GetPrepare() != nil:
 		g.prepare(c)
 	case !c.fits(r.Backlog(), maxQueued):
@@ -84,7 +93,7 @@ func (g *group) admit(request *pb.Request) (*pb.Request, error) {
 
 // overdue reports whether the shard has missed several rotations. It reads no wall clock.
 func (g *group) overdue() bool {
-	period := time.Duration(g.node.Map.Settings.RotateEveryMs) * time.Millisecond
+	period := time.Duration(g.node.Map().Settings.RotateEveryMs) * time.Millisecond
 	return g.node.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*period+time.Minute
 }
 
@@ -101,7 +110,9 @@ func (g *group) prepare(c *call) {
 // readFailed handles an error of the store outside the replica's task.
 func (g *group) readFailed(c *call, err error) {
 	if errors.Is(err, store.ErrCorrupt) {
-		g.replica.Load().Damaged(err)
+		if r := g.replica.Load(); r != nil {
+			r.Damaged(err)
+		}
 	} else if !errors.Is(err, store.ErrClosed) {
 		g.node.Logger.Error("cannot read the store", "shard", g.Id, "error", err)
 	}
@@ -112,6 +123,9 @@ func (g *group) readFailed(c *call, err error) {
 func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Reply {
 	n, request := g.node, c.request
 	reply := &pb.Reply{Status: result.Status, Detail: result.Detail, KeyGeneration: uint64(l.Generation())}
+	if request.GetInstallKeys() != nil {
+		_, reply.LastOwned = l.Range()
+	}
 	if request.Object == "" || result.Status != pb.Reply_OK {
 		return reply
 	}
@@ -123,7 +137,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 	}
 	if request.KeyGeneration != reply.KeyGeneration {
 		reply.Keys = l.Keys(request.Object, n.Runtime.Now())
-		reply.Keys.PeriodMs = n.Map.Settings.RotateEveryMs
+		reply.Keys.PeriodMs = n.Map().Settings.RotateEveryMs
 	}
 	return reply
 }

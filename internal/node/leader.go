@@ -12,8 +12,9 @@ import (
 // cutOff reports whether this node has replicas, and is out of touch with all their groups.
 // Its clients are better off elsewhere.
 func (n *node) cutOff() bool {
-	return slices.ContainsFunc(n.groups, (*group).hosted) &&
-		!slices.ContainsFunc(n.groups, func(g *group) bool { return g.knownLeader() != 0 || g.leaderless(2*n.election) })
+	votes := func(g *group) bool { m := g.Info().MemberOn(n.ID); return m != nil && !m.Joining }
+	return slices.ContainsFunc(n.groups(), votes) &&
+		!slices.ContainsFunc(n.groups(), func(g *group) bool { return g.knownLeader() != 0 || g.leaderless(2*n.election) })
 }
 
 // leaderless reports whether most of the group has answered this node lately, and names no leader out of its reach.
@@ -21,19 +22,22 @@ func (n *node) cutOff() bool {
 // and a fleet's handshakes can keep a busy cluster from ever electing anyone.
 func (g *group) leaderless(within time.Duration) bool {
 	n := g.node
-	answers := func(id uint32) bool { return id == n.ID || n.peer(id).answeredWithin(within) }
-	inReach := 0
-	for _, m := range g.Members {
+	answers := func(id uint32) bool {
+		p := n.peer(id)
+		return id == n.ID || p != nil && p.answeredWithin(within)
+	}
+	inReach, members := 0, g.Info().Members
+	for _, m := range members {
 		if answers(m.Node) {
 			inReach++
 		}
 	}
 	named := g.named.Load()
-	return inReach > len(g.Members)/2 && (named == 0 || answers(named))
+	return inReach > len(members)/2 && (named == 0 || answers(named))
 }
 
 func (g *group) hosted() bool {
-	return slices.ContainsFunc(g.Members, func(m *pb.Member) bool { return m.Node == g.node.ID })
+	return g.Info().MemberOn(g.node.ID) != nil
 }
 
 // knownLeader is the leader according to this node's replica, or 0.
@@ -64,8 +68,9 @@ func (g *group) likelyLeader() uint32 {
 // missed notes that a node is not the leader, and whom it named instead, if anyone.
 func (g *group) missed(node, named uint32) {
 	if named == 0 {
-		at := slices.IndexFunc(g.Members, func(m *pb.Member) bool { return m.Node == node })
-		named = g.Members[(at+1)%len(g.Members)].Node
+		members := g.Info().Members
+		at := slices.IndexFunc(members, func(m *pb.Member) bool { return m.Node == node })
+		named = members[(at+1)%len(members)].Node
 	}
 	g.guess.CompareAndSwap(node, named)
 }

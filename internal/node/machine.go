@@ -28,10 +28,11 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 	if g.Id == control.Group {
 		state, err := control.Load(s)
 		g.control.Store(state)
+		g.node.learn(state.Map)
 		return m, err
 	}
 	var err error
-	if m.ledger, err = ledger.Open(g.ShardInfo, s, g.node.RootKeys); err != nil {
+	if m.ledger, err = ledger.Open(g.Info(), s, g.node.RootKeys); err != nil {
 		return nil, err
 	}
 	g.ledger.Store(m.ledger)
@@ -87,6 +88,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 			return err
 		}
 		m.control.Store(state)
+		n.learn(state.Map)
 		n.scheduler.Wake.Notify()
 		if c != nil {
 			c.answer(&pb.Reply{Control: state})

@@ -35,7 +35,7 @@ import (
 // Config is what a node runs on.
 type Config struct {
 	ID                  uint32
-	Map                 *pb.ClusterMap
+	Map                 *pb.ClusterMap // as it was when the node was made
 	Credentials, Signer *pki.Credentials
 	RootKeys            seal.RootKeys
 
@@ -66,9 +66,8 @@ type node struct {
 
 	anchors *anchor.Set
 	log     *replica.Log
-	groups  []*group // in the map's order
-	peers   []*peer  // in the map's order
 
+	mapping
 	router
 	signing    *host.Mailbox[*call]
 	reads      readers
@@ -78,7 +77,7 @@ type node struct {
 	clients    atomic.Int64
 	figures    figures
 
-	opened []*replica.Replica
+	hosting
 }
 
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
@@ -105,7 +104,8 @@ func Run(ctx context.Context, c Config) error {
 	defer n.stop(nil)
 	n.showToMonitor()
 	n.reads.start(n)
-	n.start(func() error { return n.join(disk, logs, stores) })
+	n.start(func() error { return n.host(disk, logs, stores) })
+	n.tasks.Go(n.gossip)
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
 	n.tasks.Go(n.announceRotations)
@@ -123,6 +123,7 @@ func Run(ctx context.Context, c Config) error {
 	_ = c.Listener.Close()
 	n.conns.Close()
 	n.tasks.Wait()
+	n.awaitReplicas()
 	if err := context.Cause(n.ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -142,21 +143,16 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		return nil, err
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	for _, info := range c.Map.Nodes {
-		n.peers = append(n.peers, newPeer(n, info))
-	}
-	for _, info := range c.Map.Shards {
-		n.groups = append(n.groups, newGroup(n, info))
+	if err := n.loadMap(); err != nil {
+		return nil, err
 	}
 	n.scheduler = control.Scheduler{
 		Runtime: rt, Map: c.Map, Roots: c.RootKeys, Wake: rt.NewSignal(),
-		Leading: n.groups[control.Group].leadingControl, Send: n.ask,
+		Leading: n.group(control.Group).leadingControl, Send: n.ask,
 	}
 	n.anchors = anchor.NewSet(n.ctx, n.tasks, anchor.SetConfig{
 		Runtime: rt, Network: c.Network, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.election,
-		Anchors: slices.DeleteFunc(slices.Clone(c.Map.Anchors), func(a *pb.AnchorInfo) bool {
-			return !slices.Contains(n.peer(c.ID).Anchors, a.Name)
-		}),
+		Anchors:  c.Map.AnchorsOf(c.Map.Node(c.ID)),
 		Anchored: n.log.Anchored, Superseded: n.stop,
 	})
 	return n, nil
@@ -171,72 +167,17 @@ func (n *node) start(task func() error) {
 	})
 }
 
-// join claims an incarnation, and starts the replicas. The anchored record, not the disk, says which there are.
-func (n *node) join(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Config) error {
-	record, err := n.anchors.Join(n.ctx)
-	if err != nil {
-		return err
-	}
-	n.Logger.Info("node has joined its anchors", "incarnation", record.Version.Incarnation, "replicas", len(record.Promises))
-	shares := max(len(record.Promises)-1, 1) // the control group needs next to nothing
-	for _, promise := range record.Promises {
-		g := n.group(promise.Shard)
-		if g == nil {
-			return fmt.Errorf("the anchors list a replica of shard %d, which is not in this node's map", promise.Shard)
-		}
-		logger := n.Logger.With("shard", g.Id)
-		stores.Dir, stores.Logger, stores.Log = n.StoreFS.PathJoin(n.StoreDir, fmt.Sprintf("shard-%d", g.Id)), logger, disk.Pins(g.Id)
-		r, err := replica.Open(replica.Config{
-			Runtime: n.Runtime, Logger: logger, Log: n.log, ElectionTimeout: n.election,
-			Store:   stores,
-			Sizes:   replica.Sizes{Checkpoint: n.Sizes.Checkpoint / shares, Keep: n.Sizes.Keep / shares},
-			Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify,
-			Dial: func(id uint32) (*wire.Conn, func(), error) { return n.peer(id).dial(pb.Hello_TRANSFER) },
-		}, promise, logs[promise.Shard])
-		if err != nil {
-			return err
-		}
-		n.opened = append(n.opened, r)
-		g.replica.Store(r)
-	}
-	clear(logs)
-	n.start(func() error { return n.log.Run(n.ctx, n.anchors, record) })
-	for _, r := range n.opened {
-		n.start(func() error { return r.Run(n.ctx) })
-	}
-	if n.groups[control.Group].replica.Load() != nil {
-		n.tasks.Go(func() { n.scheduler.Run(n.ctx) })
-	}
-	return nil
-}
-
-func (n *node) closeReplicas() {
-	for _, r := range n.opened {
-		r.Close()
-	}
-}
-
 // retire hands over this node's leaderships, so that a planned stop costs its callers no election.
 func (n *node) retire() {
-	for _, g := range n.groups {
+	for _, g := range n.groups() {
 		if r := g.replica.Load(); r != nil {
 			r.Retire()
 		}
 	}
-	for end := n.Runtime.Elapsed() + 2*n.election; slices.ContainsFunc(n.groups, (*group).leads); {
+	for end := n.Runtime.Elapsed() + 2*n.election; slices.ContainsFunc(n.groups(), (*group).leads); {
 		if n.Runtime.Elapsed() > end || !host.Sleep(n.ctx, n.Runtime, 5*time.Millisecond) {
 			return
 		}
 	}
 	host.Sleep(n.ctx, n.Runtime, n.election/10) // for the votes that its successors need
-}
-
-func (n *node) peer(id uint32) *peer { return n.peers[id-1] }
-
-// group returns the group with an ID, or nil.
-func (n *node) group(id uint32) *group {
-	if int(id) >= len(n.groups) {
-		return nil
-	}
-	return n.groups[id]
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
@@ -26,6 +27,8 @@ type peer struct {
 	tag       uint64
 	scouted   map[*group]bool // by recall, during this silence
 	answered  time.Duration   // last, on either link; 0 if never
+
+	tended
 }
 
 // link is one connection to a peer.
@@ -48,7 +51,7 @@ const (
 var errSilent = errors.New("it does not answer")
 
 func newPeer(n *node, info *pb.NodeInfo) *peer {
-	return &peer{NodeInfo: info, node: n, forwarded: map[uint64]*call{}, scouted: map[*group]bool{}}
+	return &peer{NodeInfo: info, node: n, forwarded: map[uint64]*call{}, scouted: map[*group]bool{}, tended: tended{news: n.Runtime.NewSignal()}}
 }
 
 func (p *peer) dial(purpose pb.Hello_Purpose) (*wire.Conn, func(), error) {
@@ -92,6 +95,22 @@ func (p *peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*wire.Con
 			p.reroute(c, 0)
 		}
 	})
+}
+
+// dismiss ends the links to and from a node that has been removed.
+func (p *peer) dismiss() {
+	p.mu.Lock()
+	for _, l := range []*link{&p.raft, &p.requests} {
+		if l.conn != nil {
+			l.conn.Close()
+		}
+	}
+	p.mu.Unlock()
+	for _, owner := range p.node.conns.Owners() {
+		if c := owner.(*client); p.Id == p.node.ID || c.who.Role == pki.Node && c.who.Name == p.Name {
+			c.conn.Close()
+		}
+	}
 }
 
 func (p *peer) answeredWithin(d time.Duration) bool {
@@ -184,11 +203,13 @@ func (n *node) serveTransfer(conn *wire.Conn) error {
 	if err := conn.Receive(request, wire.MaxRequest); err != nil {
 		return err
 	}
-	g := n.group(request.Promise.GetShard())
-	if g == nil || request.Promise == nil {
+	if request.Promise == nil {
 		return fmt.Errorf("%w: a transfer of no shard", wire.ErrProtocol)
 	}
-	r := g.replica.Load()
+	var r *replica.Replica
+	if g := n.group(request.Promise.Shard); g != nil {
+		r = g.replica.Load()
+	}
 	if r == nil {
 		return nil // not started yet; the asker tries again
 	}

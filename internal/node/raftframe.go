@@ -11,7 +11,7 @@ import (
 )
 
 // raftFrame is what a Raft connection carries: a group's ID, a sized Raft message without its entries,
-// and then each entry's index, term and sized data. Numbers are unsigned varints. The entries stand
+// and then each entry's index, term, type and sized data. Numbers are unsigned varints. The entries stand
 // apart so that the receiver need not copy them. An empty frame is a ping, or its answer.
 type raftFrame struct {
 	group   uint32
@@ -29,15 +29,11 @@ func newRaftFrame(group uint32, m *raftpb.Message) (raftFrame, error) {
 	return f, err
 }
 
-func appendEntryHeader(b []byte, e *raftpb.Entry) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, e.GetIndex()), e.GetTerm()), uint64(len(e.Data)))
-}
-
 func (f raftFrame) SizeVT() int {
-	var scratch [3 * binary.MaxVarintLen64]byte
+	var scratch [wal.MaxEntryHeader]byte
 	size := len(f.header)
 	for _, e := range f.entries {
-		size += len(appendEntryHeader(scratch[:0], e)) + len(e.Data)
+		size += len(wal.AppendEntryHeader(scratch[:0], e)) + len(e.Data)
 	}
 	return size
 }
@@ -45,7 +41,7 @@ func (f raftFrame) SizeVT() int {
 func (f raftFrame) MarshalToSizedBufferVT(b []byte) (int, error) {
 	b = append(b[:0], f.header...)
 	for _, e := range f.entries {
-		b = append(appendEntryHeader(b, e), e.Data...)
+		b = append(wal.AppendEntryHeader(b, e), e.Data...)
 	}
 	return len(b), nil
 }
@@ -60,7 +56,7 @@ func (f *raftFrame) UnmarshalVTUnsafe(b []byte) error {
 		return err
 	}
 	for in.More() {
-		f.message.Entries = append(f.message.Entries, &raftpb.Entry{Index: new(in.Number()), Term: new(in.Number()), Data: in.Sized()})
+		f.message.Entries = append(f.message.Entries, in.Entry())
 	}
 	if !in.OK() {
 		return io.ErrUnexpectedEOF

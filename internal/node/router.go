@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 const (
@@ -49,7 +50,7 @@ func (n *node) route(c *call) {
 		leader := g.likelyLeader()
 		if leader == 0 {
 			n.park(c)
-		} else if !n.peer(leader).forward(c) {
+		} else if p := n.peer(leader); p == nil || !p.forward(c) {
 			g.missed(leader, 0)
 			n.park(c)
 		}
@@ -58,10 +59,11 @@ func (n *node) route(c *call) {
 
 // park takes a call that found no leader.
 func (n *node) park(c *call) {
+	n.regroup(c)
 	g := c.group
 	switch {
 	case c.deadline == 0:
-		c.answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.knownLeader()}})
+		c.answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.knownLeader(), Shard: g.Id}})
 	case n.Runtime.Elapsed() > c.deadline, n.outlastedElection(c) && n.cutOff():
 		if g.leaderless(n.patience()) && !n.cutOff() {
 			c.wait("shard %d has no leader", g.Id)
@@ -72,6 +74,20 @@ func (n *node) park(c *call) {
 		n.routed.Add(int64(c.weight()))
 		n.parked.Put(c)
 	}
+}
+
+// regroup follows a split that has taken effect since the call was routed.
+func (n *node) regroup(c *call) {
+	if c.request.Object == "" {
+		return
+	}
+	at := proof.Locate(c.request.Object)
+	if l := c.group.ledger.Load(); l != nil {
+		if _, last := l.Range(); at > last {
+			n.noteBorn(n.Map().UnbornChild(c.group.Id).GetId())
+		}
+	}
+	c.group = n.shardAt(at)
 }
 
 // outlastedElection reports whether a client's call has waited so long that a new leader could have been elected.
@@ -90,7 +106,7 @@ func (n *node) retry() {
 			n.route(c)
 		}
 		cutOff := n.cutOff()
-		for _, p := range n.peers {
+		for _, p := range n.peers() {
 			p.checkSilence(cutOff)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -29,8 +28,7 @@ const (
 // accept serves one connection.
 func (n *node) accept(stream wire.Stream) {
 	who := stream.Peer()
-	from := slices.IndexFunc(n.peers, func(p *peer) bool { return who.Role == pki.Node && p.Name == who.Name })
-	if from < 0 && who.Role != pki.Client && who.Role != pki.Admin {
+	if who.Role != pki.Node && who.Role != pki.Client && who.Role != pki.Admin {
 		wire.Refuse(n.ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
@@ -38,13 +36,17 @@ func (n *node) accept(stream wire.Stream) {
 	c := &client{node: n, conn: conn, who: who}
 	defer n.conns.Add(conn, c)()
 	hello, err := conn.ReceiveHello()
+	from := n.peerWho(who)
 	switch {
 	case err != nil:
+	case hello.Purpose == pb.Hello_MAP && who.Role == pki.Node:
+		err = n.serveMap(conn)
+	case who.Role == pki.Node && from == nil, n.peer(n.ID) == nil: // one of the two was removed, or lacks the newest map
 	case hello.Purpose == pb.Hello_REQUESTS:
 		err = c.serve()
-	case hello.Purpose == pb.Hello_RAFT && from >= 0:
-		err = n.peers[from].receiveRaft(conn)
-	case hello.Purpose == pb.Hello_TRANSFER && from >= 0:
+	case hello.Purpose == pb.Hello_RAFT && from != nil:
+		err = from.receiveRaft(conn)
+	case hello.Purpose == pb.Hello_TRANSFER && from != nil:
 		err = n.serveTransfer(conn)
 	default:
 		err = fmt.Errorf("%w: %s may not open a %s connection to a node", wire.ErrProtocol, who, hello.Purpose)
@@ -57,9 +59,10 @@ func (n *node) accept(stream wire.Stream) {
 }
 
 func (n *node) otherAddresses() (addresses []string) {
-	start := int(host.Random() % uint64(len(n.peers)))
-	for i := 0; i < len(n.peers) && len(addresses) < maxAddresses; i++ {
-		if p := n.peers[(start+i)%len(n.peers)]; p.Id != n.ID {
+	peers := n.peers()
+	start := int(host.Random() % uint64(len(peers)))
+	for i := 0; i < len(peers) && len(addresses) < maxAddresses; i++ {
+		if p := peers[(start+i)%len(peers)]; p.Id != n.ID {
 			addresses = append(addresses, p.Address)
 		}
 	}
@@ -118,6 +121,10 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanRead(request.Object), "read"
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys:
 		allowed = who.Role == pki.Admin
+	case *pb.Request_ChangeMap:
+		allowed = who.Role == pki.Admin
+	case *pb.Request_Split:
+		allowed = who.Role == pki.Node
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe:
 		allowed = who.Role == pki.Node
 	default:
@@ -164,11 +171,13 @@ func (n *node) dispatch(c *call) {
 		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: n.clusterStatus()}) })
 	case *pb.Request_RotateKeys:
 		n.rotateKeys(c, request.RotateKeys)
+	case *pb.Request_ChangeMap:
+		n.changeMap(request.ChangeMap, c.answer)
 	default:
 		if c.request.Object != "" {
-			c.group = n.groups[control.Owner(n.Map, c.request.Object)]
+			c.group = n.owner(c.request.Object)
 		} else if c.group = n.group(c.request.Shard); c.group == nil {
-			c.fail(pb.Reply_INVALID, "there is no shard %d", c.request.Shard)
+			c.wait("node %d knows of no shard %d", n.ID, c.request.Shard)
 			return
 		}
 		n.route(c)

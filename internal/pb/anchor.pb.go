@@ -135,8 +135,9 @@ type Promise struct {
 	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
-	Stamp         *Stamp                 `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"` // of the write to the node's log that holds this promise
+	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"` // that founded the group; the log has every change since
+	Stamp         *Stamp                 `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`     // of the write to the node's log that holds this promise
+	Parent        uint32                 `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"` // the shard that this one was split from, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,11 +235,19 @@ func (x *Promise) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Promise) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
 // Record is all of one node's promises. It says which replicas the node has.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       *Stamp                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Promises      []*Promise             `protobuf:"bytes,2,rep,name=promises,proto3" json:"promises,omitempty"` // by rising shard
+	Promises      []*Promise             `protobuf:"bytes,2,rep,name=promises,proto3" json:"promises,omitempty"`                        // by rising shard
+	MapVersion    uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // the replicas are those that this version of the map gives the node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +296,13 @@ func (x *Record) GetPromises() []*Promise {
 	return nil
 }
 
+func (x *Record) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // AnchorRequest is a claim, or a write if it has a record. The node is named by its certificate.
 type AnchorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -295,6 +311,8 @@ type AnchorRequest struct {
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	Moves         uint32                 `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"` // of the anchor that is addressed
+	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`  // in a claim: the node's anchors that have ever moved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +382,20 @@ func (x *AnchorRequest) GetRecord() *Record {
 	return nil
 }
 
+func (x *AnchorRequest) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *AnchorRequest) GetMoved() []*AnchorInfo {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 type AnchorReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -371,6 +403,7 @@ type AnchorReply struct {
 	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"` // the highest incarnation claimed
 	Suspect       bool                   `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"` // answers a claim; absent if the anchor has none
+	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`   // answers a claim: the latest of what all the node's claims have said
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +473,13 @@ func (x *AnchorReply) GetRecord() *Record {
 	return nil
 }
 
+func (x *AnchorReply) GetMoved() []*AnchorInfo {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 // AnchorState is an anchor's disk.
 type AnchorState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -499,6 +539,7 @@ type AnchorState_Node struct {
 	Claimed       uint64                 `protobuf:"varint,2,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	Moved         []*AnchorInfo          `protobuf:"bytes,5,rep,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +602,13 @@ func (x *AnchorState_Node) GetRecord() *Record {
 	return nil
 }
 
+func (x *AnchorState_Node) GetMoved() []*AnchorInfo {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 var File_anchor_proto protoreflect.FileDescriptor
 
 const file_anchor_proto_rawDesc = "" +
@@ -569,7 +617,7 @@ const file_anchor_proto_rawDesc = "" +
 	"ledgerlock\x1a\rcluster.proto\"C\n" +
 	"\x05Stamp\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\acounter\x18\x02 \x01(\x04R\acounter\"\x8c\x02\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\xa4\x02\n" +
 	"\aPromise\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x12\n" +
@@ -580,36 +628,44 @@ const file_anchor_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12,\n" +
 	"\amembers\x18\b \x03(\v2\x12.ledgerlock.MemberR\amembers\x12'\n" +
-	"\x05stamp\x18\t \x01(\v2\x11.ledgerlock.StampR\x05stamp\"f\n" +
+	"\x05stamp\x18\t \x01(\v2\x11.ledgerlock.StampR\x05stamp\x12\x16\n" +
+	"\x06parent\x18\n" +
+	" \x01(\rR\x06parent\"\x87\x01\n" +
 	"\x06Record\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
-	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\"\x99\x01\n" +
+	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\"\xdd\x01\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12*\n" +
-	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\"\xe9\x01\n" +
+	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
+	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
+	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\x97\x02\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
 	"\aclaimed\x18\x03 \x01(\x04R\aclaimed\x12\x18\n" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12*\n" +
-	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\"0\n" +
+	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
+	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"0\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\"\xd5\x01\n" +
+	"SUPERSEDED\x10\x02\"\x84\x02\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x1av\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x1a\xa4\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12*\n" +
-	"\x06record\x18\x04 \x01(\v2\x12.ledgerlock.RecordR\x06recordB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x06record\x18\x04 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
+	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05movedB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_anchor_proto_rawDescOnce sync.Once
@@ -635,22 +691,26 @@ var file_anchor_proto_goTypes = []any{
 	(*AnchorState)(nil),      // 6: ledgerlock.AnchorState
 	(*AnchorState_Node)(nil), // 7: ledgerlock.AnchorState.Node
 	(*Member)(nil),           // 8: ledgerlock.Member
+	(*AnchorInfo)(nil),       // 9: ledgerlock.AnchorInfo
 }
 var file_anchor_proto_depIdxs = []int32{
-	8, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
-	1, // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
-	1, // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
-	2, // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
-	3, // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
-	0, // 5: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
-	3, // 6: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
-	7, // 7: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	3, // 8: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
+	1,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
+	1,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
+	2,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
+	3,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
+	9,  // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
+	0,  // 6: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
+	3,  // 7: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
+	9,  // 8: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
+	7,  // 9: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	3,  // 10: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	9,  // 11: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }

@@ -31,21 +31,24 @@ const (
 	Hello_RAFT     Hello_Purpose = 1
 	Hello_TRANSFER Hello_Purpose = 2
 	Hello_ANCHOR   Hello_Purpose = 3
+	Hello_MAP      Hello_Purpose = 50 // MapNews
 )
 
 // Enum value maps for Hello_Purpose.
 var (
 	Hello_Purpose_name = map[int32]string{
-		0: "REQUESTS",
-		1: "RAFT",
-		2: "TRANSFER",
-		3: "ANCHOR",
+		0:  "REQUESTS",
+		1:  "RAFT",
+		2:  "TRANSFER",
+		3:  "ANCHOR",
+		50: "MAP",
 	}
 	Hello_Purpose_value = map[string]int32{
 		"REQUESTS": 0,
 		"RAFT":     1,
 		"TRANSFER": 2,
 		"ANCHOR":   3,
+		"MAP":      50,
 	}
 )
 
@@ -141,7 +144,7 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13, 0}
+	return file_client_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Hello is the first frame in each direction. Neither side waits for the other's.
@@ -365,10 +368,12 @@ type Request struct {
 	//	*Request_Evidence
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
+	//	*Request_ChangeMap
 	//	*Request_NodeStatus
 	//	*Request_InstallKeys
 	//	*Request_Control
 	//	*Request_Probe
+	//	*Request_Split
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -536,6 +541,15 @@ func (x *Request) GetRotateKeys() *RotateKeys {
 	return nil
 }
 
+func (x *Request) GetChangeMap() *MapChange {
+	if x != nil {
+		if x, ok := x.Call.(*Request_ChangeMap); ok {
+			return x.ChangeMap
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
@@ -567,6 +581,15 @@ func (x *Request) GetProbe() *Probe {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Probe); ok {
 			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSplit() *Split {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Split); ok {
+			return x.Split
 		}
 	}
 	return nil
@@ -617,6 +640,10 @@ type Request_RotateKeys struct {
 	RotateKeys *RotateKeys `protobuf:"bytes,21,opt,name=rotate_keys,json=rotateKeys,proto3,oneof"`
 }
 
+type Request_ChangeMap struct {
+	ChangeMap *MapChange `protobuf:"bytes,50,opt,name=change_map,json=changeMap,proto3,oneof"` // answered with a control state that has only the map
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
@@ -632,6 +659,10 @@ type Request_Control struct {
 
 type Request_Probe struct {
 	Probe *Probe `protobuf:"bytes,33,opt,name=probe,proto3,oneof"`
+}
+
+type Request_Split struct {
+	Split *Split `protobuf:"bytes,51,opt,name=split,proto3,oneof"`
 }
 
 func (*Request_Ping) isRequest_Call() {}
@@ -654,6 +685,8 @@ func (*Request_ClusterStatus) isRequest_Call() {}
 
 func (*Request_RotateKeys) isRequest_Call() {}
 
+func (*Request_ChangeMap) isRequest_Call() {}
+
 func (*Request_NodeStatus) isRequest_Call() {}
 
 func (*Request_InstallKeys) isRequest_Call() {}
@@ -661,6 +694,8 @@ func (*Request_InstallKeys) isRequest_Call() {}
 func (*Request_Control) isRequest_Call() {}
 
 func (*Request_Probe) isRequest_Call() {}
+
+func (*Request_Split) isRequest_Call() {}
 
 // Ping is answered by the node that receives it.
 type Ping struct {
@@ -736,6 +771,75 @@ func (*Probe) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
+// Split gives the hashes from first on to a new shard. Repeating it changes nothing.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Child         uint32                 `protobuf:"varint,1,opt,name=child,proto3" json:"child,omitempty"`
+	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	Ready         uint64                 `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // a replica of the child that has copied nearly all that it needs
+	Done          bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`   // the child serves, and needs nothing more from its parent
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_client_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Split) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Split) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Split) GetReady() uint64 {
+	if x != nil {
+		return x.Ready
+	}
+	return 0
+}
+
+func (x *Split) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // Prepare asks for keys, head and fence. The answer is a hint: unsigned, and possibly behind.
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +849,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +861,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +874,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 // Transaction is answered with a receipt, a closure or a refusal. If that statement is about
@@ -793,7 +897,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +909,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +922,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transaction) GetId() []byte {
@@ -902,7 +1006,7 @@ type Wrap struct {
 
 func (x *Wrap) Reset() {
 	*x = Wrap{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1018,7 @@ func (x *Wrap) String() string {
 func (*Wrap) ProtoMessage() {}
 
 func (x *Wrap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1031,7 @@ func (x *Wrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wrap.ProtoReflect.Descriptor instead.
 func (*Wrap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wrap) GetGeneration() uint64 {
@@ -963,7 +1067,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1079,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1092,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Open) GetReplaces() *Writer {
@@ -1022,7 +1126,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1138,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1151,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -1067,7 +1171,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1183,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1196,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lookup) GetId() []byte {
@@ -1118,7 +1222,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1234,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1247,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Read) GetNonce() []byte {
@@ -1200,13 +1304,14 @@ type Reply struct {
 	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	LastOwned     uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1323,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1336,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1339,6 +1444,13 @@ func (x *Reply) GetControl() *ControlState {
 	return nil
 }
 
+func (x *Reply) GetLastOwned() uint64 {
+	if x != nil {
+		return x.LastOwned
+	}
+	return 0
+}
+
 // Proof attests a statement: a path to a Merkle root (RFC 6962) that a node has signed.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1358,7 +1470,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1482,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1495,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Proof) GetStatement() []byte {
@@ -1472,7 +1584,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1596,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1609,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Keys) GetSecret() []byte {
@@ -1559,7 +1671,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1683,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1696,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sealed) GetTransaction() *Transaction {
@@ -1608,13 +1720,14 @@ type Route struct {
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	Node          uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"` // 0 if not known
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Shard         uint32                 `protobuf:"varint,50,opt,name=shard,proto3" json:"shard,omitempty"` // only with NOT_LEADER
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1739,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1752,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetFirst() uint64 {
@@ -1670,12 +1783,19 @@ func (x *Route) GetAddress() string {
 	return ""
 }
 
+func (x *Route) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\"\xff\x01\n" +
+	"ledgerlock\x1a\rcluster.proto\"\x88\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -1683,20 +1803,21 @@ const file_client_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x12\n" +
 	"\x04boot\x18\x05 \x01(\x04R\x04boot\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\";\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"D\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANCHOR\x10\x03\"4\n" +
+	"\x06ANCHOR\x10\x03\x12\a\n" +
+	"\x03MAP\x102\"4\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"L\n" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe6\x06\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc9\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -1714,15 +1835,23 @@ const file_client_proto_rawDesc = "" +
 	"\bevidence\x18\r \x01(\v2\x11.ledgerlock.ProofH\x00R\bevidence\x12F\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x1d.ledgerlock.ClusterStatusCallH\x00R\rclusterStatus\x129\n" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
-	"rotateKeys\x12=\n" +
+	"rotateKeys\x126\n" +
+	"\n" +
+	"change_map\x182 \x01(\v2\x15.ledgerlock.MapChangeH\x00R\tchangeMap\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
 	"nodeStatus\x128\n" +
 	"\finstall_keys\x18\x1f \x01(\v2\x13.ledgerlock.KeyringH\x00R\vinstallKeys\x123\n" +
 	"\acontrol\x18  \x01(\v2\x17.ledgerlock.ControlCallH\x00R\acontrol\x12)\n" +
-	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probeB\x06\n" +
+	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
+	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05splitB\x06\n" +
 	"\x04call\"\x06\n" +
 	"\x04Ping\"\a\n" +
-	"\x05Probe\"\t\n" +
+	"\x05Probe\"]\n" +
+	"\x05Split\x12\x14\n" +
+	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"\t\n" +
 	"\aPrepare\"\xd3\x02\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
@@ -1757,7 +1886,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xfa\x05\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\x99\x06\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -1775,7 +1904,9 @@ const file_client_proto_rawDesc = "" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
-	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\"{\n" +
+	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1d\n" +
+	"\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1812,12 +1943,13 @@ const file_client_proto_rawDesc = "" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"U\n" +
 	"\x06Sealed\x129\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x17.ledgerlock.TransactionR\vtransaction\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"_\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"u\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddressB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05shard\x182 \x01(\rR\x05shardB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -1832,7 +1964,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),        // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),         // 1: ledgerlock.Reply.Status
@@ -1842,66 +1974,70 @@ var file_client_proto_goTypes = []any{
 	(*Request)(nil),           // 5: ledgerlock.Request
 	(*Ping)(nil),              // 6: ledgerlock.Ping
 	(*Probe)(nil),             // 7: ledgerlock.Probe
-	(*Prepare)(nil),           // 8: ledgerlock.Prepare
-	(*Transaction)(nil),       // 9: ledgerlock.Transaction
-	(*Wrap)(nil),              // 10: ledgerlock.Wrap
-	(*Open)(nil),              // 11: ledgerlock.Open
-	(*Resolve)(nil),           // 12: ledgerlock.Resolve
-	(*Lookup)(nil),            // 13: ledgerlock.Lookup
-	(*Read)(nil),              // 14: ledgerlock.Read
-	(*Reply)(nil),             // 15: ledgerlock.Reply
-	(*Proof)(nil),             // 16: ledgerlock.Proof
-	(*Keys)(nil),              // 17: ledgerlock.Keys
-	(*Sealed)(nil),            // 18: ledgerlock.Sealed
-	(*Route)(nil),             // 19: ledgerlock.Route
-	(*ClusterStatusCall)(nil), // 20: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 21: ledgerlock.RotateKeys
-	(*NodeStatusCall)(nil),    // 22: ledgerlock.NodeStatusCall
-	(*Keyring)(nil),           // 23: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 24: ledgerlock.ControlCall
-	(*ClusterStatus)(nil),     // 25: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 26: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 27: ledgerlock.ControlState
+	(*Split)(nil),             // 8: ledgerlock.Split
+	(*Prepare)(nil),           // 9: ledgerlock.Prepare
+	(*Transaction)(nil),       // 10: ledgerlock.Transaction
+	(*Wrap)(nil),              // 11: ledgerlock.Wrap
+	(*Open)(nil),              // 12: ledgerlock.Open
+	(*Resolve)(nil),           // 13: ledgerlock.Resolve
+	(*Lookup)(nil),            // 14: ledgerlock.Lookup
+	(*Read)(nil),              // 15: ledgerlock.Read
+	(*Reply)(nil),             // 16: ledgerlock.Reply
+	(*Proof)(nil),             // 17: ledgerlock.Proof
+	(*Keys)(nil),              // 18: ledgerlock.Keys
+	(*Sealed)(nil),            // 19: ledgerlock.Sealed
+	(*Route)(nil),             // 20: ledgerlock.Route
+	(*ClusterStatusCall)(nil), // 21: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),        // 22: ledgerlock.RotateKeys
+	(*MapChange)(nil),         // 23: ledgerlock.MapChange
+	(*NodeStatusCall)(nil),    // 24: ledgerlock.NodeStatusCall
+	(*Keyring)(nil),           // 25: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 26: ledgerlock.ControlCall
+	(*ClusterStatus)(nil),     // 27: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 28: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 29: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Request.seen:type_name -> ledgerlock.Head
 	6,  // 2: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	8,  // 3: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	9,  // 4: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	11, // 5: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	12, // 6: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	13, // 7: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	14, // 8: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	16, // 9: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	20, // 10: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	21, // 11: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	22, // 12: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	23, // 13: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	24, // 14: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	7,  // 15: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	3,  // 16: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 17: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 18: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	10, // 19: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 20: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 21: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 22: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	16, // 23: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 24: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 25: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	17, // 26: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	18, // 27: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	19, // 28: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	25, // 29: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	26, // 30: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	27, // 31: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	9,  // 32: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 3: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	10, // 4: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	12, // 5: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	13, // 6: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	14, // 7: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	15, // 8: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	17, // 9: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	21, // 10: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	22, // 11: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	23, // 12: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	24, // 13: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	25, // 14: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	26, // 15: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	7,  // 16: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	8,  // 17: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	3,  // 18: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	4,  // 19: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	4,  // 20: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	11, // 21: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	4,  // 22: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	4,  // 23: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 24: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	17, // 25: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	3,  // 26: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	4,  // 27: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	18, // 28: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	19, // 29: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	20, // 30: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	27, // 31: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	28, // 32: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	29, // 33: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	10, // 34: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1921,10 +2057,12 @@ func file_client_proto_init() {
 		(*Request_Evidence)(nil),
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),
+		(*Request_ChangeMap)(nil),
 		(*Request_NodeStatus)(nil),
 		(*Request_InstallKeys)(nil),
 		(*Request_Control)(nil),
 		(*Request_Probe)(nil),
+		(*Request_Split)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1932,7 +2070,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,13 +23,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ClusterMap is what the control group tells every node. It holds no secret.
 type ClusterMap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Nodes   []*NodeInfo            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes   []*NodeInfo            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"` // by rising ID
 	Anchors []*AnchorInfo          `protobuf:"bytes,2,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	// The control group, with ID 0, and then the shards by rising hash range.
 	Shards        []*ShardInfo `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	Settings      *Settings    `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	Version       uint64       `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                           // 0 as init made it, and one more after each change
+	Values        []*Value     `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                              // by rising name
+	FormerNodes   []*NodeInfo  `protobuf:"bytes,7,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"` // those that were removed; their names and IDs are never used again
+	LastShard     uint32       `protobuf:"varint,8,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`      // no ID up to this one is free, even if no shard has it now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,20 +97,102 @@ func (x *ClusterMap) GetSettings() *Settings {
 	return nil
 }
 
+func (x *ClusterMap) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetFormerNodes() []*NodeInfo {
+	if x != nil {
+		return x.FormerNodes
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetLastShard() uint32 {
+	if x != nil {
+		return x.LastShard
+	}
+	return 0
+}
+
+// Value is a small piece of cluster-wide state.
+type Value struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Value) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Value) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type NodeInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // from 1
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Anchors       []string               `protobuf:"bytes,5,rep,name=anchors,proto3" json:"anchors,omitempty"` // names
+	Anchors       []string               `protobuf:"bytes,5,rep,name=anchors,proto3" json:"anchors,omitempty"`  // names
+	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is removed once it has no replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +204,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +217,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeInfo) GetId() uint32 {
@@ -168,17 +255,26 @@ func (x *NodeInfo) GetAnchors() []string {
 	return nil
 }
 
+func (x *NodeInfo) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 type AnchorInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"` // how often its address has changed
+	Set           string                 `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`      // the name of its set; may be empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorInfo) Reset() {
 	*x = AnchorInfo{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +286,7 @@ func (x *AnchorInfo) String() string {
 func (*AnchorInfo) ProtoMessage() {}
 
 func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +299,7 @@ func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorInfo.ProtoReflect.Descriptor instead.
 func (*AnchorInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AnchorInfo) GetName() string {
@@ -220,19 +316,37 @@ func (x *AnchorInfo) GetAddress() string {
 	return ""
 }
 
+func (x *AnchorInfo) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *AnchorInfo) GetSet() string {
+	if x != nil {
+		return x.Set
+	}
+	return ""
+}
+
 type ShardInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"` // the range of object hashes, both ends included
 	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
-	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"` // the first is the preferred leader
+	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`  // the first is the preferred leader
+	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // of the map that last changed this shard
+	Origin        *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`    // absent until the first change
+	Parent        uint32                 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`   // the shard that it was split from, or 0
+	Unborn        bool                   `protobuf:"varint,8,opt,name=unborn,proto3" json:"unborn,omitempty"`   // it has yet to report that it serves, and its parent's range still includes its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +358,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +371,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardInfo) GetId() uint32 {
@@ -288,17 +402,100 @@ func (x *ShardInfo) GetMembers() []*Member {
 	return nil
 }
 
+func (x *ShardInfo) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardInfo) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *ShardInfo) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *ShardInfo) GetUnborn() bool {
+	if x != nil {
+		return x.Unborn
+	}
+	return false
+}
+
+// Origin is a shard as it was made, which is where a replica starts that replays the whole log.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Origin) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Origin) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"` // the Raft ID: from 1, never reused within a group
+	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"` // the Raft ID: the version of the map that added it, and then 16 bits of node
 	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Joining       bool                   `protobuf:"varint,3,opt,name=joining,proto3" json:"joining,omitempty"` // it may not be a voter yet
+	Leaving       bool                   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is deleted once the group's log has dropped it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +507,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +520,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -340,19 +537,213 @@ func (x *Member) GetNode() uint32 {
 	return 0
 }
 
+func (x *Member) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
+}
+
+func (x *Member) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+// MapChange takes effect whole, or not at all. One that is in force already changes nothing.
+type MapChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IfVersion     *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Values        []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
+	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	AddNode       *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
+	RemoveNode    string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	Anchors       []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
+	Shards        []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
+	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
+	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
+	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapChange) Reset() {
+	*x = MapChange{}
+	mi := &file_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapChange) ProtoMessage() {}
+
+func (x *MapChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
+func (*MapChange) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MapChange) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *MapChange) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *MapChange) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *MapChange) GetAddNode() *NodeInfo {
+	if x != nil {
+		return x.AddNode
+	}
+	return nil
+}
+
+func (x *MapChange) GetRemoveNode() string {
+	if x != nil {
+		return x.RemoveNode
+	}
+	return ""
+}
+
+func (x *MapChange) GetAnchors() []*AnchorInfo {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *MapChange) GetShards() []*ShardInfo {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *MapChange) GetDropShards() []uint32 {
+	if x != nil {
+		return x.DropShards
+	}
+	return nil
+}
+
+func (x *MapChange) GetSettle() *MapChange_Settle {
+	if x != nil {
+		return x.Settle
+	}
+	return nil
+}
+
+func (x *MapChange) GetSplit() uint32 {
+	if x != nil {
+		return x.Split
+	}
+	return 0
+}
+
+// MapNews is what nodes say to each other about the map. Each frame is answered with one.
+type MapNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the newest that the sender has
+	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`          // if the other side's is older
+	Usable        bool                   `protobuf:"varint,3,opt,name=usable,proto3" json:"usable,omitempty"`   // the sender can anchor its writes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapNews) Reset() {
+	*x = MapNews{}
+	mi := &file_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapNews) ProtoMessage() {}
+
+func (x *MapNews) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
+func (*MapNews) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MapNews) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MapNews) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *MapNews) GetUsable() bool {
+	if x != nil {
+		return x.Usable
+	}
+	return false
+}
+
 type Settings struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	RotateEveryMs       int64                  `protobuf:"varint,1,opt,name=rotate_every_ms,json=rotateEveryMs,proto3" json:"rotate_every_ms,omitempty"`
 	ElectionTimeoutMs   int64                  `protobuf:"varint,2,opt,name=election_timeout_ms,json=electionTimeoutMs,proto3" json:"election_timeout_ms,omitempty"`
 	AnchorBudget        uint32                 `protobuf:"varint,3,opt,name=anchor_budget,json=anchorBudget,proto3" json:"anchor_budget,omitempty"`                        // anchors of one set that may be restored at once
 	ContentsRetentionMs int64                  `protobuf:"varint,4,opt,name=contents_retention_ms,json=contentsRetentionMs,proto3" json:"contents_retention_ms,omitempty"` // how long superseded contents stay; 0 is for ever
+	Replicas            uint32                 `protobuf:"varint,50,opt,name=replicas,proto3" json:"replicas,omitempty"`                                                   // of each group
+	SplitWithGrowth     bool                   `protobuf:"varint,51,opt,name=split_with_growth,json=splitWithGrowth,proto3" json:"split_with_growth,omitempty"`            // shards are split as nodes are added
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +755,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +768,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetRotateEveryMs() int64 {
@@ -408,6 +799,20 @@ func (x *Settings) GetContentsRetentionMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Settings) GetSplitWithGrowth() bool {
+	if x != nil {
+		return x.SplitWithGrowth
+	}
+	return false
+}
+
 // Keyring is a rotation. Its keys are wrapped by the root key.
 type Keyring struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -422,7 +827,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +839,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +852,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Keyring) GetSecret() []byte {
@@ -490,13 +895,15 @@ type ControlState struct {
 	Keyring       *Keyring               `protobuf:"bytes,1,opt,name=keyring,proto3" json:"keyring,omitempty"`
 	RotatedMs     int64                  `protobuf:"varint,2,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`          // when the active generation was made active
 	RetiredBelow  uint64                 `protobuf:"varint,3,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"` // every shard has moved past the generations below this one
+	Map           *ClusterMap            `protobuf:"bytes,50,opt,name=map,proto3" json:"map,omitempty"`
+	Refusal       string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the call's change of the map was refused; never stored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +915,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +928,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlState) GetKeyring() *Keyring {
@@ -545,18 +952,34 @@ func (x *ControlState) GetRetiredBelow() uint64 {
 	return 0
 }
 
+func (x *ControlState) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *ControlState) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // ControlCall reads the control group's state, after making the change if one is given.
 type ControlCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rotate        *ControlCall_Rotate    `protobuf:"bytes,1,opt,name=rotate,proto3" json:"rotate,omitempty"`
 	RetireBelow   uint64                 `protobuf:"varint,2,opt,name=retire_below,json=retireBelow,proto3" json:"retire_below,omitempty"`
+	Change        *MapChange             `protobuf:"bytes,50,opt,name=change,proto3" json:"change,omitempty"`
+	FirstMap      *ClusterMap            `protobuf:"bytes,51,opt,name=first_map,json=firstMap,proto3" json:"first_map,omitempty"` // takes effect only if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlCall) Reset() {
 	*x = ControlCall{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +991,7 @@ func (x *ControlCall) String() string {
 func (*ControlCall) ProtoMessage() {}
 
 func (x *ControlCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +1004,7 @@ func (x *ControlCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall.ProtoReflect.Descriptor instead.
 func (*ControlCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControlCall) GetRotate() *ControlCall_Rotate {
@@ -598,6 +1021,20 @@ func (x *ControlCall) GetRetireBelow() uint64 {
 	return 0
 }
 
+func (x *ControlCall) GetChange() *MapChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ControlCall) GetFirstMap() *ClusterMap {
+	if x != nil {
+		return x.FirstMap
+	}
+	return nil
+}
+
 // RotateKeys is answered with the control state, without keys, once the control group has rotated.
 // The old generation is retired when ClusterStatus.retired_below reaches the new one.
 type RotateKeys struct {
@@ -610,7 +1047,7 @@ type RotateKeys struct {
 
 func (x *RotateKeys) Reset() {
 	*x = RotateKeys{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +1059,7 @@ func (x *RotateKeys) String() string {
 func (*RotateKeys) ProtoMessage() {}
 
 func (x *RotateKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +1072,7 @@ func (x *RotateKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeys.ProtoReflect.Descriptor instead.
 func (*RotateKeys) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RotateKeys) GetFrom() uint64 {
@@ -660,7 +1097,7 @@ type ClusterStatusCall struct {
 
 func (x *ClusterStatusCall) Reset() {
 	*x = ClusterStatusCall{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +1109,7 @@ func (x *ClusterStatusCall) String() string {
 func (*ClusterStatusCall) ProtoMessage() {}
 
 func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +1122,7 @@ func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusCall.ProtoReflect.Descriptor instead.
 func (*ClusterStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type NodeStatusCall struct {
@@ -696,7 +1133,7 @@ type NodeStatusCall struct {
 
 func (x *NodeStatusCall) Reset() {
 	*x = NodeStatusCall{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +1145,7 @@ func (x *NodeStatusCall) String() string {
 func (*NodeStatusCall) ProtoMessage() {}
 
 func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +1158,7 @@ func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatusCall.ProtoReflect.Descriptor instead.
 func (*NodeStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type ClusterStatus struct {
@@ -739,7 +1176,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +1188,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +1201,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -822,7 +1259,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1271,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1284,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetId() uint32 {
@@ -895,6 +1332,7 @@ type NodeStatus struct {
 	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"`
 	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                   // used by the process so far
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
+	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`   // the newest that it has anchored
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -902,7 +1340,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1352,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1365,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -986,6 +1424,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetFigures() *NodeFigures {
 	if x != nil {
 		return x.Figures
@@ -1003,7 +1448,7 @@ type AnchorStatus struct {
 
 func (x *AnchorStatus) Reset() {
 	*x = AnchorStatus{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1460,7 @@ func (x *AnchorStatus) String() string {
 func (*AnchorStatus) ProtoMessage() {}
 
 func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1473,7 @@ func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorStatus.ProtoReflect.Descriptor instead.
 func (*AnchorStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AnchorStatus) GetName() string {
@@ -1054,6 +1499,7 @@ type ReplicaStatus struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Last          uint64                 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	Replica       uint64                 `protobuf:"varint,50,opt,name=replica,proto3" json:"replica,omitempty"`
 	Figures       *ReplicaFigures        `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1061,7 +1507,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1519,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1532,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1138,11 +1584,70 @@ func (x *ReplicaStatus) GetLast() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 func (x *ReplicaStatus) GetFigures() *ReplicaFigures {
 	if x != nil {
 		return x.Figures
 	}
 	return nil
+}
+
+type MapChange_Settle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapChange_Settle) Reset() {
+	*x = MapChange_Settle{}
+	mi := &file_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapChange_Settle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapChange_Settle) ProtoMessage() {}
+
+func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapChange_Settle.ProtoReflect.Descriptor instead.
+func (*MapChange_Settle) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *MapChange_Settle) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MapChange_Settle) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ControlCall_Rotate struct {
@@ -1155,7 +1660,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1672,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1685,7 @@ func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall_Rotate.ProtoReflect.Descriptor instead.
 func (*ControlCall_Rotate) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ControlCall_Rotate) GetFrom() uint64 {
@@ -1202,51 +1707,100 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rfigures.proto\"\xcb\x01\n" +
+	"ledgerlock\x1a\rfigures.proto\"\xe8\x02\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
 	"\aanchors\x18\x02 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.ledgerlock.ShardInfoR\x06shards\x120\n" +
-	"\bsettings\x18\x04 \x01(\v2\x14.ledgerlock.SettingsR\bsettings\"v\n" +
+	"\bsettings\x18\x04 \x01(\v2\x14.ledgerlock.SettingsR\bsettings\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12)\n" +
+	"\x06values\x18\x06 \x03(\v2\x11.ledgerlock.ValueR\x06values\x127\n" +
+	"\fformer_nodes\x18\a \x03(\v2\x14.ledgerlock.NodeInfoR\vformerNodes\x12\x1d\n" +
+	"\n" +
+	"last_shard\x18\b \x01(\rR\tlastShard\"/\n" +
+	"\x05Value\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x90\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
-	"\aanchors\x18\x05 \x03(\tR\aanchors\":\n" +
+	"\aanchors\x18\x05 \x03(\tR\aanchors\x12\x18\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\"b\n" +
 	"\n" +
 	"AnchorInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"s\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x10\n" +
+	"\x03set\x18\x04 \x01(\tR\x03set\"\xe9\x01\n" +
 	"\tShardInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x06R\x04last\x12,\n" +
-	"\amembers\x18\x04 \x03(\v2\x12.ledgerlock.MemberR\amembers\"6\n" +
+	"\amembers\x18\x04 \x03(\v2\x12.ledgerlock.MemberR\amembers\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12*\n" +
+	"\x06origin\x18\x06 \x01(\v2\x12.ledgerlock.OriginR\x06origin\x12\x16\n" +
+	"\x06parent\x18\a \x01(\rR\x06parent\x12\x16\n" +
+	"\x06unborn\x18\b \x01(\bR\x06unborn\"J\n" +
+	"\x06Origin\x12,\n" +
+	"\amembers\x18\x01 \x03(\v2\x12.ledgerlock.MemberR\amembers\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"j\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\"\xbb\x01\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
+	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xf5\x03\n" +
+	"\tMapChange\x12\"\n" +
+	"\n" +
+	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
+	"\x06values\x18\x02 \x03(\v2\x11.ledgerlock.ValueR\x06values\x120\n" +
+	"\bsettings\x18\x03 \x01(\v2\x14.ledgerlock.SettingsR\bsettings\x12/\n" +
+	"\badd_node\x18\x04 \x01(\v2\x14.ledgerlock.NodeInfoR\aaddNode\x12\x1f\n" +
+	"\vremove_node\x18\x05 \x01(\tR\n" +
+	"removeNode\x120\n" +
+	"\aanchors\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12-\n" +
+	"\x06shards\x18\a \x03(\v2\x15.ledgerlock.ShardInfoR\x06shards\x12\x1f\n" +
+	"\vdrop_shards\x18\b \x03(\rR\n" +
+	"dropShards\x124\n" +
+	"\x06settle\x18\t \x01(\v2\x1c.ledgerlock.MapChange.SettleR\x06settle\x12\x14\n" +
+	"\x05split\x18\n" +
+	" \x01(\rR\x05split\x1a8\n" +
+	"\x06Settle\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
+	"\v_if_version\"e\n" +
+	"\aMapNews\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
+	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x83\x02\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
 	"\ranchor_budget\x18\x03 \x01(\rR\fanchorBudget\x122\n" +
-	"\x15contents_retention_ms\x18\x04 \x01(\x03R\x13contentsRetentionMs\"\x87\x01\n" +
+	"\x15contents_retention_ms\x18\x04 \x01(\x03R\x13contentsRetentionMs\x12\x1a\n" +
+	"\breplicas\x182 \x01(\rR\breplicas\x12*\n" +
+	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\"\x87\x01\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
 	"\n" +
 	"active_key\x18\x03 \x01(\fR\tactiveKey\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\fR\anextKey\"\x81\x01\n" +
+	"\bnext_key\x18\x05 \x01(\fR\anextKey\"\xc5\x01\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\x02 \x01(\x03R\trotatedMs\x12#\n" +
-	"\rretired_below\x18\x03 \x01(\x04R\fretiredBelow\"\xab\x01\n" +
+	"\rretired_below\x18\x03 \x01(\x04R\fretiredBelow\x12(\n" +
+	"\x03map\x182 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x18\n" +
+	"\arefusal\x183 \x01(\tR\arefusal\"\x8f\x02\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
-	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x1aA\n" +
+	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
+	"\x06change\x182 \x01(\v2\x15.ledgerlock.MapChangeR\x06change\x123\n" +
+	"\tfirst_map\x183 \x01(\v2\x16.ledgerlock.ClusterMapR\bfirstMap\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02to\">\n" +
@@ -1269,7 +1823,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xd2\x02\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xf3\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1279,11 +1833,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x19.ledgerlock.ReplicaStatusR\breplicas\x12 \n" +
 	"\vconnections\x18\x06 \x01(\rR\vconnections\x12\x15\n" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
-	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x121\n" +
+	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
+	"\vmap_version\x182 \x01(\x04R\n" +
+	"mapVersion\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe7\x01\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x81\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -1291,7 +1847,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x12\n" +
-	"\x04last\x18\a \x01(\x04R\x04last\x124\n" +
+	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
+	"\areplica\x182 \x01(\x04R\areplica\x124\n" +
 	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
@@ -1306,50 +1863,69 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterMap)(nil),         // 0: ledgerlock.ClusterMap
-	(*NodeInfo)(nil),           // 1: ledgerlock.NodeInfo
-	(*AnchorInfo)(nil),         // 2: ledgerlock.AnchorInfo
-	(*ShardInfo)(nil),          // 3: ledgerlock.ShardInfo
-	(*Member)(nil),             // 4: ledgerlock.Member
-	(*Settings)(nil),           // 5: ledgerlock.Settings
-	(*Keyring)(nil),            // 6: ledgerlock.Keyring
-	(*ControlState)(nil),       // 7: ledgerlock.ControlState
-	(*ControlCall)(nil),        // 8: ledgerlock.ControlCall
-	(*RotateKeys)(nil),         // 9: ledgerlock.RotateKeys
-	(*ClusterStatusCall)(nil),  // 10: ledgerlock.ClusterStatusCall
-	(*NodeStatusCall)(nil),     // 11: ledgerlock.NodeStatusCall
-	(*ClusterStatus)(nil),      // 12: ledgerlock.ClusterStatus
-	(*ShardStatus)(nil),        // 13: ledgerlock.ShardStatus
-	(*NodeStatus)(nil),         // 14: ledgerlock.NodeStatus
-	(*AnchorStatus)(nil),       // 15: ledgerlock.AnchorStatus
-	(*ReplicaStatus)(nil),      // 16: ledgerlock.ReplicaStatus
-	(*ControlCall_Rotate)(nil), // 17: ledgerlock.ControlCall.Rotate
-	(*NodeFigures)(nil),        // 18: ledgerlock.NodeFigures
-	(*ReplicaFigures)(nil),     // 19: ledgerlock.ReplicaFigures
+	(*Value)(nil),              // 1: ledgerlock.Value
+	(*NodeInfo)(nil),           // 2: ledgerlock.NodeInfo
+	(*AnchorInfo)(nil),         // 3: ledgerlock.AnchorInfo
+	(*ShardInfo)(nil),          // 4: ledgerlock.ShardInfo
+	(*Origin)(nil),             // 5: ledgerlock.Origin
+	(*Member)(nil),             // 6: ledgerlock.Member
+	(*MapChange)(nil),          // 7: ledgerlock.MapChange
+	(*MapNews)(nil),            // 8: ledgerlock.MapNews
+	(*Settings)(nil),           // 9: ledgerlock.Settings
+	(*Keyring)(nil),            // 10: ledgerlock.Keyring
+	(*ControlState)(nil),       // 11: ledgerlock.ControlState
+	(*ControlCall)(nil),        // 12: ledgerlock.ControlCall
+	(*RotateKeys)(nil),         // 13: ledgerlock.RotateKeys
+	(*ClusterStatusCall)(nil),  // 14: ledgerlock.ClusterStatusCall
+	(*NodeStatusCall)(nil),     // 15: ledgerlock.NodeStatusCall
+	(*ClusterStatus)(nil),      // 16: ledgerlock.ClusterStatus
+	(*ShardStatus)(nil),        // 17: ledgerlock.ShardStatus
+	(*NodeStatus)(nil),         // 18: ledgerlock.NodeStatus
+	(*AnchorStatus)(nil),       // 19: ledgerlock.AnchorStatus
+	(*ReplicaStatus)(nil),      // 20: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
+	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
+	(*NodeFigures)(nil),        // 23: ledgerlock.NodeFigures
+	(*ReplicaFigures)(nil),     // 24: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
-	1,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
-	2,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
-	3,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
-	5,  // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
-	4,  // 4: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
-	6,  // 5: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	17, // 6: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	0,  // 7: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	14, // 8: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	13, // 9: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	15, // 10: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	16, // 11: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	18, // 12: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	19, // 13: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	6,  // 14: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
+	3,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
+	4,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
+	9,  // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
+	1,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
+	2,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
+	6,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
+	5,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
+	6,  // 8: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	1,  // 9: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
+	9,  // 10: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	2,  // 11: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
+	3,  // 12: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	4,  // 13: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	21, // 14: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	0,  // 15: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	10, // 16: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	0,  // 17: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	22, // 18: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	7,  // 19: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	0,  // 20: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	0,  // 21: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	18, // 22: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	17, // 23: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	19, // 24: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	20, // 25: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	23, // 26: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	24, // 27: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 28: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1358,13 +1934,14 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_figures_proto_init()
+	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

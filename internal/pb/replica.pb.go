@@ -32,6 +32,7 @@ type ShardState struct {
 	Keyring       *Keyring               `protobuf:"bytes,4,opt,name=keyring,proto3" json:"keyring,omitempty"`
 	Floor         []byte                 `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"` // an ID; empty if there is none
 	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"` // set, for good, by evidence of a rollback
+	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,18 +109,175 @@ func (x *ShardState) GetAlarm() string {
 	return ""
 }
 
+func (x *ShardState) GetHeir() uint32 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+// Members are a group's Raft configuration, as its log and its stores hold it.
+type Members struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the ShardInfo that the last change followed
+	Voters        []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners      []uint64               `protobuf:"varint,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Reached       bool                   `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"` // they are what that version asks for, and were before this entry
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Members) Reset() {
+	*x = Members{}
+	mi := &file_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Members) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Members) ProtoMessage() {}
+
+func (x *Members) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Members.ProtoReflect.Descriptor instead.
+func (*Members) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Members) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Members) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Members) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Members) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *Members) GetReached() bool {
+	if x != nil {
+		return x.Reached
+	}
+	return false
+}
+
+// Bequest is what a parent's store keeps about a split, for good.
+type Bequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of the entry that made it
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Values        []*Value               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // that the child starts with, in place of its parent's
+	Spent         bool                   `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`  // the child needs it no more
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Bequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Bequest) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Bequest) GetSpent() bool {
+	if x != nil {
+		return x.Spent
+	}
+	return false
+}
+
 // TransferRequest asks a replica for its log.
 type TransferRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Promise       *Promise               `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`  // the one that the log has to keep
-	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"` // the asker's store holds everything up to this index
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Promise   *Promise               `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`       // the one that the log has to keep
+	Applied   uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`      // the asker's store holds everything up to this index
+	Unhurried bool                   `protobuf:"varint,50,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // no group is short of a voter meanwhile, so the source's callers come first
+	// Set when the asker is a child that wants its range from its parent's store.
+	Heir          *ShardInfo `protobuf:"bytes,51,opt,name=heir,proto3" json:"heir,omitempty"`
+	Ready         bool       `protobuf:"varint,52,opt,name=ready,proto3" json:"ready,omitempty"` // the heir has nearly all, so the source waits a while for the split
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +289,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +302,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferRequest) GetPromise() *Promise {
@@ -161,6 +319,27 @@ func (x *TransferRequest) GetApplied() uint64 {
 	return 0
 }
 
+func (x *TransferRequest) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
+}
+
+func (x *TransferRequest) GetHeir() *ShardInfo {
+	if x != nil {
+		return x.Heir
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
 // Offer describes one cut of a replica's store and log.
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -173,13 +352,14 @@ type Offer struct {
 	TermAtApplied uint64 `protobuf:"varint,6,opt,name=term_at_applied,json=termAtApplied,proto3" json:"term_at_applied,omitempty"`
 	StoreIndex    uint64 `protobuf:"varint,7,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"` // the log starts after this entry
 	StoreTerm     uint64 `protobuf:"varint,8,opt,name=store_term,json=storeTerm,proto3" json:"store_term,omitempty"`
+	Bequest       bool   `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"` // the cut is where a child's log starts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +371,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +384,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Offer) GetTerm() uint64 {
@@ -263,6 +443,13 @@ func (x *Offer) GetStoreTerm() uint64 {
 	return 0
 }
 
+func (x *Offer) GetBequest() bool {
+	if x != nil {
+		return x.Bequest
+	}
+	return false
+}
+
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
 // then the entries after those, then the end.
 type Transfer struct {
@@ -277,7 +464,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +476,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +489,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Transfer) GetOffer() *Offer {
@@ -343,7 +530,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +542,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +555,7 @@ func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Row.ProtoReflect.Descriptor instead.
 func (*Transfer_Row) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3, 0}
+	return file_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Transfer_Row) GetKey() []byte {
@@ -390,13 +577,14 @@ type Transfer_Entry struct {
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Type          int32                  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +596,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +609,7 @@ func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Entry.ProtoReflect.Descriptor instead.
 func (*Transfer_Entry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3, 1}
+	return file_replica_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Transfer_Entry) GetIndex() uint64 {
@@ -445,12 +633,19 @@ func (x *Transfer_Entry) GetData() []byte {
 	return nil
 }
 
+func (x *Transfer_Entry) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\"\xa7\x01\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\"\xbb\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -458,10 +653,25 @@ const file_replica_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12-\n" +
 	"\akeyring\x18\x04 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\fR\x05floor\x12\x14\n" +
-	"\x05alarm\x18\x06 \x01(\tR\x05alarm\"Z\n" +
+	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x12\n" +
+	"\x04heir\x182 \x01(\rR\x04heir\"\x87\x01\n" +
+	"\aMembers\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
+	"\blearners\x18\x04 \x03(\x04R\blearners\x12\x18\n" +
+	"\areached\x18\x05 \x01(\bR\areached\"t\n" +
+	"\aBequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
+	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
+	"\x05spent\x18\x04 \x01(\bR\x05spent\"\xb9\x01\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\"\xff\x01\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
+	"\tunhurried\x182 \x01(\bR\tunhurried\x12)\n" +
+	"\x04heir\x183 \x01(\v2\x15.ledgerlock.ShardInfoR\x04heir\x12\x14\n" +
+	"\x05ready\x184 \x01(\bR\x05ready\"\x99\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +
@@ -473,7 +683,8 @@ const file_replica_proto_rawDesc = "" +
 	"\vstore_index\x18\a \x01(\x04R\n" +
 	"storeIndex\x12\x1d\n" +
 	"\n" +
-	"store_term\x18\b \x01(\x04R\tstoreTerm\"\x9f\x02\n" +
+	"store_term\x18\b \x01(\x04R\tstoreTerm\x12\x18\n" +
+	"\abequest\x182 \x01(\bR\abequest\"\xb3\x02\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
@@ -481,11 +692,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x1aE\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x1aY\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04dataB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\x05R\x04typeB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -499,28 +711,34 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_replica_proto_goTypes = []any{
 	(*ShardState)(nil),      // 0: ledgerlock.ShardState
-	(*TransferRequest)(nil), // 1: ledgerlock.TransferRequest
-	(*Offer)(nil),           // 2: ledgerlock.Offer
-	(*Transfer)(nil),        // 3: ledgerlock.Transfer
-	(*Transfer_Row)(nil),    // 4: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 5: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 6: ledgerlock.Keyring
-	(*Promise)(nil),         // 7: ledgerlock.Promise
+	(*Members)(nil),         // 1: ledgerlock.Members
+	(*Bequest)(nil),         // 2: ledgerlock.Bequest
+	(*TransferRequest)(nil), // 3: ledgerlock.TransferRequest
+	(*Offer)(nil),           // 4: ledgerlock.Offer
+	(*Transfer)(nil),        // 5: ledgerlock.Transfer
+	(*Transfer_Row)(nil),    // 6: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 7: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 8: ledgerlock.Keyring
+	(*Value)(nil),           // 9: ledgerlock.Value
+	(*Promise)(nil),         // 10: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 11: ledgerlock.ShardInfo
 }
 var file_replica_proto_depIdxs = []int32{
-	6, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	7, // 1: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	2, // 2: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	4, // 3: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	5, // 4: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	9,  // 1: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	10, // 2: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	11, // 3: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	4,  // 4: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	6,  // 5: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	7,  // 6: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -536,7 +754,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

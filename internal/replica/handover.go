@@ -13,7 +13,7 @@ const (
 )
 
 // handover moves the leadership on purpose: to the group's preferred leader, which spreads the work
-// over the nodes, or away from a node that is stopping. Calls wait meanwhile, so none is proposed twice.
+// over the nodes, or away from a replica that is leaving or stopping. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
 	retiring  bool
 	keptUp    int    // ticks for which a successor has been fit; negative after a failed handover
@@ -37,24 +37,38 @@ func (m *member) balance() {
 	successor := m.fitSuccessor()
 	if successor == 0 {
 		m.keptUp = min(m.keptUp+1, 0)
-	} else if m.keptUp++; m.keptUp >= settleTicks || m.retiring {
+	} else if m.keptUp++; m.keptUp >= settleTicks || m.mustGo() {
 		m.successor, m.ticksLeft = successor, 2*electionTicks
 	}
 }
 
+// preferred is the replica that the map would have lead.
+func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
+
+// mustGo reports whether any successor will do.
+func (m *member) mustGo() bool { return m.retiring || m.nextToGo }
+
 func (m *member) fitSuccessor() (successor uint64) {
-	preferred := m.members[0].Replica
-	if preferred == m.id && !m.retiring {
+	preferred := m.preferred()
+	if preferred == m.id && !m.mustGo() {
 		return 0
 	}
-	commit := m.raft.BasicStatus().GetCommit()
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		wanted := id == preferred || m.retiring && successor == 0
-		if id != m.id && wanted && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit && m.heardLately(id) {
+	for _, id := range m.members.Voters {
+		wanted := id == preferred || m.mustGo() && successor == 0 && (m.retiring || m.stays(id))
+		if id != m.id && wanted && m.keepsUp(id) {
 			successor = id
 		}
-	})
+	}
 	return successor
+}
+
+// keepsUp reports whether a follower has nearly all that is committed, and answers.
+func (m *member) keepsUp(follower uint64) (keepsUp bool) {
+	commit := m.raft.BasicStatus().GetCommit()
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		keepsUp = keepsUp || id == follower && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit
+	})
+	return keepsUp && m.heardLately(follower)
 }
 
 // heardLately reports whether a replica has sent anything within two heartbeats.

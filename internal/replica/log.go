@@ -29,6 +29,8 @@ type Log struct {
 	queue *host.Mailbox[*write]
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
+	// mapVersion is that of the newest record that a majority of anchors holds.
+	mapVersion atomic.Uint64
 	// Syncs times the fsyncs, and Durable each write until it is anchored too.
 	Syncs, Durable meter.Histogram
 
@@ -39,6 +41,7 @@ type Log struct {
 
 type write struct {
 	wal.Record
+	roster    *pb.Record // if set, there is nothing to write, and the node's replicas change
 	done      func(*write)
 	responses []*raftpb.Message // what Raft may say once it is durable; the replica's own
 	submitted time.Duration
@@ -62,7 +65,8 @@ func (l *Log) submit(w *write) {
 
 // Run writes until ctx ends or a write fails, starting from the record with which the node joined its anchors.
 func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
-	incarnation, promises := joined.Version.Incarnation, joined.Promises
+	incarnation, promises, mapVersion := joined.Version.Incarnation, joined.Promises, joined.MapVersion
+	l.mapVersion.Store(mapVersion)
 	var records []*wal.Record
 	for fsync := uint64(1); l.queue.Wait(ctx, host.Forever) && ctx.Err() == nil; fsync++ {
 		writes := l.queue.Take()
@@ -73,6 +77,10 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
+			if w.roster != nil {
+				promises, mapVersion = carryOver(promises, w.roster.Promises), w.roster.MapVersion
+				continue
+			}
 			w.Promise.Stamp = stamp
 			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
 			records = append(records, &w.Record)
@@ -80,7 +88,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		if err := l.wal.Write(incarnation, records); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
-		counter := anchors.Store(promises)
+		counter := anchors.Store(mapVersion, promises)
 
 		l.mu.Lock()
 		for _, w := range writes {

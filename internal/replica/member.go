@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
@@ -31,6 +32,7 @@ type event struct {
 	promisedTerm uint64
 	damaged      error
 	retire       bool
+	flush        bool // a peer waits for a checkpoint
 }
 
 // member is a replica while it takes part in Raft. All of it belongs to the replica's task.
@@ -39,6 +41,7 @@ type member struct {
 	raft    *raft.RawNode
 	machine Machine
 	state   *store.Store
+	Sizes   Sizes
 
 	writes []*write          // submitted, and not yet anchored
 	held   []*raftpb.Message // made in a term, or after a vote, that is not yet anchored
@@ -53,26 +56,31 @@ type member struct {
 	proposer
 	checkpointer
 	handover
+	membership
 }
 
 // participate takes part in Raft until ctx ends or there is a reason to leave.
 func (r *Replica) participate(ctx context.Context) (err error) {
-	m := &member{Replica: r, state: r.store.Load(), heard: map[uint64]time.Duration{}}
+	m := &member{Replica: r, state: r.store.Load(), Sizes: r.Share(), heard: map[uint64]time.Duration{}}
 	if m.machine, err = r.Machine(m.state); err != nil {
 		return err
 	}
+	if m.members, err = r.storedMembers(); err != nil {
+		return err
+	}
+	r.tail.members = &raftpb.ConfState{Voters: m.members.Voters, Learners: m.members.Learners}
 	r.applied.Store(m.state.Stored().Index)
 	m.raft, err = raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: &r.tail, Applied: r.applied.Load(), Logger: raftLogger{r.Logger},
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxEntry, MaxCommittedSizePerReady: 4 * maxEntry, MaxInflightMsgs: 512, MaxInflightBytes: maxInFlight,
 	})
 	if err != nil {
 		return err
 	}
 	r.setProblem("")
-	if r.members[0].Replica == r.id {
+	if m.preferred() == r.id {
 		_ = m.raft.Campaign() // only a pre-vote, which can't disturb a leader
 	}
 	return m.leave(ctx, m.run(ctx))
@@ -108,20 +116,20 @@ func (m *member) leave(ctx context.Context, cause error) error {
 	m.setLeader(0)
 	for {
 		for _, e := range m.inbox.Take() {
-			e.message = nil
+			e.message, e.flush = nil, false
 			cause = cmp.Or(cause, m.handle(e))
 		}
 		m.dropCalls()
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if len(m.writes) == 0 && !m.checkpointing {
+		if m.checkpointing { // even if ctx has ended, since the replica's files may be deleted next
+			m.inbox.Wait(context.Background(), host.Forever)
+		} else if len(m.writes) > 0 && ctx.Err() == nil {
+			m.inbox.Wait(ctx, host.Forever)
+		} else {
 			break
 		}
-		m.inbox.Wait(ctx, host.Forever)
 	}
-	if cause != nil {
-		return cause
+	if err := cmp.Or(ctx.Err(), cause); err != nil {
+		return err
 	}
 	return cmp.Or(m.state.Checkpoint()(), error(m.behind))
 }
@@ -140,6 +148,9 @@ func (m *member) handle(e event) error {
 	case e.promisedTerm > m.raft.BasicStatus().GetTerm():
 		// Any answer from a later term makes Raft move to it, and a follower does nothing else with this one.
 		_ = m.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &m.id, To: &m.id, Term: &e.promisedTerm, Reject: new(true)})
+	case e.flush:
+		m.deadline = 0
+		m.checkpointIfDue()
 	case e.retire:
 		m.retiring = true
 	case e.damaged != nil && m.Runtime.Elapsed() >= m.quietUntil:
@@ -158,7 +169,7 @@ func (m *member) step(message *raftpb.Message) {
 		// Raft must never restore one, since it has no data. It only answers one that the log has passed.
 		status := m.raft.BasicStatus()
 		if message.GetTerm() >= status.GetTerm() && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit() {
-			m.behind.leader = m.nodeOf(message.GetFrom())
+			m.behind.leader = pb.NodeOf(message.GetFrom())
 			return
 		}
 	}
@@ -177,7 +188,9 @@ func (m *member) tick() {
 	if m.stalled = m.Log.Waiting() > m.ElectionTimeout; !m.stalled {
 		m.raft.Tick()
 		m.balance()
+		m.reconcile()
 	}
+	m.Sizes = m.Share()
 	m.noteLeader()
 	m.checkpointIfDue()
 }
@@ -202,7 +215,7 @@ func (m *member) process(messages []*raftpb.Message) error {
 	m.probing = false
 	m.release()
 	for _, e := range apply.GetEntries() {
-		if err := m.apply(e); err != nil {
+		if err := m.applyAny(e); err != nil {
 			return err
 		}
 	}
@@ -266,7 +279,7 @@ func (m *member) release() {
 }
 
 func (m *member) send(message *raftpb.Message) {
-	m.Send(m.nodeOf(message.GetTo()), message)
+	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
 		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // ask again when the follower is back
 	}
@@ -277,12 +290,14 @@ func (m *member) noteLeader() {
 	status := m.raft.BasicStatus()
 	leads := status.RaftState == raft.StateLeader
 	switch {
+	case !leads && !m.votes(m.id) && m.Runtime.Elapsed()-m.heard[status.Lead] > m.ElectionTimeout:
+		m.setLeader(0) // it never campaigns, so Raft would name the last leader for ever
 	case !leads && !m.stalled:
-		m.setLeader(m.nodeOf(status.Lead))
+		m.setLeader(pb.NodeOf(status.Lead))
 	case m.stalled, m.appliedTerm != status.GetTerm():
 		m.setLeader(0)
 	default:
-		m.setLeader(m.nodeOf(m.id))
+		m.setLeader(pb.NodeOf(m.id))
 		m.term = status.GetTerm()
 		return
 	}

@@ -49,27 +49,20 @@ const repairPause = 200 * time.Millisecond
 // repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
 // a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
 func (r *Replica) repair(ctx context.Context, leader uint32) error {
-	self := r.nodeOf(r.id)
-	sources := []uint32{self}
-	for _, m := range slices.Backward(r.members) { // the preferred leader has enough to do
-		if m.Node != self {
-			sources = append(sources, m.Node)
-		}
-	}
-	if leader != 0 {
-		// Its own log keeps its promise, but leaves it as far behind, so that comes last.
-		sources = slices.Concat([]uint32{leader}, sources[1:], sources[:1])
-	} else {
+	self := pb.NodeOf(r.id)
+	if r.newcomer() {
+		r.setProblem("new: looking for a peer to copy")
+	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
 	}
 	for {
 		var missing []string
-		for _, node := range sources {
+		for _, node := range r.sources(leader) {
 			var err error
 			if node == self {
 				err = r.repairFromSelf()
 			} else {
-				err = r.repairFrom(ctx, node)
+				err = r.copyFrom(ctx, node)
 			}
 			if !errors.As(err, new(sourceError)) {
 				if err == nil {
@@ -93,6 +86,26 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			}
 		}
 	}
+}
+
+// sources lists the nodes to ask for a log, in order. A follower that is behind names its leader.
+func (r *Replica) sources(leader uint32) (nodes []uint32) {
+	self := pb.NodeOf(r.id)
+	if leader != 0 {
+		nodes = append(nodes, leader)
+	}
+	for _, m := range slices.Backward(r.Shard().Members) { // the preferred leader has enough to do
+		if m.Node != self && m.Node != leader {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	switch {
+	case r.newcomer():
+		return nodes
+	case leader != 0: // its own log keeps its promise, but leaves it as far behind
+		return append(nodes, self)
+	}
+	return append([]uint32{self}, nodes...)
 }
 
 func unfit(log *pb.Offer) error {

@@ -40,7 +40,12 @@ type Config struct {
 	Logger  *slog.Logger
 	Log     *Log
 	Store   store.Config
-	Sizes   Sizes // this replica's share
+	// Share is this replica's part of the node's sizes, which falls as the node gains replicas.
+	Share func() Sizes
+	// Shard is the group as the newest map has it.
+	Shard func() *pb.ShardInfo
+	// Settled is called, again and again, while this replica leads a group that is as a version of the shard asks.
+	Settled func(version uint64)
 	// ElectionTimeout is the shortest silence after which a follower campaigns.
 	ElectionTimeout time.Duration
 	// Machine opens the state machine, each time that the replica joins its group.
@@ -56,15 +61,15 @@ type Config struct {
 // Replica is one member of a group.
 type Replica struct {
 	Config
-	shard   uint32
-	id      uint64
-	members []*pb.Member
-	tail    tail
-	store   atomic.Pointer[store.Store]
+	shard uint32
+	id    uint64
+	tail  tail
+	store atomic.Pointer[store.Store]
 	// promise is the last that was anchored, and diskStamp the stamp that the disk had at the start.
 	promise   *pb.Promise
 	diskStamp *pb.Stamp
 	damage
+	copied int                  // bytes, in the last transfer
 	places map[uint64]wal.Place // where the node's log holds the entries that are not applied yet
 
 	inbox   *host.Mailbox[event]
@@ -82,11 +87,10 @@ type Replica struct {
 // Open opens a replica's store. Disk is what the node's log holds for it, or nil.
 func Open(c Config, anchored *pb.Promise, disk *wal.Record) (*Replica, error) {
 	r := &Replica{
-		Config: c, shard: anchored.Shard, id: anchored.Replica, members: anchored.Members, promise: anchored,
+		Config: c, shard: anchored.Shard, id: anchored.Replica, promise: anchored,
 		inbox: host.NewMailbox[event](c.Runtime), calls: host.NewMailbox[Call](c.Runtime),
 		problem: "starting", places: map[uint64]wal.Place{},
 	}
-	r.tail.members = anchored.Members
 	if err := r.openStore(); err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func (r *Replica) Close() {
 // Run keeps the replica in its group until ctx ends. An error means that the node must stop.
 func (r *Replica) Run(ctx context.Context) error {
 	_, _, intact := r.tail.after(r.store.Load().Stored())
-	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0
+	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer()
 	var behind behindError
 	for {
 		err := r.enter(ctx, fresh, behind.leader)
@@ -172,18 +176,9 @@ func (r *Replica) notePlaces(written *wal.Record) {
 func (r *Replica) currentPromise() *pb.Promise {
 	state, last := r.tail.end()
 	return &pb.Promise{
-		Shard: r.shard, Replica: r.id, Members: r.members,
+		Shard: r.shard, Replica: r.id, Members: r.promise.Members, Parent: r.promise.Parent,
 		Term: state.term, Vote: state.vote, Commit: state.commit, LastIndex: last.Index, LastTerm: last.Term,
 	}
-}
-
-func (r *Replica) nodeOf(replica uint64) uint32 {
-	for _, m := range r.members {
-		if m.Replica == replica {
-			return m.Node
-		}
-	}
-	return 0
 }
 
 // setProblem says why the replica is out of its group. An empty one lets it in.
@@ -206,7 +201,7 @@ func (r *Replica) put(e event) bool {
 
 // Step takes a message from the replica on another node. One that is out of its group hears nothing.
 func (r *Replica) Step(from uint32, m *raftpb.Message) {
-	if m.GetTo() == r.id && r.nodeOf(m.GetFrom()) == from {
+	if m.GetTo() == r.id && pb.NodeOf(m.GetFrom()) == from {
 		r.put(event{message: m})
 	}
 }
@@ -223,7 +218,7 @@ func (r *Replica) Status() *pb.ReplicaStatus {
 	r.door.RLock()
 	defer r.door.RUnlock()
 	return &pb.ReplicaStatus{
-		Shard: r.shard, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == r.nodeOf(r.id),
+		Shard: r.shard, Replica: r.id, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
 		Term: state.term, Applied: r.applied.Load(), Last: last.Index,
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
@@ -18,9 +17,9 @@ import (
 type tail struct {
 	mu      sync.Mutex
 	state   hardState
-	members []*pb.Member
-	base    store.Point     // the entry before the first
-	entries []*raftpb.Entry // an element is never overwritten, so slices of it can be handed out
+	members *raftpb.ConfState // as of the store's entry when the replica joined
+	base    store.Point       // the entry before the first
+	entries []*raftpb.Entry   // an element is never overwritten, so slices of it can be handed out
 }
 
 type hardState struct{ term, vote, commit uint64 }
@@ -113,16 +112,8 @@ func (t *tail) end() (hardState, store.Point) {
 
 // The rest is raft.Storage. Only the replica's task calls it, so it reads without the lock.
 
-func (t *tail) confState() *raftpb.ConfState {
-	conf := new(raftpb.ConfState)
-	for _, m := range t.members {
-		conf.Voters = append(conf.Voters, m.Replica)
-	}
-	return conf
-}
-
 func (t *tail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(t.state.term), Vote: new(t.state.vote), Commit: new(t.state.commit)}, t.confState(), nil
+	return &raftpb.HardState{Term: new(t.state.term), Vote: new(t.state.vote), Commit: new(t.state.commit)}, t.members, nil
 }
 
 func (t *tail) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -151,6 +142,6 @@ func (t *tail) LastIndex() (uint64, error)        { return lastOf(t.base, t.entr
 // Snapshot has no data. It only tells a follower that it must ask for a transfer.
 func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(t.base.Index), Term: new(t.base.Term), ConfState: t.confState(),
+		Index: new(t.base.Index), Term: new(t.base.Term), ConfState: t.members,
 	}}, nil
 }

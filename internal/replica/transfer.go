@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,9 +28,14 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
+	if request.Unhurried {
+		r.flush(ctx)
+	}
 	send := func(frame *pb.Transfer) error {
 		progress(sourcePatience)
-		conn.Send(frame)
+		if conn.Send(frame); request.Unhurried {
+			r.pace(ctx, frame)
+		}
 		return conn.Drain(ctx, 2*transferFrame)
 	}
 	snapshot, err := r.store.Load().Snapshot(request.Applied)
@@ -52,7 +56,7 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		for err == nil && len(entries) > 0 {
 			var frame pb.Transfer
 			for _, e := range entries[:fitting(entries, transferFrame)] {
-				frame.Entries = append(frame.Entries, &pb.Transfer_Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data})
+				frame.Entries = append(frame.Entries, &pb.Transfer_Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: e.Data})
 			}
 			entries, err = entries[len(frame.Entries):], send(&frame)
 		}
@@ -75,7 +79,7 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 	defer stop()
 	s := r.store.Load()
 	stored := s.Stored()
-	conn.Send(&pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
+	conn.Send(&pb.TransferRequest{Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer()})
 	var frame pb.Transfer
 	if _, err = conn.ReceiveHello(); err == nil {
 		err = conn.Receive(&frame, wire.MaxFrame)
@@ -95,7 +99,7 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 	rows, received := s.Import(), 0
 	var entries []*raftpb.Entry
 	for !frame.End {
-		r.setProblem(fmt.Sprintf("stale: copying from node %d, %d MiB so far", node, received>>20))
+		r.setProblem(fmt.Sprintf("%s: copying from node %d, %d MiB so far", r.condition(), node, received>>20))
 		progress(askerPatience)
 		frame.Reset()
 		if err := conn.Receive(&frame, wire.MaxFrame); err != nil {
@@ -108,7 +112,7 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 			return err
 		}
 		for _, e := range frame.Entries {
-			entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Data: e.Data})
+			entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
 		}
 		received += frame.SizeVT()
 	}
@@ -121,26 +125,14 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 		}
 	}
 	r.adopt(log, entries)
+	r.copied = received
 	return nil
 }
 
-var errStuck = errors.New("the transfer makes no progress")
-
 // watch closes a connection unless progress is called again within the patience that it last gave.
 func (r *Replica) watch(ctx context.Context, conn *wire.Conn) (progress func(patience int), stop func()) {
-	var deadline atomic.Int64
-	progress = func(patience int) {
-		deadline.Store(int64(r.Runtime.Elapsed() + time.Duration(patience)*r.ElectionTimeout))
-	}
+	extend, stop := wire.Watch(ctx, r.Runtime, conn, r.ElectionTimeout)
+	progress = func(patience int) { extend(time.Duration(patience) * r.ElectionTimeout) }
 	progress(offerPatience)
-	stopped := r.Runtime.NewSignal()
-	r.Runtime.Go(func() {
-		for ctx.Err() == nil && int64(r.Runtime.Elapsed()) < deadline.Load() {
-			if stopped.Wait(ctx, r.ElectionTimeout) {
-				return
-			}
-		}
-		conn.CloseWith(errStuck)
-	})
-	return progress, stopped.Notify
+	return progress, stop
 }

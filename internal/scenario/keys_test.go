@@ -44,7 +44,7 @@ func TestShardOutlivesTheControlGroupUntilItsKeysAreLongOverdue(t *testing.T) {
 	const period = 20 * time.Second
 	c := newCluster(t, func(m *pb.ClusterMap) {
 		m.Nodes = append(m.Nodes, &pb.NodeInfo{Id: 4, Name: "d", Address: "d", Anchors: m.Nodes[0].Anchors})
-		m.Shards[0].Members, m.Settings.RotateEveryMs = []*pb.Member{{Replica: 1, Node: 4}}, period.Milliseconds()
+		m.Shards[0].Members, m.Settings.RotateEveryMs = []*pb.Member{{Replica: 4, Node: 4}}, period.Milliseconds()
 	})
 	control := c.nodes[3]
 	control.kill()

@@ -64,6 +64,7 @@ func (s *sim) tap(out *machine.Pipe) {
 			s.transferRequest(at, l, decode[pb.TransferRequest](s, frame))
 		case pb.Hello_REQUESTS:
 			s.request(at, decode[pb.Request](s, frame))
+		case pb.Hello_MAP:
 		}
 	})
 	s.frames(out.Back, func(*pb.Hello) {}, func(frame []byte) {
@@ -74,7 +75,7 @@ func (s *sim) tap(out *machine.Pipe) {
 			s.transfer(at, l, decode[pb.Transfer](s, frame))
 		case pb.Hello_REQUESTS:
 			s.reply(at, decode[pb.Reply](s, frame))
-		case pb.Hello_RAFT: // only the answers to pings
+		case pb.Hello_RAFT, pb.Hello_MAP: // nothing that a promise rests on
 		}
 	})
 }

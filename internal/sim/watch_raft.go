@@ -38,7 +38,7 @@ func (s *sim) raftFrame(at scene, frame []byte) {
 	l, m := s.logs[in.Number()], new(raftpb.Message)
 	s.must(proto.Unmarshal(in.Sized(), m))
 	for in.More() {
-		m.Entries = append(m.Entries, &raftpb.Entry{Index: new(in.Number()), Term: new(in.Number()), Data: in.Sized()})
+		m.Entries = append(m.Entries, in.Entry())
 	}
 	kind, term := m.GetType(), m.GetTerm()
 	promise := at.actor.anchoredPromise(l.Id)

@@ -18,7 +18,7 @@ import (
 //	batch    checksum, length, format (4 bytes each), count, segment..., record...
 //	segment  incarnation, number
 //	record   kind (1 byte), size, pb.Promise, count, entry...
-//	entry    index, term, size, data
+//	entry    index, term, type, size, data
 //
 // Other numbers are unsigned varints. The checksum is a CRC-32C of the batch's place and all after the
 // checksum. A segment's first batch lists the older segments to replay, and carries every promise over.
@@ -52,7 +52,7 @@ type Record struct {
 func (r *Record) sizeBound() int {
 	size := 1 + 2*binary.MaxVarintLen64 + r.Promise.SizeVT()
 	for _, e := range r.Entries {
-		size += 3*binary.MaxVarintLen64 + len(e.Data)
+		size += MaxEntryHeader + len(e.Data)
 	}
 	return size
 }
@@ -92,8 +92,7 @@ func (b batch) encode(buffer []byte, at Place) ([]byte, error) {
 		out = binary.AppendUvarint(out[:len(out)+size], uint64(len(r.Entries)))
 		r.Places = make([]Place, len(r.Entries))
 		for i, e := range r.Entries {
-			out = binary.AppendUvarint(binary.AppendUvarint(out, e.GetIndex()), e.GetTerm())
-			out = binary.AppendUvarint(out, uint64(len(e.Data)))
+			out = AppendEntryHeader(out, e)
 			r.Places[i] = at.Plus(len(out))
 			out = append(out, e.Data...)
 		}
@@ -127,7 +126,7 @@ func decode(data []byte, at Place) (b batch, err error) {
 			return b, errNoBatch
 		}
 		for n := in.Number(); n > 0 && in.OK(); n-- {
-			e := &raftpb.Entry{Index: new(in.Number()), Term: new(in.Number()), Data: in.Sized()}
+			e := in.Entry()
 			r.Entries, r.Places = append(r.Entries, e), append(r.Places, at.Plus(len(data)-len(in.Rest())-len(e.Data)))
 		}
 		b.records = append(b.records, r)

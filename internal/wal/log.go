@@ -45,6 +45,9 @@ func newLog(dir host.Dir, segmentSize int) *Log {
 
 // Write makes records durable, with one fsync. After an error the log can only be closed.
 func (l *Log) Write(incarnation uint64, records []*Record) error {
+	if len(records) == 0 {
+		return nil
+	}
 	b := batch{records: records}
 	size := b.sizeBound()
 	starts := size > l.room

@@ -1,0 +1,204 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
+	"github.com/ledgerlock/ledgerlock/internal/store"
+	"github.com/ledgerlock/ledgerlock/internal/wal"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// hosting is a node's replicas. The anchored record, not the disk, says which there are:
+// one starts only once its creation is anchored, and its files go only once its deletion is.
+type hosting struct {
+	joined atomic.Bool  // its anchors
+	shares atomic.Int64 // among which its memory is divided
+
+	// These belong to the task that runs host:
+	disk     *wal.Log
+	stores   store.Config
+	replicas []*hosted
+}
+
+type hosted struct {
+	*replica.Replica
+	first *pb.Promise // names it
+	stop  context.CancelFunc
+	task  *host.Group
+}
+
+// host claims an incarnation, starts the replicas, and then follows the map.
+func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Config) error {
+	record, err := n.anchors.Join(n.ctx)
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("node has joined its anchors", "incarnation", record.Version.Incarnation, "replicas", len(record.Promises))
+	n.disk, n.stores = disk, stores
+	for _, shard := range slices.Sorted(maps.Keys(logs)) {
+		if !slices.ContainsFunc(record.Promises, logs[shard].Promise.SameReplica) {
+			disk.Drop(shard)
+		}
+	}
+	n.start(func() error { return n.log.Run(n.ctx, n.anchors, record) })
+	if err := n.startReplicas(record.Promises, logs); err != nil {
+		return err
+	}
+	clear(logs)
+	n.joined.Store(true)
+
+	for saved, anchored := n.Config.Map.Version, record.MapVersion; n.ctx.Err() == nil; n.learned.Wait(n.ctx, host.Forever) {
+		m := n.Map()
+		if m.Version > saved {
+			if err := n.saveMap(m); err != nil {
+				return err
+			}
+			saved = m.Version
+		}
+		if m.Version > anchored {
+			if err := n.reshape(m); err != nil {
+				return err
+			}
+			anchored = m.Version
+		}
+	}
+	return nil
+}
+
+// reshape deletes and creates replicas, so that they are those of a newer map.
+func (n *node) reshape(m *pb.ClusterMap) error {
+	wanted := m.FirstPromises(n.ID)
+	goes := func(h *hosted) bool { return !slices.ContainsFunc(wanted, h.first.SameReplica) }
+	for _, h := range n.replicas {
+		if goes(h) {
+			h.stop()
+			h.task.Wait()
+			h.Close()
+		}
+	}
+	if !n.log.Reshape(n.ctx, m.Version, wanted) {
+		return nil
+	}
+	for _, h := range n.replicas {
+		if g := n.group(h.first.Shard); goes(h) {
+			n.Logger.Info("deleted a replica", "shard", g.Id)
+			g.replica.Store(nil)
+			n.disk.Drop(g.Id)
+		}
+	}
+	n.replicas = slices.DeleteFunc(n.replicas, goes)
+	if m.Node(n.ID) == nil {
+		n.Logger.Warn("this node has been removed from the cluster, and can be switched off")
+	}
+	if err := n.startReplicas(wanted, nil); err != nil {
+		return err
+	}
+	return n.disk.Collect()
+}
+
+// startReplicas starts those that don't run yet, and discards the stores of all others.
+func (n *node) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record) error {
+	if err := n.discardStores(promises); err != nil {
+		return fmt.Errorf("cannot delete a replica's store: %w", err)
+	}
+	// The control group needs next to nothing.
+	n.shares.Store(int64(max(len(slices.DeleteFunc(slices.Clone(promises), func(p *pb.Promise) bool { return p.Shard == control.Group })), 1)))
+	running := len(n.replicas)
+	for _, promise := range promises {
+		if g := n.groupFor(promise); g.replica.Load() == nil {
+			r, err := n.open(g, promise, logs[promise.Shard])
+			if err != nil {
+				return err
+			}
+			n.replicas = append(n.replicas, &hosted{Replica: r, first: promise, task: host.NewGroup(n.Runtime)})
+			g.replica.Store(r)
+		}
+	}
+	for _, h := range n.replicas[running:] { // only now, since every store must have pinned its segments first
+		n.run(h)
+	}
+	return nil
+}
+
+func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Replica, error) {
+	stores := n.stores
+	stores.Dir, stores.Logger, stores.Log = n.StoreFS.PathJoin(n.StoreDir, storeName(promise)), n.Logger.With("shard", g.Id), n.disk.Pins(g.Id)
+	return replica.Open(replica.Config{
+		Runtime: n.Runtime, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Store: stores,
+		Share: n.share, Shard: g.Info, Settled: g.reportSettled,
+		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
+	}, promise, log)
+}
+
+func (n *node) run(h *hosted) {
+	ctx, stop := context.WithCancel(n.ctx)
+	h.stop = stop
+	h.task.Go(func() {
+		if err := h.Run(ctx); err != nil {
+			n.stop(err)
+		}
+	})
+	if h.first.Shard == control.Group {
+		h.task.Go(func() { n.scheduler.Run(ctx) })
+		h.task.Go(func() { n.steer(ctx) })
+	}
+}
+
+func (n *node) share() replica.Sizes {
+	shares := int(n.shares.Load())
+	return replica.Sizes{Checkpoint: n.Sizes.Checkpoint / shares, Keep: n.Sizes.Keep / shares}
+}
+
+func (n *node) dialTransfer(id uint32) (*wire.Conn, func(), error) {
+	if p := n.peer(id); p != nil {
+		return p.dial(pb.Hello_TRANSFER)
+	}
+	return nil, nil, errors.New("this node's map lacks it")
+}
+
+// storeName is the directory of a replica's store. A node that gets a shard a second time starts a new one.
+func storeName(p *pb.Promise) string {
+	if added := p.Replica / pb.ReplicaID(1, 0); added > 0 {
+		return fmt.Sprintf("shard-%d-v%d", p.Shard, added)
+	}
+	return fmt.Sprint("shard-", p.Shard)
+}
+
+// discardStores deletes the stores that no promise is about, as after a crash or on a restored disk.
+func (n *node) discardStores(promises []*pb.Promise) error {
+	names, err := n.StoreFS.List(n.StoreDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		stem, _, _ := strings.Cut(name, ".")
+		if strings.HasPrefix(name, "shard-") && !slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }) {
+			err = errors.Join(err, n.StoreFS.RemoveAll(n.StoreFS.PathJoin(n.StoreDir, name)))
+		}
+	}
+	return err
+}
+
+// awaitReplicas returns once they have all stopped.
+func (n *node) awaitReplicas() {
+	for _, h := range n.replicas {
+		h.task.Wait()
+	}
+}
+
+func (n *node) closeReplicas() {
+	for _, h := range n.replicas {
+		h.Close()
+	}
+}
