@@ -119,13 +119,9 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence:
 		allowed, act = who.CanRead(request.Object), "read"
-	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys:
+	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap:
 		allowed = who.Role == pki.Admin
-	case *pb.Request_ChangeMap:
-		allowed = who.Role == pki.Admin
-	case *pb.Request_Split:
-		allowed = who.Role == pki.Node
-	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe:
+	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")
