@@ -119,11 +119,12 @@ type checker struct {
 	calms   []Event
 	retired []Event // by rising Key; no later one has an earlier End
 	keys    map[shardKey]*keySpan
+	latest  map[uint64]LatestCommit // by key generation
 }
 
 func newChecker(o Options) *checker {
 	return &checker{
-		Options: o, keys: map[shardKey]*keySpan{},
+		Options: o, keys: map[shardKey]*keySpan{}, latest: map[uint64]LatestCommit{},
 		report: Report{Outcomes: map[Outcome]int{}, Broken: map[Rule]int{}},
 	}
 }

@@ -50,9 +50,7 @@ func (c *checker) order(events []*Event, chain []link) {
 		case c.before(e.End, earliest.Start):
 			c.broke(Linearized, "a version was seen, and a later call found the head below it", e, earliest)
 		case e.Kind == Receipt:
-			if r := c.retirement(e.Key); r != nil && c.before(r.End, earliest.Start) {
-				c.broke(ActiveKey, "a version committed after its key generation was reported retired", e, r, earliest)
-			}
+			c.retiredBefore(e, earliest)
 		}
 	}
 	for _, l := range chain {
