@@ -29,7 +29,7 @@ func rootCommand() *cobra.Command {
 		Use: "ledgerlock-faults", Short: "Break Ledgerlock under load, and check that it kept its promises",
 		SilenceUsage: true,
 	}
-	root.AddCommand(runCommand(), loadCommand(), checkCommand(), &cobra.Command{
+	root.AddCommand(runCommand(), loadCommand(), checkCommand(), drillCommand(), &cobra.Command{
 		Use: "fleet", Hidden: true, Args: cobra.NoArgs, // run starts its appliances with this
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return faults.ServeFleet(cmd.Context(), os.Stdin, os.Stdout)

@@ -124,14 +124,22 @@ func replaceDir(from, to string) error {
 
 // restore goes back to the saved snapshot. If there is none, and now and then anyway, it saves one.
 func (a *appliance) restore(r *rand.Rand) error {
-	return a.reboot(r, func() (err error) {
+	return a.reboot(r, func() error {
 		if a.saved == nil || r.IntN(4) == 0 {
-			a.saved, err = a.snapshot(".saved")
-			return err
+			return a.saveDisk()
 		}
-		a.memory = a.saved.copy()
-		return replaceDir(a.saved.dir, a.dir)
+		return a.restoreDisk()
 	})
+}
+
+func (a *appliance) saveDisk() (err error) {
+	a.saved, err = a.snapshot(".saved")
+	return err
+}
+
+func (a *appliance) restoreDisk() error {
+	a.memory = a.saved.copy()
+	return replaceDir(a.saved.dir, a.dir)
 }
 
 // clone runs a copy of the appliance beside it for a while.

@@ -21,10 +21,15 @@ type timeline struct {
 	spans []span
 	// findings are each client's Opens and reads of old versions, in order.
 	findings map[uint32][]check.Event
+	shards   map[uint32]uint32 // of each client's last verdict
+}
+
+func newTimeline() *timeline {
+	return &timeline{findings: map[uint32][]check.Event{}, shards: map[uint32]uint32{}}
 }
 
 func readTimeline(records []string) (*timeline, error) {
-	t := &timeline{findings: map[uint32][]check.Event{}}
+	t := newTimeline()
 	offered := map[[16]byte]int64{}
 	return t, check.Scan(records, func(e check.Event) {
 		start, open := offered[e.ID]
@@ -35,6 +40,7 @@ func readTimeline(records []string) (*timeline, error) {
 			offered[e.ID] = e.Start
 		case e.IsVerdict() && open:
 			t.spans = append(t.spans, span{e.Client, e.Kind == check.Closure, start, e.End})
+			t.shards[e.Client] = e.Shard
 			delete(offered, e.ID)
 		}
 		if e.Op == check.Learn || e.Op == check.Open && e.Outcome == check.Answered {
@@ -58,68 +64,76 @@ func (r *run) figure(label string, compute func(*timeline) string) {
 	}
 }
 
-// latency is about the verdicts that came between two times.
 func (r *run) latency(label string, from, to int64, g group) {
-	r.figure(label, func(t *timeline) string {
-		var waits []int64
-		closed := 0
-		for _, s := range t.spans {
-			if g(s.client) && s.end >= from && s.end < to {
-				if waits = append(waits, s.end-s.start); s.closed {
-					closed++
-				}
+	r.figure(label, func(t *timeline) string { return t.latency(from, to, g) })
+}
+
+func (r *run) doubts(label string, at int64, g group) {
+	r.figure("time to a verdict "+label, func(t *timeline) string { return t.doubts(at, g) })
+}
+
+func (r *run) learning(from, to int64, g group) {
+	r.figure("time to learn what committed", func(t *timeline) string { return t.learning(from, to, g) })
+}
+
+func (r *run) fences(label string, g group) {
+	r.figure("fence advances of "+label, func(t *timeline) string { return t.fences(g) })
+}
+
+// latency is about the verdicts that came between two times.
+func (t *timeline) latency(from, to int64, g group) string {
+	var waits []int64
+	closed := 0
+	for _, s := range t.spans {
+		if s.end >= from && s.end < to && g(s.client) {
+			if waits = append(waits, s.end-s.start); s.closed {
+				closed++
 			}
 		}
-		return fmt.Sprintf("%.0f verdicts/s, %d closed, %s", float64(len(waits))/time.Duration(to-from).Seconds(), closed, percentiles(waits))
-	})
+	}
+	return fmt.Sprintf("%.0f verdicts/s, %d closed, %s", float64(len(waits))/time.Duration(to-from).Seconds(), closed, percentiles(waits))
 }
 
 // doubts is about the IDs that had no verdict at a time.
-func (r *run) doubts(label string, at int64, g group) {
-	r.figure("time to a verdict "+label, func(t *timeline) string {
-		var waits []int64
-		for _, s := range t.spans {
-			if g(s.client) && s.start < at && s.end > at {
-				waits = append(waits, s.end-at)
-			}
+func (t *timeline) doubts(at int64, g group) string {
+	var waits []int64
+	for _, s := range t.spans {
+		if s.start < at && s.end > at && g(s.client) {
+			waits = append(waits, s.end-at)
 		}
-		return fmt.Sprintf("%d in doubt, %s", len(waits), percentiles(waits))
-	})
+	}
+	return fmt.Sprintf("%d in doubt, %s", len(waits), percentiles(waits))
 }
 
 // learning is how long clients took to open a session, and to read what had committed without them.
-func (r *run) learning(from, to int64, g group) {
-	r.figure("time to learn what committed", func(t *timeline) string {
-		var waits []int64
-		found := 0
-		for client, events := range t.findings {
-			events = slices.DeleteFunc(slices.Clone(events), func(e check.Event) bool { return e.End < from || e.Start > to })
-			if g(client) && len(events) > 0 {
-				last := events[len(events)-1]
-				if waits = append(waits, last.End-from); last.Op == check.Learn {
-					found++
-				}
+func (t *timeline) learning(from, to int64, g group) string {
+	var waits []int64
+	found := 0
+	for client, events := range t.findings {
+		events = slices.DeleteFunc(slices.Clone(events), func(e check.Event) bool { return e.End < from || e.Start > to })
+		if g(client) && len(events) > 0 {
+			last := events[len(events)-1]
+			if waits = append(waits, last.End-from); last.Op == check.Learn {
+				found++
 			}
 		}
-		return fmt.Sprintf("%d clients, of which %d found their lost commit, %s", len(waits), found, percentiles(waits))
-	})
+	}
+	return fmt.Sprintf("%d clients, of which %d read commits that they had lost, %s", len(waits), found, percentiles(waits))
 }
 
 // fences is how far the fences moved after the clients' first sessions.
-func (r *run) fences(label string, g group) {
-	r.figure("fence advances of "+label, func(t *timeline) string {
-		var total, most uint64
-		for client, events := range t.findings {
-			var moved uint64
-			for _, e := range events {
-				if g(client) && e.Op == check.Open {
-					moved = e.Writer - events[0].Writer
-				}
+func (t *timeline) fences(g group) string {
+	var total, most uint64
+	for client, events := range t.findings {
+		var moved uint64
+		for _, e := range events {
+			if g(client) && e.Op == check.Open {
+				moved = e.Writer - events[0].Writer
 			}
-			total, most = total+moved, max(most, moved)
 		}
-		return fmt.Sprintf("%d in all, at most %d on one object", total, most)
-	})
+		total, most = total+moved, max(most, moved)
+	}
+	return fmt.Sprintf("%d in all, at most %d on one object", total, most)
 }
 
 func percentiles(waits []int64) string {

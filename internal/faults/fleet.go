@@ -141,11 +141,7 @@ func (f *fleet) pace() {
 		}
 		next = next.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 		for range 8 { // if this many are busy, the arrival is dropped, and the rate achieved shows it
-			if a := f.appliances[random.IntN(len(f.appliances))]; a.busy.TryLock() {
-				f.tasks.Go(func() {
-					defer a.busy.Unlock()
-					a.work()
-				})
+			if f.appliances[random.IntN(len(f.appliances))].tryWork() {
 				break
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"time"
@@ -83,26 +82,13 @@ func (f *fleet) obey(o order) {
 	if !f.Victims {
 		return
 	}
-	for _, a := range f.appliances {
-		switch l := a.process.Load().link; o.Do {
-		case doubt:
-			// Half lose only the reply. The others' requests are held too.
-			l.set(weather{Cut: a.number%2 == 0}, weather{Cut: true})
-			if a.busy.TryLock() {
-				f.tasks.Go(func() {
-					defer a.busy.Unlock()
-					a.work()
-				})
-			}
-		case reconnect:
-			l.heal(true)
-		case loseIntent:
-			f.tasks.Go(func() {
-				if err := a.reboot(rand.New(rand.NewPCG(f.Seed, uint64(a.number))), a.loseIntent); err != nil {
-					f.fail(err)
-				}
-			})
-		}
+	switch o.Do {
+	case doubt:
+		f.hit(everyone, (*appliance).cutOff)
+	case reconnect:
+		f.hit(everyone, (*appliance).reconnect)
+	case loseIntent:
+		f.hit(everyone, (*appliance).restartWithoutIntent)
 	}
 }
 

@@ -296,7 +296,7 @@ func rotationStorm(r *run) {
 func intentStorm(r *run) {
 	r.quiet(r.Duration / 2)
 	r.tell(order{Do: doubt})
-	r.wait(200 * time.Millisecond)
+	r.wait(doubtTime)
 	lost := r.inject("clients lost their intent", r.victims)
 	r.tell(order{Do: loseIntent})
 	r.admin.calm(lost)

@@ -1,0 +1,89 @@
+#!/usr/bin/env bash
+# Usage: drill.sh prepare DIR HOSTS APPLIANCES RATE [SETTING...]
+#        drill.sh play    DIR START LINE WORK RESULTS [flags]
+#        drill.sh report  DIR START [flags] DIGEST...
+#
+# Runs a fleet and its faults on many machines. docs/scale.md has the steps.
+#
+# HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet".
+# It needs 12 nodes or more, anchors in threes, and one admin. DIR holds ledgerlock and ledgerlock-faults.
+# "prepare" adds a new cluster and the timetable, DIR/steps, which may be edited. Copy DIR to every machine.
+# "play" is the part of the machine on line LINE of HOSTS, with the load beginning at START, in RFC 3339.
+# It keeps its data in WORK and its digest in RESULTS. The flags go to "ledgerlock-faults drill".
+set -euo pipefail
+
+usage() {
+	sed -n '2,/^set/s/^# \?//p' "$0" >&2
+	exit 2
+}
+
+# timetable picks its victims from the map, so that each fault but one hits at most one replica of a shard.
+timetable() {
+	jq --raw-output '
+		def names: map("node-\(.)") | join(",");
+		[.shards[] | [.members[].node]] as $groups
+		| $groups[-1] as $refusing
+		| def apart($taken): reduce (.nodes[].id | select(IN($taken[]) | not)) as $node ([];
+			. as $chosen | if length < 3 and all($groups[]; (index($node) | not) or all(.[]; IN($chosen[]) | not))
+			then . + [$node] else . end);
+		apart($refusing) as $restored
+		| apart($refusing + $restored) as $unpowered
+		| (([.nodes[].id] - $refusing - $restored - $unpowered)[-1:]) as $destroyed
+		| "20s:measure",
+		  "100s:save:\($restored + $refusing | names),anchor-1", "105s:save-appliances",
+		  "115s:cut", "235s:heal",
+		  "255s:rotate", "265s:emergency",
+		  "275s:lose-intent", "285s:restore-appliances", "295s:clone-appliances",
+		  "305s:restore:\($restored | names),anchor-1",
+		  "330s:restore-shard:\($refusing | names)", "355s:return:\($refusing | names)",
+		  "385s:partition", "425s:partition-ends",
+		  "455s:power-cut:\($unpowered | names)",
+		  "485s:destroy:\($destroyed | names)", "500s:replace:\($destroyed | names)",
+		  "620s:end"' "$1"
+}
+
+prepare() {
+	(($# >= 3)) || usage
+	"$(dirname "$0")/topology.sh" "$1" 'rotate_every = "1m"' "${@:4}" >"$dir/topology.toml"
+	"$dir/ledgerlock" init --dir "$dir/cluster" --topology "$dir/topology.toml" >/dev/null
+	tr -d '\r' <"$1" >"$dir/hosts"
+	echo "--appliances $2 --rate $3" >"$dir/size"
+	timetable "$dir/cluster/node-1/cluster.json" | tee "$dir/steps"
+}
+
+drill() {
+	local size
+	read -ra size <"$dir/size"
+	exec "$dir/ledgerlock-faults" drill "${size[@]}" --steps "$(<"$dir/steps")" --start "$@"
+}
+
+play() {
+	(($# >= 4)) || usage
+	local start=$1 line=$2 work=$3 results=$4 role number
+	shift 4
+	read -r role number < <(awk -v line="$line" '{ seen[$1]++ } NR == line { print $1, seen[$1] }' "$dir/hosts") || true
+	mkdir -p "$work" "$results"
+	case $role in
+	node | anchor)
+		[[ -d $work/$role-$number ]] || { cp -a "$dir/cluster/$role-$number" "$work" && sync --file-system "$work"; }
+		drill "$start" serve "$work/$role-$number" --binary "$dir/ledgerlock" "$@"
+		;;
+	admin) drill "$start" admin "$dir/cluster/admin.toml" "$work" "$results/admin.digest" "$@" ;;
+	fleet)
+		drill "$start" fleet "$dir/cluster/admin.toml" "$work" "$results/fleet-$number.digest" \
+			--part "$number/$(grep -c ^fleet "$dir/hosts")" "$@"
+		;;
+	*)
+		echo "line $line of $dir/hosts names no machine" >&2
+		exit 2
+		;;
+	esac
+}
+
+(($# >= 3)) || usage
+dir=$2
+case $1 in
+prepare | play) "$1" "${@:3}" ;;
+report) drill "$3" report "${@:4}" ;;
+*) usage ;;
+esac

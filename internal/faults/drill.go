@@ -1,0 +1,184 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Drill is a timetable of faults for a cluster and a fleet on many machines. Every machine is given
+// all of it at its start, and plays its own part by its own clock: nothing directs it afterwards.
+type Drill struct {
+	Start time.Time
+	Steps []Step
+	// Appliances and Rate, in commits a second, are those of the whole fleet.
+	Appliances int
+	Rate       float64
+	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
+	Bound, Skew time.Duration
+}
+
+// Step is one line of a drill's timetable.
+type Step struct {
+	At       time.Duration // after the start
+	Act      string
+	Machines []string // the nodes and anchors that it is about
+}
+
+// act is a kind of step.
+type act struct {
+	about string
+	// victims are the appliances that it is about, if any, and storm what it does to them.
+	victims func(*Drill) group
+	storm   func(*fleet, group)
+	forgets bool // the victims must find out what committed
+	// onMachines acts need names. Those with a disk are done by the named machines themselves.
+	onMachines bool
+	disk       func(*machine, context.Context) error
+	needs      string // an act that must have come before, on the same machines
+	harmless   bool   // calls may not wait because of it
+}
+
+// The acts that a part refers to by name.
+const (
+	actRotate, actEmergency = "rotate", "emergency"
+	actCut, actHeal         = "cut", "heal"
+	actPartitionEnds        = "partition-ends"
+	actRestoreShard         = "restore-shard"
+	actEnd                  = "end"
+)
+
+var acts = map[string]act{
+	"measure":    {about: "starts a new line of figures", harmless: true},
+	actRotate:    {about: "the admin rotates the keys", harmless: true},
+	actEmergency: {about: "the admin rotates them in an emergency", harmless: true},
+	actCut:       {about: "the first fifth of the appliances are cut off, each in doubt", victims: firstFifth, storm: toEach((*appliance).cutOff)},
+	actHeal:      {about: "their links heal, and their connections stay dead", victims: firstFifth, storm: toEach((*appliance).reconnect), needs: actCut},
+	"lose-intent": {
+		about: "2% lose their state directories, each in doubt", victims: oneIn(50, 1), forgets: true,
+		storm: inDoubt((*appliance).restartWithoutIntent),
+	},
+	"save-appliances": {
+		about: "another 2% restart, and their disks are copied", victims: oneIn(50, 2),
+		storm: toEach(func(a *appliance) error { return a.reboot(a.dice(), a.saveDisk) }),
+	},
+	"restore-appliances": {
+		about: "those go back to the copies, each in doubt", victims: oneIn(50, 2), forgets: true, needs: "save-appliances",
+		storm: inDoubt((*appliance).restartRestored),
+	},
+	"clone-appliances": {
+		about: "another 0.2% get a copy that competes with them for up to a second", victims: oneIn(500, 3),
+		storm: inDoubt(func(a *appliance) error { return a.clone(a.dice()) }),
+	},
+	"save":          {about: "the machines' data directories are copied while they run", onMachines: true, disk: (*machine).save, harmless: true},
+	"restore":       {about: "they are killed, and go back to the copies", onMachines: true, disk: (*machine).restore, needs: "save"},
+	actRestoreShard: {about: "the same, for all nodes of one shard: it must refuse until the next step, and no other may", onMachines: true, disk: (*machine).restore, needs: "save"},
+	"return":        {about: "they are killed, and get back the disks that the restore took out", onMachines: true, disk: (*machine).putBack, needs: actRestoreShard},
+
+	"partition":      {about: "you cut off the machines of the first fifth of the appliances", victims: firstFifth},
+	actPartitionEnds: {about: "you end that", victims: firstFifth, needs: "partition"},
+	"power-cut":      {about: "you cut the machines' power, and start them again", onMachines: true},
+	"destroy":        {about: "you destroy them", onMachines: true},
+	"replace":        {about: "you start new ones from the same folders, with no data", onMachines: true, needs: "destroy"},
+	actEnd:           {about: "the load stops, and the audit begins"},
+}
+
+// Acts describes the kinds of step, one a line.
+func Acts() string {
+	var b strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(acts)) {
+		fmt.Fprintf(&b, "  %-19s %s\n", name, acts[name].about)
+	}
+	return b.String()
+}
+
+func firstFifth(d *Drill) group { return func(n uint32) bool { return int(n) < d.Appliances/5 } }
+
+func oneIn(many, which uint32) func(*Drill) group {
+	return func(*Drill) group { return func(n uint32) bool { return n%many == which } }
+}
+
+func toEach(do func(*appliance) error) func(*fleet, group) {
+	return func(f *fleet, g group) { f.hit(g, do) }
+}
+
+// inDoubt lets a fault find a request under way. The fault comes doubtTime after its step.
+func inDoubt(do func(*appliance) error) func(*fleet, group) {
+	return func(f *fleet, g group) {
+		f.hit(g, (*appliance).cutOff)
+		sleep(f.ctx, doubtTime)
+		f.hit(g, do)
+	}
+}
+
+// ParseSteps reads a timetable such as "30s:save:node-1,anchor-2 1m:rotate 2m:end".
+func ParseSteps(text string) (steps []Step, _ error) {
+	for _, word := range strings.Fields(text) {
+		s, err := parseStep(word, steps)
+		if err != nil {
+			return nil, fmt.Errorf("the step %q: %w", word, err)
+		}
+		steps = append(steps, s)
+	}
+	if i := slices.IndexFunc(steps, func(s Step) bool { return s.Act == actEnd }); i < 0 || i != len(steps)-1 {
+		return nil, fmt.Errorf("the last step, and no other, must be %q", actEnd)
+	}
+	return steps, nil
+}
+
+func parseStep(word string, earlier []Step) (s Step, err error) {
+	at, rest, _ := strings.Cut(word, ":")
+	var names string
+	s.Act, names, _ = strings.Cut(rest, ":")
+	s.Machines = strings.FieldsFunc(names, func(r rune) bool { return r == ',' })
+	a, known := acts[s.Act]
+	switch s.At, err = time.ParseDuration(at); {
+	case err != nil || !known:
+		return s, errors.New("it is not TIME:ACT or TIME:ACT:MACHINE,... with an act that --help lists")
+	case s.At < 0 || len(earlier) > 0 && s.At <= earlier[len(earlier)-1].At:
+		return s, errors.New("it is not after the one before")
+	case a.onMachines && len(s.Machines) == 0:
+		return s, errors.New("it names no machine")
+	case !a.onMachines && len(s.Machines) > 0:
+		return s, errors.New("the act is not about machines")
+	}
+	var prepared []string
+	met := a.needs == ""
+	for _, e := range earlier {
+		if e.Act == a.needs {
+			met, prepared = true, append(prepared, e.Machines...)
+		}
+	}
+	if !met || a.needs != "" && slices.ContainsFunc(s.Machines, func(m string) bool { return !slices.Contains(prepared, m) }) {
+		return s, fmt.Errorf("it needs an earlier %q of the same", a.needs)
+	}
+	return s, nil
+}
+
+func (s Step) String() string {
+	return strings.TrimSpace(fmt.Sprintf("%.0fs %s %s", s.At.Seconds(), s.Act, strings.Join(s.Machines, ",")))
+}
+
+func (d *Drill) time(s Step) int64 { return d.Start.Add(s.At).UnixNano() }
+
+// follow does each step at its time. It skips those that were due before it began.
+func (d *Drill) follow(ctx context.Context, do func(Step) error) error {
+	began := time.Now()
+	for _, s := range d.Steps {
+		at := d.Start.Add(s.At)
+		if at.Before(began) {
+			continue
+		}
+		if !sleep(ctx, time.Until(at)) {
+			return context.Cause(ctx)
+		}
+		if err := do(s); err != nil {
+			return fmt.Errorf("%v: %w", s, err)
+		}
+	}
+	return nil
+}
