@@ -2,63 +2,151 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
 func enrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "enroll NAME [--write PREFIX]... [--read PREFIX]... --out FILE",
-		Short: "Write a client's profile",
-		Long: `Write the self-contained profile of a new client. It needs the admin's profile, and no running cluster.
+		Use:   "enroll {NAME | --list FILE} [--write PREFIX]... [--read PREFIX]... --out PATH",
+		Short: "Write a client's profile, or a whole fleet's",
+		Long: `Write the profile of a new client. It needs the admin's profile, and no running cluster.
+With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
 A prefix is plain text: fleet/a1 also covers fleet/a10, so end it with a separator.
-The empty prefix covers every object.`,
-		Args: arguments("NAME"),
+The empty prefix covers every object. In prefixes and paths, {name} stands for the client's name.
+
+With --request the private key stays on the client's machine. See: ledgerlock request --help`,
+		Example: `  ledgerlock enroll a17 --write fleet/a17/ --read shared/ --out a17.toml
+  ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --out profiles
+  ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --request 'requests/{name}.csr' --out profiles`,
 	}
-	f := addClientFlags(cmd)
-	write := cmd.Flags().StringArray("write", nil, "it may write and read the objects under this `prefix`")
-	read := cmd.Flags().StringArray("read", nil, "it may read the objects under this `prefix`")
-	out := cmd.Flags().String("out", "", "the profile's `file`")
+	f, list, lifetime := addClientFlags(cmd), addListFlags(cmd), addLifetimeFlag(cmd)
+	var e deploy.Enrolment
+	cmd.Flags().StringArrayVar(&e.Write, "write", nil, "it may write and read the objects under this `prefix`")
+	cmd.Flags().StringArrayVar(&e.Read, "read", nil, "it may read the objects under this `prefix`")
+	cmd.Flags().StringVar(&e.Request, "request", "", "certify the key in the certificate request in this `file`")
+	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
+	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsOneRequired("write", "read")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		admin, err := f.loadProfile()
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		switch given := cmd.Flags().Changed; {
+		case *out == "" || e.KeyFile == "" || given("request") && e.Request == "":
+			return usageErrorf("a path is empty")
+		case given("key-file") && e.Request == "":
+			return usageErrorf("--key-file goes with --request")
+		case list.path != "" && e.Request != "" && !strings.Contains(e.Request, deploy.NamePlace):
+			return usageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", deploy.NamePlace)
+		}
+		if e.Admin, err = f.loadProfile(); err != nil {
+			return err
+		}
+		names, err := list.names(cmd, args)
 		if err != nil {
 			return err
 		}
-		client, err := deploy.Enroll(admin, args[0], *read, *write)
+		e.Expires = lifetime.end()
+		secrecy := map[bool]string{true: "a private key", false: "no private key"}[e.Request == ""]
+		if list.path == "" {
+			if err := e.Save(names[0], *out); err != nil {
+				return err
+			}
+			return f.print(cmd, map[string]any{"name": names[0], "profile": *out},
+				fmt.Sprintf("Wrote the profile of %s to %s. It holds %s.", quote(names[0]), quote(*out), secrecy))
+		}
+		written, took, err := showProgress(cmd, func(p *deploy.Progress) error { return e.SaveAll(cmd.Context(), names, *out, p) })
 		if err != nil {
 			return err
 		}
-		if err := saveProfile(*out, client); err != nil {
-			return err
-		}
-		if f.json {
-			return printJSON(cmd, map[string]any{"name": args[0], "profile": *out})
-		}
-		return printLine(cmd, "Wrote the profile of %s to %s. It holds a private key.", quote(args[0]), quote(*out))
+		kept := len(names) - written
+		return f.print(cmd, map[string]any{"directory": *out, "written": written, "kept": kept, "seconds": took.Seconds()},
+			fmt.Sprintf("Wrote %d profiles to %s in %s, and kept %d that were there. Each holds %s.", written, quote(*out), took, kept, secrecy))
 	}
 	return cmd
 }
 
-// saveProfile writes a file that only its owner can read. It never replaces the CA's key, which may be the only copy.
-func saveProfile(path string, p *ledgerlock.Profile) error {
-	if info, err := os.Lstat(path); path == "" || err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file", quote(path))
+const defaultKeyFile = "key.pem"
+
+func requestCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "request NAME [--key-file FILE]",
+		Short: "Print a certificate request, on a client's own machine",
+		Long: `Print a certificate request for the private key in FILE, which is made if it is missing.
+An admin turns the request into a profile that holds no secret, with enroll --request.`,
+		Example: "  ledgerlock request a17 > a17.csr",
+		Args:    arguments("NAME"),
 	}
-	if old, err := ledgerlock.LoadProfile(path); err == nil && old.CAKey != nil {
-		return fmt.Errorf("%s holds a CA's key, and is not replaced", quote(path))
-	}
-	dir, err := host.OpenDir(filepath.Dir(path))
-	if err != nil {
+	keyFile := cmd.Flags().String("key-file", defaultKeyFile, "the private key's `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		request, made, err := deploy.Request(args[0], *keyFile)
+		if err != nil {
+			return err
+		}
+		if made {
+			note(cmd, "made a private key in %s", quote(*keyFile))
+		}
+		_, err = cmd.OutOrStdout().Write(request)
 		return err
 	}
-	return host.WriteFile(dir, filepath.Base(path), p.Marshal())
+	return cmd
+}
+
+// listFlags let a command take a list of clients in place of one NAME.
+type listFlags struct{ path, column string }
+
+func addListFlags(cmd *cobra.Command) *listFlags {
+	f := new(listFlags)
+	cmd.Flags().StringVar(&f.path, "list", "", "a `file` with one name a line, in place of NAME (- is standard input)")
+	cmd.Flags().StringVar(&f.column, "column", "", "the list is a table (CSV or TSV), and the names have this `heading`")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case f.path != "":
+			return arguments()(cmd, args)
+		case f.column != "":
+			return usageErrorf("--column goes with --list")
+		}
+		return arguments("NAME")(cmd, args)
+	}
+	return f
+}
+
+func (f *listFlags) names(cmd *cobra.Command, args []string) ([]string, error) {
+	if f.path == "" {
+		return args, deploy.CheckName(args[0])
+	}
+	data, err := readInput(cmd, f.path, deploy.MaxList)
+	if err != nil {
+		return nil, err
+	}
+	names, repeated, err := deploy.ParseNames(data, f.column)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", quote(f.path), err)
+	}
+	if repeated > 0 {
+		note(cmd, "%d lines repeat an earlier name", repeated)
+	}
+	return names, nil
+}
+
+// showProgress runs a job, and tells every second how far it is.
+func showProgress(cmd *cobra.Command, job func(*deploy.Progress) error) (written int, took time.Duration, err error) {
+	var p deploy.Progress
+	start, ticks, done := time.Now(), time.Tick(time.Second), make(chan error)
+	go func() { done <- job(&p) }()
+	for {
+		select {
+		case <-ticks:
+			note(cmd, "of %d: %d checked, %d written", p.Total.Load(), p.Checked.Load(), p.Written.Load())
+		case err := <-done:
+			if written = int(p.Written.Load()); err != nil {
+				err = fmt.Errorf("%w (%d of %d written)", err, written, p.Total.Load())
+			}
+			return written, time.Since(start).Round(time.Millisecond), err
+		}
+	}
 }

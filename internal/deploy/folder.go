@@ -1,12 +1,14 @@
 package deploy
 
 import (
+	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,7 +27,7 @@ const (
 	CAFile       = "ca.pem"
 )
 
-// A machine's folder. Only what is under DataDir ever changes while it runs.
+// A machine's folder. The machine writes only under DataDir.
 const (
 	DataDir         = "data"
 	configFile      = "machine.toml"
@@ -90,17 +92,8 @@ func readFolder(path string) (f *folder, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.credentials, err = readCredentials(path, "", ca, pki.Node, pki.Anchor); err != nil {
-		return nil, err
-	}
-	if f.credentials.Identity.Role == pki.Anchor {
-		return f, nil
-	}
-	if f.signer, err = readCredentials(path, signerPrefix, ca, pki.Signer); err != nil {
-		return nil, err
-	}
-	if f.rootKeys, err = parseFile(path, rootKeysFile, parseRootKeys); err != nil {
-		return nil, err
+	if err = f.readSecrets(path, ca); err != nil || f.credentials.Identity.Role == pki.Anchor {
+		return f, err
 	}
 	f.clusterMap, err = parseFile(path, mapFile, func(data []byte) (*pb.ClusterMap, error) {
 		m := new(pb.ClusterMap)
@@ -109,17 +102,21 @@ func readFolder(path string) (f *folder, err error) {
 	return f, err
 }
 
+// readSecrets reads the files that may be replaced while the machine runs.
+func (f *folder) readSecrets(path string, ca *pki.CA) (err error) {
+	if f.credentials, err = readCredentials(path, "", ca, pki.Node, pki.Anchor); err != nil || f.credentials.Identity.Role == pki.Anchor {
+		return err
+	}
+	if f.signer, err = readCredentials(path, signerPrefix, ca, pki.Signer); err != nil {
+		return err
+	}
+	f.rootKeys, err = parseFile(path, rootKeysFile, parseRootKeys)
+	return err
+}
+
 // parseFile reads one file of a folder, and names it in any error.
-func parseFile[T any](folder, name string, parse func([]byte) (T, error)) (value T, err error) {
-	path := filepath.Join(folder, name)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return value, err
-	}
-	if value, err = parse(data); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
-	}
-	return value, nil
+func parseFile[T any](folder, name string, parse func([]byte) (T, error)) (T, error) {
+	return profile.ParseFile(filepath.Join(folder, name), parse)
 }
 
 func parseConfig(data []byte) (listen string, err error) {
@@ -145,11 +142,7 @@ func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.C
 		return nil, err
 	}
 	return parseFile(path, prefix+certificateFile, func(text []byte) (*pki.Credentials, error) {
-		der, err := profile.ParseCertificate(text)
-		if err != nil {
-			return nil, err
-		}
-		c, err := pki.NewCredentials(ca, der, key)
+		c, err := parseCredentials(text, ca, key)
 		if err == nil && !slices.Contains(roles, c.Identity.Role) {
 			return nil, fmt.Errorf("it belongs to %s, whose role is not one of %v", c.Identity, roles)
 		}
@@ -157,9 +150,19 @@ func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.C
 	})
 }
 
-// parseRootKeys reads one key a line, in hexadecimal, the current one first.
+func parseCredentials(text []byte, ca *pki.CA, key ed25519.PrivateKey) (*pki.Credentials, error) {
+	der, err := profile.ParseCertificate(text)
+	if err != nil {
+		return nil, err
+	}
+	return pki.NewCredentials(ca, der, key)
+}
+
+var comment = regexp.MustCompile(`#.*`)
+
+// parseRootKeys reads one key a line, in hexadecimal. A # starts a comment.
 func parseRootKeys(data []byte) (keys seal.RootKeys, err error) {
-	for i, field := range strings.Fields(string(data)) {
+	for i, field := range strings.Fields(comment.ReplaceAllString(string(profile.Text(data)), "")) {
 		key, err := hex.DecodeString(field)
 		if err != nil || len(key) != seal.KeySize {
 			return nil, fmt.Errorf("key %d is not %d hexadecimal digits", i+1, 2*seal.KeySize)

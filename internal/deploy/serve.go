@@ -35,6 +35,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 		return err
 	}
 	defer lock.Close()
+	roots := f.follow(ctx, path, log)
 	watched := monitor.New(f.credentials, filepath.Join(path, DataDir))
 	defer context.AfterFunc(ctx, watched.Stopping)()
 	if metrics != "" {
@@ -66,7 +67,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 		return fmt.Errorf("%s does not list %s", filepath.Join(path, mapFile), self)
 	}
 	config := node.Config{
-		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: f.rootKeys,
+		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: roots.Current(),
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, DataDir, storeDir),
 	}

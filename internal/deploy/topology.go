@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -117,7 +116,7 @@ func (f *fieldError) Error() string {
 // line returns the line that sets the field, or else the one that starts its table, or else 0.
 func (f *fieldError) line(data []byte) (line int) {
 	var parser unstable.Parser
-	parser.Reset(bytes.TrimPrefix(data, []byte("\ufeff")))
+	parser.Reset(profile.Text(data))
 	var current entry
 	seen := map[string]int{}
 	for parser.NextExpression() {

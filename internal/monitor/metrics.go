@@ -22,7 +22,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	s.with("role", string(identity.Role)).with("release", Release()).gauge("info", "The machine's role and release.", 1)
 	s.flag("ready", "Whether /readyz succeeds.", c.ready() == nil)
 	s.gauge("start_time_seconds", "When the process started.", float64(c.started.Unix()))
-	s.gauge("certificate_expiry_time_seconds", "When the machine's certificate ends.", float64(c.credentials.Certificate.NotAfter.Unix()))
+	s.gauge("certificate_expiry_time_seconds", "When the machine's certificate ends.", float64(c.credentials.Current().Certificate.NotAfter.Unix()))
 	if size, free := c.diskSpace(); size > 0 {
 		s.gauge("disk_size_bytes", "The size of the data directory's file system.", float64(size))
 		s.gauge("disk_free_bytes", "The space left on it.", float64(free))

@@ -76,6 +76,7 @@ type node struct {
 	rotated    host.Signal
 	clients    atomic.Int64
 	figures    figures
+	identity
 
 	hosting
 }

@@ -20,7 +20,7 @@ func (n *node) sign() {
 				proofs = append(proofs, calls[count].reply.Proofs...)
 			}
 			if len(proofs) > 0 {
-				proof.Attest(n.Signer, proofs)
+				proof.Attest(n.signer(), proofs)
 			}
 			now := n.Runtime.Elapsed()
 			for _, c := range calls[:count] {

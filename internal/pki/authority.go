@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -48,11 +49,26 @@ func (ca *CA) Check(cert *x509.Certificate) (Identity, error) {
 type Credentials struct {
 	CA          *CA
 	Certificate *x509.Certificate
-	Key         ed25519.PrivateKey
+	Key         ed25519.PrivateKey // nil if only the holder has it
 	Identity    Identity
+	// Renewed returns what has replaced these credentials since they were loaded, or nil. It may be nil itself.
+	Renewed func() *Credentials
 }
 
-// NewCredentials checks that a certificate, in DER, belongs to the CA and the key.
+// Current returns the credentials to present now.
+func (c *Credentials) Current() *Credentials {
+	if c.Renewed == nil {
+		return c
+	}
+	return cmp.Or(c.Renewed(), c)
+}
+
+// SameHolder reports whether other credentials have this cluster, role and name.
+func (c *Credentials) SameHolder(other *Credentials) bool {
+	return c.CA.Certificate.Equal(other.CA.Certificate) && c.Identity.Role == other.Identity.Role && c.Identity.Name == other.Identity.Name
+}
+
+// NewCredentials checks that a certificate, in DER, belongs to the CA, and to the key unless that is nil.
 func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, error) {
 	cert, err := x509.ParseCertificate(der)
 	if err != nil {
@@ -62,10 +78,10 @@ func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, e
 	if err != nil {
 		return nil, err
 	}
-	if public, ok := cert.PublicKey.(ed25519.PublicKey); !ok || !public.Equal(key.Public()) {
+	if public, ok := cert.PublicKey.(ed25519.PublicKey); !ok || key != nil && !public.Equal(key.Public()) {
 		return nil, fmt.Errorf("the private key does not belong to the certificate of %s", id)
 	}
-	return &Credentials{ca, cert, key, id}, nil
+	return &Credentials{CA: ca, Certificate: cert, Key: key, Identity: id}, nil
 }
 
 // Issuer is a CA with its private key.
@@ -75,8 +91,9 @@ type Issuer struct {
 }
 
 const (
-	caLifetime   = 100 * 365 * 24 * time.Hour
-	leafLifetime = 10 * 365 * 24 * time.Hour
+	caLifetime = 100 * 365 * 24 * time.Hour
+	// Lifetime is the default for all other certificates.
+	Lifetime = 10 * 365 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind the issuer's accept a new certificate.
 	backdate = 24 * time.Hour
 )
@@ -102,19 +119,46 @@ func NewIssuer(now time.Time) (*Issuer, error) {
 	return &Issuer{ca, key}, err
 }
 
-// Issue makes a key and a certificate for an identity.
+// Issue makes a key and a certificate for an identity. One with no expiry gets the default.
 func (i *Issuer) Issue(id Identity, now time.Time) (*Credentials, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
+	c, err := i.Certify(id, public, now)
+	if err == nil {
+		c.Key = key
+	}
+	return c, err
+}
+
+// Certify is Issue for a key that stays with its holder.
+func (i *Issuer) Certify(id Identity, public ed25519.PublicKey, now time.Time) (*Credentials, error) {
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.uri()},
-		NotBefore: now.Add(-backdate), NotAfter: now.Add(leafLifetime), KeyUsage: x509.KeyUsageDigitalSignature,
+		NotBefore: now.Add(-backdate), NotAfter: cmp.Or(id.Expires, now.Add(Lifetime)), KeyUsage: x509.KeyUsageDigitalSignature,
 	}, i.CA.Certificate, public, i.Key)
 	if err != nil {
 		return nil, err
 	}
 	cert, err := x509.ParseCertificate(der)
-	return &Credentials{i.CA, cert, key, id}, err
+	if err != nil {
+		return nil, err
+	}
+	id.Expires = cert.NotAfter
+	return &Credentials{CA: i.CA, Certificate: cert, Identity: id}, nil
+}
+
+// Renew makes a certificate that differs from an old one only in its dates. So a revoked one stays revoked.
+func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, error) {
+	id, err := i.CA.Check(old.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	id.Expires = expires
+	renewed, err := i.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
+	if err == nil {
+		renewed.Key = old.Key
+	}
+	return renewed, err
 }

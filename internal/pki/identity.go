@@ -2,12 +2,15 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // Role is what a certificate's holder is.
@@ -28,6 +31,11 @@ type Identity struct {
 	Name string
 	// Read and Write are the object prefixes of a client. Writing includes reading.
 	Read, Write []string
+	// Enrolled is the version of the cluster's revocations when a client was enrolled.
+	// Only later revocations concern it. A renewal keeps it.
+	Enrolled uint64
+	// Expires is when machines stop accepting connections from the holder.
+	Expires time.Time
 }
 
 func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
@@ -49,10 +57,13 @@ func covers(prefixes []string, object string) bool {
 
 const scheme = "ledgerlock"
 
-// uri is the identity as a subject alternative name: ledgerlock://ROLE/NAME?read=PREFIX&write=PREFIX.
+// uri is the identity as a subject alternative name: ledgerlock://ROLE/NAME?enrolled=N&read=PREFIX&write=PREFIX.
 func (id Identity) uri() *url.URL {
-	prefixes := url.Values{"read": id.Read, "write": id.Write}
-	return &url.URL{Scheme: scheme, Host: string(id.Role), Path: "/" + id.Name, RawQuery: prefixes.Encode()}
+	query := url.Values{"read": id.Read, "write": id.Write}
+	if id.Enrolled != 0 {
+		query.Set("enrolled", strconv.FormatUint(id.Enrolled, 10))
+	}
+	return &url.URL{Scheme: scheme, Host: string(id.Role), Path: "/" + id.Name, RawQuery: query.Encode()}
 }
 
 // IdentityOf reads a certificate's identity, without checking the certificate.
@@ -61,6 +72,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		return Identity{}, errors.New("the certificate names no Ledgerlock role")
 	}
 	uri := cert.URIs[0]
-	prefixes := uri.Query()
-	return Identity{Role(uri.Host), strings.TrimPrefix(uri.Path, "/"), prefixes["read"], prefixes["write"]}, nil
+	query := uri.Query()
+	enrolled, err := strconv.ParseUint(cmp.Or(query.Get("enrolled"), "0"), 10, 64)
+	return Identity{Role(uri.Host), strings.TrimPrefix(uri.Path, "/"), query["read"], query["write"], enrolled, cert.NotAfter}, err
 }

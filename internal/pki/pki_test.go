@@ -35,7 +35,7 @@ func TestPermissions(t *testing.T) {
 func TestIdentitySurvivesItsCertificate(t *testing.T) {
 	issuer := must.Get(pki.NewIssuer(time.Now()))
 	for _, text := range []string{"plain", "a b/c", "x?write=", "x&write=", "../admin/x", "%41#;+", "näme", "/"} {
-		want := pki.Identity{Role: pki.Client, Name: text, Read: []string{text, "other"}, Write: []string{text}}
+		want := pki.Identity{Role: pki.Client, Name: text, Read: []string{text, "other"}, Write: []string{text}, Enrolled: 7, Expires: time.Unix(2e9, 0).UTC()}
 		got := must.Get(issuer.CA.Check(must.Get(issuer.Issue(want, time.Now())).Certificate))
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("issued %#v, and read %#v", want, got)

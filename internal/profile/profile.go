@@ -5,12 +5,11 @@ package profile
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -22,12 +21,6 @@ import (
 // Format numbers the profile's layout.
 const Format = 1
 
-// The types of PEM blocks.
-const (
-	certificateBlock = "CERTIFICATE"
-	keyBlock         = "PRIVATE KEY"
-)
-
 // Profile is an identity, and where its cluster is.
 type Profile struct {
 	Credentials *pki.Credentials
@@ -35,6 +28,8 @@ type Profile struct {
 	Addresses []string
 	// CAKey is the CA's private key, in the profile of an admin who may enroll others. Otherwise it is nil.
 	CAKey ed25519.PrivateKey
+	// KeyFile is where the private key is, unless it is in the profile. A relative path starts beside the profile.
+	KeyFile string
 }
 
 type file struct {
@@ -42,25 +37,60 @@ type file struct {
 	Addresses   []string `toml:"addresses"`
 	CA          string   `toml:"ca,multiline"`
 	Certificate string   `toml:"certificate,multiline"`
-	Key         string   `toml:"key,multiline"`
+	Key         string   `toml:"key,multiline,omitempty"`
+	KeyFile     string   `toml:"key_file,omitempty"`
 	CAKey       string   `toml:"ca_key,multiline,omitempty"`
 }
 
-// Load reads a profile from a file.
+// Load reads a profile from a file. Each new connection looks at the file again, and takes
+// a certificate that has replaced this one, if it is for the same cluster and name.
 func Load(path string) (*Profile, error) {
-	data, err := os.ReadFile(path)
+	p, data, err := read(path, filepath.Dir(path))
 	if err != nil {
-		return nil, fmt.Errorf("profile: %w", err)
+		return nil, err
 	}
-	p, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("profile %s: %w", path, err)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return p, nil // a pipe can't be read twice
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	loaded := p.Credentials
+	loaded.Renewed = func() *pki.Credentials {
+		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
+			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) {
+				return renewed.Credentials
+			}
+		}
+		return nil
 	}
 	return p, nil
 }
 
+// Inspect is Load for an admin, who does not have the key that a profile may point to.
+func Inspect(path string) (*Profile, error) {
+	p, _, err := read(path, "")
+	return p, err
+}
+
+func read(path, keyDir string) (*Profile, []byte, error) {
+	data, err := ReadFile(path, MaxFile)
+	if err != nil {
+		return nil, nil, fmt.Errorf("profile: %w", err)
+	}
+	p, err := parse(data, keyDir)
+	if err != nil {
+		return nil, nil, fmt.Errorf("profile %s: %w", path, err)
+	}
+	return p, data, nil
+}
+
 // Parse reads a profile, and checks that its certificates and keys belong together.
-func Parse(data []byte) (*Profile, error) {
+// A relative key_file starts in the working directory.
+func Parse(data []byte) (*Profile, error) { return parse(data, ".") }
+
+// parse looks for a key_file from keyDir, or not at all if that is empty.
+func parse(data []byte, keyDir string) (*Profile, error) {
 	var f file
 	err := DecodeTOML(data, &f)
 	switch {
@@ -69,7 +99,7 @@ func Parse(data []byte) (*Profile, error) {
 	case err != nil:
 		return nil, err
 	}
-	p, field, err := f.check()
+	p, field, err := f.check(keyDir)
 	if err != nil {
 		return nil, locate(data, field, err)
 	}
@@ -77,7 +107,7 @@ func Parse(data []byte) (*Profile, error) {
 }
 
 // check returns the profile, or the field at fault.
-func (f *file) check() (p *Profile, field string, err error) {
+func (f *file) check(keyDir string) (p *Profile, field string, err error) {
 	if f.Format != Format {
 		return nil, "format", fmt.Errorf("it must be %d", Format)
 	}
@@ -94,11 +124,11 @@ func (f *file) check() (p *Profile, field string, err error) {
 	if err != nil {
 		return nil, "ca", err
 	}
-	key, err := ParseKey([]byte(f.Key))
+	key, field, err := f.privateKey(keyDir)
 	if err != nil {
-		return nil, "key", err
+		return nil, field, err
 	}
-	p = &Profile{Addresses: f.Addresses}
+	p = &Profile{Addresses: f.Addresses, KeyFile: f.KeyFile}
 	der, err := ParseCertificate([]byte(f.Certificate))
 	if err == nil {
 		p.Credentials, err = pki.NewCredentials(ca, der, key)
@@ -118,9 +148,25 @@ func (f *file) check() (p *Profile, field string, err error) {
 	return p, "", nil
 }
 
+func (f *file) privateKey(dir string) (key ed25519.PrivateKey, field string, err error) {
+	switch path := f.KeyFile; {
+	case path == "":
+		key, err = ParseKey([]byte(f.Key))
+		return key, "key", err
+	case f.Key != "":
+		err = errors.New("the profile has a key too; keep one of them")
+	case dir == "":
+	case filepath.IsAbs(path):
+		key, err = ParseFile(path, ParseKey)
+	default:
+		key, err = ParseFile(filepath.Join(dir, path), ParseKey)
+	}
+	return key, "key_file", err
+}
+
 // locate adds to err the field and the line that sets it.
 func locate(data []byte, field string, err error) error {
-	for i, line := range strings.Split(string(bytes.TrimPrefix(data, byteOrderMark)), "\n") {
+	for i, line := range strings.Split(string(Text(data)), "\n") {
 		if name, _, ok := strings.Cut(line, "="); ok && strings.Trim(name, " \t\"'") == field {
 			return fmt.Errorf("line %d: %s: %w", i+1, field, err)
 		}
@@ -128,12 +174,15 @@ func locate(data []byte, field string, err error) error {
 	return fmt.Errorf("%s is missing", field)
 }
 
-// Marshal returns the profile's file, which holds private keys.
+// Marshal returns the profile's file, which may hold private keys.
 func (p *Profile) Marshal() []byte {
 	c := p.Credentials
 	f := file{
 		Format: Format, Addresses: p.Addresses, CA: string(CertificatePEM(c.CA.Certificate)),
-		Certificate: string(CertificatePEM(c.Certificate)), Key: string(KeyPEM(c.Key)),
+		Certificate: string(CertificatePEM(c.Certificate)), KeyFile: p.KeyFile,
+	}
+	if p.KeyFile == "" {
+		f.Key = string(KeyPEM(c.Key))
 	}
 	if p.CAKey != nil {
 		f.CAKey = string(KeyPEM(p.CAKey))
@@ -146,70 +195,10 @@ func (p *Profile) Marshal() []byte {
 	return append(header, body...)
 }
 
-var byteOrderMark = []byte("\ufeff")
-
-// DecodeTOML reads TOML as people save it, with a byte order mark or Windows line ends.
-// An unknown field is an error. Errors name the line, and never quote it, since it may hold a key.
-func DecodeTOML(data []byte, into any) error {
-	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
-		return errors.New("line 1: the file is in UTF-16; save it as UTF-8")
+// Issuer returns the CA, if this profile has its key.
+func (p *Profile) Issuer() (*pki.Issuer, error) {
+	if p.CAKey == nil {
+		return nil, fmt.Errorf("the profile of %s has no ca_key: use the admin.toml that init wrote", p.Credentials.Identity)
 	}
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, byteOrderMark))).DisallowUnknownFields().Decode(into)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown field %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
-		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(syntax.Error(), "toml: "))
-	}
-	return err
-}
-
-// CertificatePEM encodes a certificate.
-func CertificatePEM(cert *x509.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: cert.Raw})
-}
-
-// KeyPEM encodes a private key, as PKCS #8.
-func KeyPEM(key ed25519.PrivateKey) []byte {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		panic(err) // only the key's type can be wrong
-	}
-	return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der})
-}
-
-func decodePEM(text []byte, kind string) ([]byte, error) {
-	block, _ := pem.Decode(bytes.TrimPrefix(text, byteOrderMark))
-	if block == nil || block.Type != kind {
-		return nil, fmt.Errorf("it holds no intact PEM block of type %s", kind)
-	}
-	return block.Bytes, nil
-}
-
-// ParseCertificate returns the DER of a certificate in PEM.
-func ParseCertificate(text []byte) ([]byte, error) { return decodePEM(text, certificateBlock) }
-
-// ParseCA reads a CA's certificate in PEM.
-func ParseCA(text []byte) (*pki.CA, error) {
-	der, err := ParseCertificate(text)
-	if err != nil {
-		return nil, err
-	}
-	return pki.ParseCA(der)
-}
-
-// ParseKey reads what KeyPEM wrote.
-func ParseKey(text []byte) (ed25519.PrivateKey, error) {
-	der, err := decodePEM(text, keyBlock)
-	if err != nil {
-		return nil, err
-	}
-	parsed, _ := x509.ParsePKCS8PrivateKey(der)
-	key, ok := parsed.(ed25519.PrivateKey)
-	if !ok {
-		return nil, errors.New("it is not an Ed25519 key in PKCS #8")
-	}
-	return key, nil
+	return &pki.Issuer{CA: p.Credentials.CA, Key: p.CAKey}, nil
 }

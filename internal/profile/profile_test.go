@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -18,13 +20,14 @@ func newProfile(t testing.TB) *Profile {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Profile{credentials, []string{"a.example:7000", "[::1]:7001"}, issuer.Key}
+	return &Profile{Credentials: credentials, Addresses: []string{"a.example:7000", "[::1]:7001"}, CAKey: issuer.Key}
 }
 
 func TestProfileLoadsAsPeopleSaveIt(t *testing.T) {
 	saved := string(newProfile(t).Marshal())
 	windows := strings.ReplaceAll(saved, "\n", "\r\n")
-	for _, text := range []string{saved, windows, "\ufeff" + windows, "\n\n" + strings.TrimSpace(saved)} {
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
+	for _, text := range []string{saved, windows, wide, strings.ReplaceAll(saved, "\n", "\n  "), "\ufeff" + windows, "\n\n" + strings.TrimSpace(saved)} {
 		if p, err := Parse([]byte(text)); err != nil || string(p.Marshal()) != saved {
 			t.Errorf("got %v for %.40q", err, text)
 		}
@@ -39,7 +42,7 @@ func TestBrokenProfileNamesLineAndCause(t *testing.T) {
 	secret := strings.Split(key, "\n")[1]
 	for _, test := range []struct{ text, want string }{
 		{"", "format is missing"},
-		{"\xff\xfef\x00", "UTF-16"},
+		{replace("format = 1", "format = 1\nkey_file = 'k'"), "line 3: key_file: the profile has a key too"},
 		{replace("format = 1", "format = 2\nlater = true"), "it has format 2"},
 		{replace("format = 1", "format = "), "line 2: "},
 		{replace("format = 1", "format = 'one'"), "line 2: "},

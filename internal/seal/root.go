@@ -21,6 +21,12 @@ func NewRootKey() (r RootKey) {
 // RootKeys are a node's root keys, the current one first.
 type RootKeys []RootKey
 
+// Roots gives the root keys that a node has now. They may change while it runs.
+type Roots interface{ Current() RootKeys }
+
+// Current implements Roots, for keys that never change.
+func (roots RootKeys) Current() RootKeys { return roots }
+
 // MasterKey is a generation's key, from which each object's key derives.
 // The one of generation 0 never rotates, and gives the objects' secrets.
 type MasterKey struct {

@@ -41,9 +41,11 @@ func (t TLS) config(check func(tls.ConnectionState) error) *tls.Config {
 		serverName = ""
 	}
 	return &tls.Config{
-		ServerName:   serverName,
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}},
+		ServerName: serverName,
+		MinVersion: tls.VersionTLS13,
+		// Each handshake asks afresh, so that a renewal needs no restart.
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
 		// VerifyConnection checks the peer against the CA in both directions. The standard check
 		// would need host names in certificates, and a right clock on every appliance.
 		InsecureSkipVerify:          true,
@@ -52,6 +54,11 @@ func (t TLS) config(check func(tls.ConnectionState) error) *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+func (t TLS) certificate() *tls.Certificate {
+	c := t.Credentials.Current()
+	return &tls.Certificate{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}
 }
 
 // Dial implements Network.

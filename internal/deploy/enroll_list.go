@@ -1,0 +1,112 @@
+package deploy
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+)
+
+const profileSuffix = ".toml"
+
+// Progress counts the steps of a long job. It may be read while the job runs.
+type Progress struct {
+	Total, Checked, Written atomic.Int64
+}
+
+// SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
+// It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
+func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
+	if err := e.checkApart(names); err != nil {
+		return err
+	}
+	return writeAll(ctx, len(names), progress, func(i int) ([]newFile, error) {
+		p, err := e.profile(names[i])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", names[i], err)
+		}
+		path := filepath.Join(dir, names[i]+profileSuffix)
+		switch old, err := earlierProfile(path, p); {
+		case err != nil:
+			return nil, err
+		case old == nil:
+			return []newFile{{path, p.Marshal()}}, nil
+		case !sameTerms(old, p):
+			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
+		}
+		return nil, nil
+	})
+}
+
+func sameTerms(old, p *profile.Profile) bool {
+	a, b := old.Credentials, p.Credentials
+	return slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
+		(p.KeyFile == "" || b.Certificate.PublicKey.(ed25519.PublicKey).Equal(a.Certificate.PublicKey))
+}
+
+// checkApart refuses a pattern such as fleet/{name}, under which a1 could write the objects of a10.
+func (e *Enrolment) checkApart(names []string) error {
+	for _, pattern := range slices.Concat(e.Read, e.Write) {
+		if !strings.Contains(pattern, NamePlace) {
+			continue
+		}
+		prefixes := make([]string, len(names))
+		for i, name := range names {
+			prefixes[i] = fill(pattern, name)
+		}
+		slices.Sort(prefixes)
+		for i := 1; i < len(prefixes); i++ {
+			if strings.HasPrefix(prefixes[i], prefixes[i-1]) {
+				return fmt.Errorf("the prefix %q also covers %q, which is another client's: put a / after %s", prefixes[i-1], prefixes[i], NamePlace)
+			}
+		}
+	}
+	return nil
+}
+
+type newFile struct {
+	path string
+	data []byte
+}
+
+// writeAll prepares the files of every item, and writes them only if none has failed.
+func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i int) ([]newFile, error)) error {
+	progress.Total.Store(int64(items))
+	files := make([][]newFile, items)
+	err := inParallel(ctx, items, func(i int) (err error) {
+		files[i], err = prepare(i)
+		progress.Checked.Add(1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, items, func(i int) error {
+		for _, f := range files[i] {
+			if err := writeFile(f.path, f.data); err != nil {
+				return err
+			}
+		}
+		progress.Written.Add(int64(min(len(files[i]), 1)))
+		return nil
+	})
+}
+
+func inParallel(ctx context.Context, items int, do func(i int) error) error {
+	workers, failed := errgroup.WithContext(ctx)
+	workers.SetLimit(64) // so that the file system can share their syncs
+	for i := 0; i < items && failed.Err() == nil; i++ {
+		workers.Go(func() error { return do(i) })
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}

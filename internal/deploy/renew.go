@@ -1,0 +1,144 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
+)
+
+// Certificates returns the files that hold the certificates at some paths. Each path is such a file,
+// a machine's folder, or a directory of profiles and folders.
+func Certificates(paths []string) (files []string, err error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		found := []string{path}
+		if info.IsDir() {
+			if found, err = certificatesIn(path); err != nil {
+				return nil, err
+			}
+		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s holds no profile and no machine's certificate", path)
+		}
+		files = append(files, found...)
+	}
+	for i := range files { // a link stays one
+		if files[i], err = filepath.EvalSymlinks(files[i]); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files), nil
+}
+
+func certificatesIn(dir string) ([]string, error) {
+	files := machineCertificates(dir)
+	if len(files) > 0 {
+		return files, nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if path := filepath.Join(dir, e.Name()); filepath.Ext(path) == profileSuffix && !e.IsDir() {
+			files = append(files, path)
+		} else {
+			files = append(files, machineCertificates(path)...)
+		}
+	}
+	return files, err
+}
+
+func machineCertificates(folder string) []string {
+	return slices.DeleteFunc([]string{filepath.Join(folder, certificateFile), filepath.Join(folder, signerPrefix+certificateFile)},
+		func(path string) bool {
+			_, err := os.Stat(path)
+			return err != nil
+		})
+}
+
+// Renew replaces the certificate in each file with one that expires later. A file is a profile, or a machine's
+// certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
+func Renew(ctx context.Context, admin *profile.Profile, files []string, expires time.Time, progress *Progress) error {
+	issuer, err := admin.Issuer()
+	if err != nil {
+		return err
+	}
+	renewPEM := func(text []byte) ([]byte, error) {
+		c, err := parseCredentials(text, issuer.CA, nil)
+		if err == nil {
+			c, err = issuer.Renew(c, time.Now(), expires)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return profile.CertificatePEM(c.Certificate), nil
+	}
+	return writeAll(ctx, len(files), progress, func(i int) ([]newFile, error) {
+		path := files[i]
+		if filepath.Ext(path) == filepath.Ext(certificateFile) {
+			data, err := profile.ParseFile(path, renewPEM)
+			return []newFile{{path, data}}, err
+		}
+		p, err := profile.Inspect(path)
+		if err != nil {
+			return nil, err
+		}
+		if p.Credentials, err = issuer.Renew(p.Credentials, time.Now(), expires); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		return []newFile{{path, p.Marshal()}}, nil
+	})
+}
+
+const rereadEvery = time.Second
+
+// follow keeps a running machine's certificates and root keys equal to those in its folder, until ctx ends.
+// Files that can't be used change nothing, so a copy that is half done does no harm.
+func (f *folder) follow(ctx context.Context, path string, log *slog.Logger) seal.Roots {
+	var latest atomic.Pointer[folder]
+	latest.Store(f)
+	f.credentials.Renewed = func() *pki.Credentials { return latest.Load().credentials }
+	if f.signer != nil {
+		f.signer.Renewed = func() *pki.Credentials { return latest.Load().signer }
+	}
+	go func() {
+		for trouble := ""; host.Sleep(ctx, host.Real, rereadEvery); {
+			now := new(folder)
+			err := now.readSecrets(path, f.credentials.CA)
+			if err == nil && !now.credentials.SameHolder(f.credentials) {
+				err = fmt.Errorf("%s belongs to %s", certificateFile, now.credentials.Identity)
+			}
+			if err != nil {
+				if err.Error() != trouble {
+					log.Error("carrying on with the certificates and root keys in memory, but the next start would fail", "error", err)
+				}
+				trouble = err.Error()
+			} else if trouble = ""; !now.sameSecrets(latest.Load()) {
+				latest.Store(now)
+				log.Info("took new certificates or root keys from the folder", "expires", now.credentials.Identity.Expires, "root_keys", len(now.rootKeys))
+			}
+		}
+	}()
+	return latestRoots{&latest}
+}
+
+func (f *folder) sameSecrets(other *folder) bool {
+	return f.credentials.Certificate.Equal(other.credentials.Certificate) && slices.Equal(f.rootKeys, other.rootKeys) &&
+		(f.signer == nil || f.signer.Certificate.Equal(other.signer.Certificate))
+}
+
+type latestRoots struct{ folder *atomic.Pointer[folder] }
+
+func (r latestRoots) Current() seal.RootKeys { return r.folder.Load().rootKeys }

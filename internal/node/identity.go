@@ -1,0 +1,24 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+)
+
+// identity is what a node keeps about its own certificates.
+type identity struct {
+	learned atomic.Pointer[pki.Credentials] // the signer that the verifier last learned
+}
+
+// signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.
+func (n *node) signer() *pki.Credentials {
+	current := n.Signer.Current()
+	if current != n.learned.Load() {
+		if err := n.gate.Verifier.Learn(current.Certificate.Raw); err != nil {
+			n.stop(err)
+		}
+		n.learned.Store(current)
+	}
+	return current
+}
