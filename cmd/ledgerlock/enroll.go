@@ -117,7 +117,8 @@ func addListFlags(cmd *cobra.Command) *listFlags {
 
 func (f *listFlags) names(cmd *cobra.Command, args []string) ([]string, error) {
 	if f.path == "" {
-		return args, deploy.CheckName(args[0])
+		name, err := deploy.ParseName(args[0])
+		return []string{name}, err
 	}
 	data, err := readInput(cmd, f.path, deploy.MaxList)
 	if err != nil {

@@ -47,8 +47,7 @@ type Enrolment struct {
 	Request, KeyFile string
 }
 
-// CheckName checks a client's name.
-func CheckName(name string) error {
+func checkName(name string) error {
 	if name == "" || len(name) > maxClientName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("a client's name is 1 to %d bytes of UTF-8, without control characters", maxClientName)
 	}
@@ -73,7 +72,7 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 			return id, fmt.Errorf("a prefix matches no object: %w", err)
 		}
 	}
-	return id, CheckName(name)
+	return id, checkName(name)
 }
 
 func (e *Enrolment) profile(name string) (*profile.Profile, error) {
@@ -152,7 +151,7 @@ func writeFile(path string, data []byte) error {
 
 // Request returns a certificate request for the key in a file. It makes the key if the file is missing.
 func Request(name, keyPath string) (request []byte, made bool, err error) {
-	if err := CheckName(name); err != nil {
+	if name, err = ParseName(name); err != nil {
 		return nil, false, err
 	}
 	key, err := profile.ParseFile(keyPath, profile.ParseKey)

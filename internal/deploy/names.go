@@ -11,6 +11,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
@@ -19,7 +21,7 @@ const MaxList = 256 << 20
 
 var (
 	// listedName is safe as a file's name, and lets no stray cell, title or 1.2E+11 pass for a client.
-	listedName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.:@-]*$`)
+	listedName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.:@-]*$`)
 	heading    = regexp.MustCompile(`(?i)^((host|appliance|client|device|machine)[-_]?)?(name|id|serial)?s?$`)
 )
 
@@ -29,7 +31,7 @@ const maxListedName = 240
 // ParseNames reads a list of clients' names: one a line, or the column with that heading in a table.
 // It skips blank lines, lines that start with # and repeated names, and counts the last.
 func ParseNames(data []byte, column string) (names []string, repeated int, err error) {
-	text := profile.Text(data)
+	text := norm.NFC.Bytes(profile.Text(data))
 	rows, at, skipped := table(text, ','), 0, 0
 	if column != "" {
 		if rows, at, skipped = findColumn(text, column); rows == nil {
@@ -76,6 +78,12 @@ func ParseNames(data []byte, column string) (names []string, repeated int, err e
 		return nil, 0, errors.New("it holds no name")
 	}
 	return names, repeated, nil
+}
+
+// ParseName reads one client's name. An accent has one spelling in it, so that revoke finds what enroll wrote.
+func ParseName(text string) (string, error) {
+	name := norm.NFC.String(text)
+	return name, checkName(name)
 }
 
 func trim(cell string) string {

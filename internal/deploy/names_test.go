@@ -24,6 +24,14 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestAnAccentHasOneSpelling(t *testing.T) {
+	names, repeated, err := ParseNames([]byte("ko\u0308ln\nk\u00f6ln\n"), "")
+	must.Do(err)
+	must.Equal(t, repeated, 1)
+	must.Equal(t, names[0], "k\u00f6ln")
+	must.Equal(t, must.Get(ParseName("ko\u0308ln")), "k\u00f6ln")
+}
+
 func TestUnclearListNamesLineAndCause(t *testing.T) {
 	for _, c := range []struct{ text, column, want string }{
 		{"\n\n", "", "no name"},

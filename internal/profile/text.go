@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -60,7 +61,21 @@ func DecodeTOML(data []byte, into any) error {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(syntax.Error(), "toml: "))
+		cause := strings.TrimPrefix(syntax.Error(), "toml: ")
+		if m := wrongType.FindStringSubmatch(cause); m != nil && typeNames[m[1]] != "" {
+			cause = "the value must be " + typeNames[m[1]]
+		} else if lines := strings.Split(string(Text(data)), "\n"); line <= len(lines) && strings.ContainsAny(lines[line-1], "\u00a0“”‘’") {
+			cause = "it has a no-break space or a curly quote, as a word processor puts in: type a plain one"
+		}
+		return fmt.Errorf("line %d: %s", line, cause)
 	}
 	return err
 }
+
+var (
+	wrongType = regexp.MustCompile(`^cannot decode .* of type \*?(\S+)$`)
+	typeNames = map[string]string{
+		"int": "a whole number, without quotes", "bool": "true or false, without quotes",
+		"string": "text in quotes", "[]string": `a list, such as ["a", "b"]`,
+	}
+)
