@@ -8,17 +8,17 @@ import (
 
 // identity is what a node keeps about its own certificates.
 type identity struct {
-	learned atomic.Pointer[pki.Credentials] // the signer that the verifier last learned
+	knownSigner atomic.Pointer[pki.Credentials] // the signer that the verifier last learned
 }
 
 // signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.
 func (n *node) signer() *pki.Credentials {
 	current := n.Signer.Current()
-	if current != n.learned.Load() {
+	if current != n.knownSigner.Load() {
 		if err := n.gate.Verifier.Learn(current.Certificate.Raw); err != nil {
 			n.stop(err)
 		}
-		n.learned.Store(current)
+		n.knownSigner.Store(current)
 	}
 	return current
 }
