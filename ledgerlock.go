@@ -68,7 +68,7 @@ type (
 var (
 	// ErrNotFound means that the object, or that version of it, does not exist yet.
 	ErrNotFound = errors.New("not found")
-	// ErrDropped means that a retention has dropped a version's contents.
+	// ErrDropped means that a retention has dropped a version's contents, or the version itself.
 	ErrDropped = errors.New("the retention has dropped the contents")
 	// ErrNoVerdict is the cause of a Lookup's Unknown. The ID may still commit.
 	ErrNoVerdict = errors.New("the ID has no verdict yet")

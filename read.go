@@ -54,9 +54,13 @@ func (c *Client) GetVersion(ctx context.Context, object string, version Version)
 }
 
 // History yields the verdicts of the object's versions, oldest first, from the given one to the head as it is
-// when the iteration starts. It checks each link of the chain. An error ends it.
+// when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError].
+// Version 0 stands for the oldest that is kept.
 func (c *Client) History(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
+		if from == 0 {
+			yield = fromOldest(yield)
+		}
 		k, err := c.begin(ctx, object)
 		if err == nil {
 			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, yield)
@@ -72,6 +76,7 @@ type page struct {
 	head     Head
 	receipts []fact // consecutive, from the version asked for; at least one if any was asked for and exists
 	sealed   []*pb.Sealed
+	horizon  *fact // set if that version has been dropped; the receipts then start after it
 }
 
 func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
@@ -84,9 +89,12 @@ func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	p, from := page{state.Head, facts[1:], reply.Contents}, Version(read.From)
+	p, from := page{head: state.Head, receipts: facts[1:], sealed: reply.Contents}, Version(read.From)
 	if from == 0 {
 		from = max(p.head.Version, 1)
+	}
+	if r := p.receipts; len(r) > 1 && r[0].Kind == proof.Horizon && r[0].Head.Version >= from && r[0].Head.Hash == r[1].Previous {
+		p.horizon, p.receipts, from = &r[0], r[1:], r[0].Head.Version+1
 	}
 	if read.Limit > 0 && from <= p.head.Version && len(p.receipts) == 0 {
 		return page{}, fmt.Errorf("%w: the receipt of version %d of %q is missing", ErrBadProof, from, k.object)
@@ -110,6 +118,8 @@ func (k *call) get(ctx context.Context, version Version) (Value, error) {
 	switch {
 	case err != nil:
 		return Value{}, err
+	case p.horizon != nil:
+		return Value{}, p.dropped()
 	case p.head.Version == 0:
 		return Value{}, fmt.Errorf("%w: %q has no version yet", ErrNotFound, k.object)
 	case len(p.receipts) == 0:
@@ -148,6 +158,11 @@ func (k *call) walk(ctx context.Context, at Head, end *Head, yield func(Verdict,
 		}
 		if p.head.Version < end.Version {
 			return false, k.brokenChain(end.Version)
+		}
+		if p.horizon != nil {
+			if at = p.horizon.Head; !yield(Verdict{}, p.dropped()) {
+				return false, nil
+			}
 		}
 		for i := 0; i < len(p.receipts) && at.Version < end.Version; i++ {
 			r := &p.receipts[i]

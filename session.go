@@ -113,13 +113,14 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 
 // Missed yields the versions that committed before the session opened, and that this state directory has no record
 // of reporting: those of other writers, of intents in doubt, and of intents lost with a restored disk.
-// Once it has run to its end, later sessions start after them. A version may be reported twice, but is never skipped.
+// Once it has run to its end, later sessions start after them. A version may be reported twice, but is never skipped:
+// a [DroppedError] stands for those that a history retention has dropped.
 func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
 		finished := false
 		k, err := s.client.begin(ctx, s.object)
 		if err == nil {
-			finished, err = k.walk(ctx, s.cursor, &s.openedAt, yield)
+			finished, err = k.walk(ctx, s.cursor, &s.openedAt, k.notingGaps(s.cursor, yield))
 		}
 		if err != nil {
 			yield(Verdict{}, err)

@@ -13,7 +13,7 @@ import (
 type layoutFlags struct {
 	dir, topology                              string
 	nodes, anchors, shards, replicas, basePort int
-	rotateEvery                                time.Duration
+	rotateEvery, keepContents, keepHistory     time.Duration
 }
 
 // maxLoopback bounds the nodes, and the anchors, of a cluster on one machine.
@@ -27,6 +27,8 @@ func addLayoutFlags(cmd *cobra.Command) *layoutFlags {
 	flags.IntVar(&f.shards, "shards", 0, "shards (default: one for each node)")
 	flags.IntVar(&f.replicas, "replicas", 0, "replicas of each shard: 3 or 5 (default 3, or 1 on a single node)")
 	flags.DurationVar(&f.rotateEvery, "rotate-every", 10*time.Minute, "time between key rotations")
+	flags.DurationVar(&f.keepContents, "contents-retention", 0, "how long replaced contents stay (default: for ever)")
+	flags.DurationVar(&f.keepHistory, "history-retention", 0, "how long verdicts and replaced versions stay (default: for ever)")
 	flags.IntVar(&f.basePort, "base-port", 0, "the first node's `port`; the other nodes and then the anchors follow (default: free ports)")
 	flags.StringVar(&f.topology, "topology", "", "a TOML `file` that names real hosts, in place of loopback")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -72,6 +74,12 @@ func (f *layoutFlags) create(cmd *cobra.Command) (t *deploy.Topology, err error)
 	}
 	if given("rotate-every") {
 		t.RotateEvery.Duration = f.rotateEvery
+	}
+	if given("contents-retention") {
+		t.ContentsRetention.Duration = f.keepContents
+	}
+	if given("history-retention") {
+		t.HistoryRetention.Duration = f.keepHistory
 	}
 	_, err = deploy.Init(f.dir, t)
 	return t, err

@@ -45,10 +45,13 @@ func getCommand() *cobra.Command {
 func logCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "log OBJECT", Short: "Print an object's verified history, oldest first", Args: arguments("OBJECT")}
 	f := addClientFlags(cmd)
-	from := cmd.Flags().Uint64("from", 1, "start at this `version`")
+	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.converse(cmd, func(c *conversation) error {
 			for v, err := range c.History(c.ctx, args[0], ledgerlock.Version(*from)) {
+				if passGap(cmd, err) {
+					continue
+				}
 				if r := v.Receipt; err == nil {
 					err = c.list(v, fmt.Sprintf("version %d  %s  ID %s  key generation %d  writer generation %d  hash %.12s",
 						r.Version, r.Time.UTC().Format(time.RFC3339), v.ID, r.KeyGeneration, r.WriterGeneration, r.Hash))

@@ -158,6 +158,9 @@ func (c *conversation) reconcile(object string) error {
 		}
 	}
 	for v, err := range session.Missed(c.ctx) {
+		if passGap(c.cmd, err) {
+			continue
+		}
 		listed := func(s ledgerlock.Verdict) bool { return s.ID == v.ID && s.Outcome == v.Outcome }
 		if err == nil && !slices.ContainsFunc(settled, listed) {
 			err = c.list(v, v.String())

@@ -87,11 +87,15 @@ func agrees(a, b uint64) bool { return a == 0 || b == 0 || a == b }
 // heads checks that every head that was read or stated is on the chain, and that an audit saw all of it.
 func (c *checker) heads(events []*Event, chain []link) {
 	var audit *Event
+	var dropped uint64 // the highest version that a horizon names
 	for _, e := range events {
-		if e.readsHead() || e.Kind == Closure {
+		if e.readsHead() || e.Kind == Closure || e.Kind == Horizon {
 			if i, ok := find(chain, e.Version); ok && chain[i].receipt.Hash != e.Hash {
 				c.broke(OneChain, "a head is not on the chain", chain[i].receipt, e)
 			}
+		}
+		if e.Kind == Horizon {
+			dropped = max(dropped, e.Version)
 		}
 		if e.Op == Audit && e.Outcome == Answered {
 			audit = e
@@ -109,8 +113,8 @@ func (c *checker) heads(events []*Event, chain []link) {
 			c.broke(Durable, "a commit is beyond the final head", l.receipt, audit)
 		}
 	}
-	if uint64(above) < audit.Version {
-		c.broke(WholeRecord, fmt.Sprintf("only %d versions up to the final head have a receipt", above), audit)
+	if first, _ := find(chain, dropped+1); dropped+uint64(max(above-first, 0)) < audit.Version {
+		c.broke(WholeRecord, fmt.Sprintf("only %d versions after %d, up to the final head, have a receipt", above-first, dropped), audit)
 	}
 }
 

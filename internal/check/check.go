@@ -26,6 +26,7 @@ const (
 	ActiveKey   Rule = "a commit is under the active key generation"
 	Linearized  Rule = "reads are linearizable"
 	Progress    Rule = "every call and every UNKNOWN ends once faults stop"
+	Kept        Rule = "nothing is dropped or too old before its time"
 	WholeRecord Rule = "every chain was read in the end"
 )
 
@@ -120,6 +121,8 @@ type checker struct {
 	retired []Event // by rising Key; no later one has an earlier End
 	keys    map[shardKey]*keySpan
 	latest  map[uint64]LatestCommit // by key generation
+
+	retentions []Event
 }
 
 func newChecker(o Options) *checker {
@@ -133,13 +136,15 @@ func newChecker(o Options) *checker {
 func (c *checker) history(h *History) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.calms, c.retired = nil, nil
+	c.calms, c.retired, c.retentions = nil, nil, nil
 	for _, e := range h.objects[""] {
 		switch e.Op {
 		case Calm:
 			c.calms = append(c.calms, e)
 		case Retired:
 			c.retired = append(c.retired, e)
+		case Retained:
+			c.retentions = append(c.retentions, e)
 		}
 	}
 	c.retired = earliestRetirements(c.retired)
@@ -174,6 +179,7 @@ func (c *checker) object(events []Event) {
 	chain := c.chain(all, ids)
 	c.fences(all, chain)
 	c.order(all, chain)
+	c.kept(all, chain)
 	if c.Bound > 0 {
 		c.progress(all, ids)
 	}

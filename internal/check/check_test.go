@@ -179,6 +179,7 @@ func TestUnsettledIsSafeButNotProgress(t *testing.T) {
 		t.Errorf("unsettled: %v", got)
 	}
 	h.Record(Event{Op: Resolve, Object: "o", ID: id(3), Start: 90, End: 91, Outcome: TooOld})
+	h.Record(RetainedFrom(0, time.UnixMilli(1), 0, 100))
 	if err := h.Check(strict).Err(); err != nil {
 		t.Error(err)
 	}

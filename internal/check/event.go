@@ -36,6 +36,8 @@ const (
 	Retired
 	// Calm says that from Start to End there was no fault.
 	Calm
+	// Retained says that from Start on there may be a history retention. See [RetainedFrom].
+	Retained
 )
 
 // Outcome is how a call ended.
@@ -60,6 +62,8 @@ const (
 	Answered
 	// Halted is a call that was refused because the shard was shown to be rolled back.
 	Halted
+	// Dropped is a Learn that history is gone. It comes with a horizon.
+	Dropped
 )
 
 // Kind is the type of a statement. Its values are those of the proof format.
@@ -70,6 +74,8 @@ const (
 	Receipt Kind = iota + 1
 	Closure
 	Refusal
+	_
+	Horizon
 )
 
 // Reason is why an ID was closed. Its values are those of the proof format.
@@ -142,14 +148,16 @@ func (e *Event) IsVerdict() bool { return e.Kind == Receipt || e.Kind == Closure
 func (e *Event) readsHead() bool { return e.Outcome == Answered }
 
 func (o Op) String() string {
-	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm")
+	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained")
 }
 
 func (o Outcome) String() string {
-	return name(o, "unknown", "committed", "closed", "reused", "not sent", "no verdict", "too old", "answered", "halted")
+	return name(o, "unknown", "committed", "closed", "reused", "not sent", "no verdict", "too old", "answered", "halted", "dropped")
 }
 
-func (k Kind) String() string { return name(k, "", "receipt", "closure", "refusal") }
+func (k Kind) String() string {
+	return name(k, "", "receipt", "closure", "refusal", "state", "horizon")
+}
 
 func (r Reason) String() string {
 	return name(r, "", "fenced", "key retired", "head moved", "resolved")

@@ -30,17 +30,38 @@ func (c *Client) learnValue(object string, start int64, v ledgerlock.Value) {
 }
 
 // learnAll records verdicts, and shows each to visit unless that is nil.
-func (c *Client) learnAll(object string, verdicts iter.Seq2[ledgerlock.Verdict, error], visit func(ledgerlock.Verdict)) error {
+// It goes on past dropped history, and reports that at the end.
+func (c *Client) learnAll(object string, verdicts iter.Seq2[ledgerlock.Verdict, error], visit func(ledgerlock.Verdict)) (dropped error) {
 	start := c.witness.Now()
 	for v, err := range verdicts {
-		if err != nil {
+		if gap := c.learnGap(object, start, err); gap != nil {
+			dropped = gap
+			continue
+		} else if err != nil {
 			return err
 		}
 		if c.learn(object, start, v); visit != nil {
 			visit(v)
 		}
 	}
-	return nil
+	return dropped
+}
+
+// learnGap records an error that says that history was dropped, and returns it. For any other it returns nil.
+func (c *Client) learnGap(object string, start int64, err error) error {
+	gap, ok := errors.AsType[*ledgerlock.DroppedError](err)
+	if !ok {
+		return nil
+	}
+	e := Event{Op: Learn, Outcome: Dropped, Client: c.number, Object: object, Start: start, End: c.witness.Now()}
+	a, err := c.witness.Proofs.verify(gap.Proof())
+	if err != nil || a.Kind != Horizon || a.object != object || a.Version != uint64(gap.Through.Version) || a.Hash != cut(gap.Through.Hash[:]) {
+		e.Flaw = "dropped history comes without a horizon that proves it"
+	} else {
+		e.Statement = a.Statement
+	}
+	c.witness.Recorder.Record(e)
+	return gap
 }
 
 // Head records the library's.
@@ -69,6 +90,7 @@ func (c *Client) GetVersion(ctx context.Context, object string, version ledgerlo
 	start := c.witness.Now()
 	v, err := c.library.GetVersion(ctx, object, version)
 	c.learnValue(object, start, v)
+	_ = c.learnGap(object, start, err)
 	return v, err
 }
 
@@ -91,7 +113,7 @@ func (c *Client) AuditSome(ctx context.Context, object string, most ledgerlock.V
 	if c.read(e, head, err); err != nil {
 		return err
 	}
-	if err := c.History(ctx, object, 1, nil); err != nil {
+	if err := c.History(ctx, object, 1, nil); err != nil && !errors.Is(err, ledgerlock.ErrDropped) {
 		return err
 	}
 	stride := (head.Version-1)/most + 1

@@ -136,6 +136,7 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)
 	s.ContentsRetentionMs = cmp.Or(t.ContentsRetention.Milliseconds(), s.ContentsRetentionMs)
+	s.HistoryRetentionMs, s.RetentionSetMs = t.HistoryRetention.Milliseconds(), time.Now().UnixMilli()
 	s.AnchorBudget, s.Replicas, s.SplitWithGrowth = uint32(*t.AnchorBudget), uint32(t.Replicas), t.Shards == 0
 	return m
 }

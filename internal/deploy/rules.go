@@ -207,7 +207,10 @@ func (t *Topology) completeSettings() error {
 	for _, interval := range []struct {
 		key string
 		Duration
-	}{{"rotate_every", t.RotateEvery}, {"election_timeout", t.ElectionTimeout}, {"contents_retention", t.ContentsRetention}} {
+	}{
+		{"rotate_every", t.RotateEvery}, {"election_timeout", t.ElectionTimeout},
+		{"contents_retention", t.ContentsRetention}, {"history_retention", t.HistoryRetention},
+	} {
 		if interval.malformed != nil {
 			return top.errorf(interval.key, "%v", interval.malformed)
 		}

@@ -21,6 +21,7 @@ type Topology struct {
 	RotateEvery       Duration `toml:"rotate_every"`
 	ElectionTimeout   Duration `toml:"election_timeout"`
 	ContentsRetention Duration `toml:"contents_retention"`
+	HistoryRetention  Duration `toml:"history_retention"`
 	AnchorBudget      *int     `toml:"anchor_budget"`
 	// Addresses go into profiles. The default is every node's.
 	Addresses []string  `toml:"addresses"`

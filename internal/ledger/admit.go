@@ -49,7 +49,7 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 		}
 		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: new(pb.Proof)}
 		return logged, err
-	case *pb.Request_InstallKeys:
+	case *pb.Request_InstallKeys, *pb.Request_Retain:
 		return logged, nil
 	case *pb.Request_Lookup:
 		_, err := proof.IDOf(call.Lookup.GetId())

@@ -7,13 +7,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-// chainHolds reports whether a head is, or once was, the object's.
+// chainHolds reports whether a head is, or once was, the object's. One that a retention has dropped is taken on trust.
 func (d decision) chainHolds(head proof.Head) (bool, error) {
 	if head.Version == 0 || head.Version >= d.Object.Head.Version {
 		return head.Version == 0 || head == d.Object.Head, nil
 	}
 	receipt, err := d.ledger.store.ByVersion(d.object, head.Version)
-	return receipt.Head == head, err
+	return receipt.Head == head || receipt.Kind == 0, err
 }
 
 // diverged answers a client that has seen a head which the chain lacks. Nothing is decided for it.

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"sort"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -23,7 +25,20 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 	if first > head || read.Limit == 0 {
 		return nil
 	}
-	receipts, err := l.store.Receipts(object, first, min(first+proof.Version(min(read.Limit, maxPage))-1, head))
+	page := func(first proof.Version) ([]store.Found, error) {
+		return l.store.Receipts(object, first, min(first+proof.Version(min(read.Limit, maxPage))-1, head))
+	}
+	first = max(first, 1)
+	receipts, err := page(first)
+	if err == nil && first <= head && (len(receipts) == 0 || receipts[0].Head.Version != first) {
+		if first, err = l.firstKept(object, first, head); err == nil {
+			receipts, err = page(first)
+		}
+		if len(receipts) == 0 {
+			return cmp.Or(err, errOvertaken)
+		}
+		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: horizonBefore(&receipts[0].Statement).Encode(cluster)})
+	}
 	for size := 0; len(receipts) > 0 && size < maxPageBytes; receipts = receipts[1:] {
 		receipt := &receipts[0]
 		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: receipt.Encode(cluster)})
@@ -36,6 +51,26 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 		}
 	}
 	return err
+}
+
+var errOvertaken = errors.New("the horizon has overtaken a read")
+
+// firstKept returns the oldest version from first to head that has not been dropped.
+func (l *Ledger) firstKept(object string, first, head proof.Version) (_ proof.Version, err error) {
+	dropped := sort.Search(int(head-first), func(n int) bool {
+		receipt, failure := l.store.ByVersion(object, first+proof.Version(n))
+		err = cmp.Or(err, failure)
+		return receipt.Kind != 0
+	})
+	return first + proof.Version(dropped), err
+}
+
+// horizonBefore states that a receipt is its object's oldest. It takes that receipt's position.
+func horizonBefore(oldest *proof.Statement) *proof.Statement {
+	return &proof.Statement{
+		Kind: proof.Horizon, Object: oldest.Object, Head: proof.Head{Version: oldest.Head.Version - 1, Hash: oldest.Previous},
+		Shard: oldest.Shard, Epoch: oldest.Epoch, Index: oldest.Index, TimeMillis: oldest.TimeMillis,
+	}
 }
 
 func (l *Ledger) sealed(cluster pki.ClusterID, receipt *store.Found) (*pb.Sealed, error) {

@@ -85,6 +85,9 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if keyring := request.GetInstallKeys(); keyring != nil {
 		return l.rotate(s, keyring, at)
 	}
+	if call := request.GetRetain(); call != nil {
+		return l.retain(s, call, at)
+	}
 	if result.Status, result.Detail = s.refuses(request); result.Status != pb.Reply_OK || request.GetProbe() != nil {
 		return nil
 	}
@@ -105,7 +108,8 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	case *pb.Request_Resolve:
 		return d.resolve(proof.ID(call.Resolve.Id))
 	case *pb.Request_Lookup:
-		return d.lookup(proof.ID(call.Lookup.Id))
+		_, err = d.lookup(proof.ID(call.Lookup.Id))
+		return err
 	case *pb.Request_Open:
 		return d.open(call.Open)
 	case *pb.Request_Read:

@@ -45,6 +45,7 @@ func (d decision) commit(t *pb.Transaction, encoded []byte) error {
 		return nil
 	}
 
+	d.ledger.store.Supersede(&record)
 	s := d.state(proof.Closure, id)
 	s.Attempt, s.Binding, s.Digest, s.Change = t.Attempt, proof.HashOf(t.Binding), digest, change
 	switch {
@@ -85,23 +86,25 @@ func expects(expected, head proof.Head) bool {
 
 // resolve returns an ID's verdict, and closes the ID in the same step if it has none.
 func (d decision) resolve(id proof.ID) error {
-	if err := d.lookup(id); err != nil || d.Statement.IsVerdict() || d.Status != pb.Reply_OK {
+	record, err := d.lookup(id)
+	if err != nil || d.Statement.IsVerdict() || d.Status != pb.Reply_OK {
 		return err
 	}
+	d.ledger.store.Supersede(&record)
 	s := d.state(proof.Closure, id)
 	s.Reason = proof.Resolved
 	return d.ledger.store.Record(s, store.Request{})
 }
 
 // lookup returns an ID's verdict if it has one. "Not found" is never a verdict.
-func (d decision) lookup(id proof.ID) error {
+func (d decision) lookup(id proof.ID) (store.Found, error) {
 	record, err := d.ledger.store.ByID(d.object, id)
 	if record.IsVerdict() {
 		d.Statement = record.Statement
 	} else {
 		d.tooOld(id)
 	}
-	return err
+	return record, err
 }
 
 // tooOld answers for an ID below the floor, whose record may have been dropped.

@@ -87,7 +87,6 @@ func TestRow2AnUpdateIsKnownByItsChange(t *testing.T) {
 	})
 }
 
-// Nothing raises a floor yet, so the test sets one.
 func TestRow3AnIDBelowTheFloorIsTooOldToTell(t *testing.T) {
 	opened(t, func(s *shard) {
 		s.want(s.commit(tx{id: 1, by: "1a"}), "v1 under key 1")

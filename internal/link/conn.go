@@ -134,6 +134,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	defer p.mu.Unlock()
 	c.greeted = true
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
+	p.earliest = max(p.earliest, hello.EarliestMs)
 	if c == p.main {
 		p.search.succeeded(hello.Addresses)
 	}
@@ -152,6 +153,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
 		p.informant, p.informedAt = c, now
 	}
 	p.setClock(reply.Keys.GetTimeMs(), now)
+	p.earliest = max(p.earliest, reply.EarliestMs)
 	if reply.Route != nil {
 		p.forwarded(reply.Route, now)
 	}

@@ -39,6 +39,7 @@ type Pool struct {
 
 	// What the authority has told this client.
 	clock      time.Time // its time when Elapsed was 0; zero until it has said
+	earliest   int64     // the least date for a new ID, in milliseconds
 	generation proof.KeyGeneration
 	informant  *conn // the last connection to name a generation, while it is up
 	informedAt time.Duration
@@ -173,11 +174,11 @@ func (p *Pool) release(err error) {
 	p.waiting = nil
 }
 
-// Now is the authority's time, if a node has told it.
+// Now is the authority's time, if a node has told it. It is never below a floor that one has named.
 func (p *Pool) Now() (now time.Time, known bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.clock.Add(p.rt.Elapsed()), !p.clock.IsZero()
+	return time.UnixMilli(max(p.clock.Add(p.rt.Elapsed()).UnixMilli(), p.earliest)), !p.clock.IsZero()
 }
 
 func (p *Pool) setClock(millis int64, now time.Duration) {

@@ -23,7 +23,7 @@ func (n *node) status() *pb.NodeStatus {
 	for _, g := range n.groups() {
 		if r := g.replica.Load(); r != nil {
 			replica := r.Status()
-			replica.Figures = g.describeFigures()
+			replica.Figures, replica.Store = g.describeFigures(), g.describeStore()
 			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
 			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors"})

@@ -33,7 +33,8 @@ type group struct {
 	control   atomic.Pointer[pb.ControlState]
 	keyed     atomic.Int64 // when the shard last heard from the control group
 	figures   groupFigures
-	reporting atomic.Bool // to the control group
+	reporting atomic.Bool  // to the control group
+	retained  atomic.Int64 // when the shard's clock last moved, or later
 }
 
 func newGroup(n *node, info *pb.ShardInfo) *group {
@@ -125,6 +126,9 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 	reply := &pb.Reply{Status: result.Status, Detail: result.Detail, KeyGeneration: uint64(l.Generation())}
 	if request.GetInstallKeys() != nil {
 		_, reply.LastOwned = l.Range()
+	}
+	if result.Status == pb.Reply_TOO_OLD || request.KeyGeneration != reply.KeyGeneration {
+		reply.EarliestMs = l.Earliest()
 	}
 	if request.Object == "" || result.Status != pb.Reply_OK {
 		return reply

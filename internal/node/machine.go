@@ -35,6 +35,7 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 	if m.ledger, err = ledger.Open(g.Info(), s, g.node.RootKeys); err != nil {
 		return nil, err
 	}
+	g.retained.Store(int64(g.node.Runtime.Elapsed()))
 	g.ledger.Store(m.ledger)
 	g.keyed.Store(int64(g.node.Runtime.Elapsed()))
 	return m, nil
@@ -94,6 +95,9 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 			c.answer(&pb.Reply{Control: state})
 		}
 		return nil
+	}
+	if request.GetRetain() != nil {
+		m.retained.Store(int64(n.Runtime.Elapsed()))
 	}
 	if err := m.ledger.Apply(request, encoded, at, &m.result); err != nil {
 		return err

@@ -75,6 +75,7 @@ type node struct {
 	generation atomic.Uint64 // the newest key generation that any reply has named
 	rotated    host.Signal
 	clients    atomic.Int64
+	earliest   atomic.Int64 // the least date for a new ID, in milliseconds
 	figures    figures
 	identity
 
@@ -92,7 +93,7 @@ func Run(ctx context.Context, c Config) error {
 	defer disk.Close()
 	stores := store.Config{
 		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore,
-		Retention: time.Duration(c.Map.Settings.ContentsRetentionMs) * time.Millisecond, Elapsed: c.Runtime.Elapsed,
+		Elapsed: c.Runtime.Elapsed,
 	}
 	defer stores.Cache.Unref()
 	defer stores.Files.Unref()
@@ -109,6 +110,7 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.gossip)
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
+	n.tasks.Go(n.retain)
 	n.tasks.Go(n.announceRotations)
 	n.start(func() error { return c.Listener.Serve(n.accept) })
 
@@ -136,10 +138,11 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	n := &node{
 		Config: c, tasks: host.NewGroup(rt), log: replica.NewLog(rt, disk),
 		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
-		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA), Now: rt.Now},
+		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
 		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(),
 	}
+	n.gate.Now = n.dateForIDs
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}

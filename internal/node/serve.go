@@ -32,7 +32,7 @@ func (n *node) accept(stream wire.Stream) {
 		wire.Refuse(n.ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
-	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: n.Runtime.Now().UnixMilli(), Addresses: n.otherAddresses()})
+	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: n.Runtime.Now().UnixMilli(), EarliestMs: n.earliest.Load(), Addresses: n.otherAddresses()})
 	c := &client{node: n, conn: conn, who: who}
 	defer n.conns.Add(conn, c)()
 	hello, err := conn.ReceiveHello()
@@ -121,7 +121,8 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanRead(request.Object), "read"
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap:
 		allowed = who.Role == pki.Admin
-	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split:
+	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
+		*pb.Request_Retain:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")

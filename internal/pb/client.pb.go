@@ -152,10 +152,11 @@ type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WireFormat    uint32                 `protobuf:"varint,1,opt,name=wire_format,json=wireFormat,proto3" json:"wire_format,omitempty"`
 	Purpose       Hello_Purpose          `protobuf:"varint,2,opt,name=purpose,proto3,enum=ledgerlock.Hello_Purpose" json:"purpose,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // the server's clock
-	Addresses     []string               `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`          // other nodes that a client may try
-	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                   // an anchor's boot ID
-	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`              // why the server is closing this connection
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`              // the server's clock
+	Addresses     []string               `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`                       // other nodes that a client may try
+	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                // an anchor's boot ID
+	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // why the server is closing this connection
+	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // new IDs must be dated no earlier, whatever the clock says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +231,13 @@ func (x *Hello) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Hello) GetEarliestMs() int64 {
+	if x != nil {
+		return x.EarliestMs
+	}
+	return 0
 }
 
 type Head struct {
@@ -374,6 +382,7 @@ type Request struct {
 	//	*Request_Control
 	//	*Request_Probe
 	//	*Request_Split
+	//	*Request_Retain
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -595,6 +604,15 @@ func (x *Request) GetSplit() *Split {
 	return nil
 }
 
+func (x *Request) GetRetain() *Retention {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Retain); ok {
+			return x.Retain
+		}
+	}
+	return nil
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -665,6 +683,10 @@ type Request_Split struct {
 	Split *Split `protobuf:"bytes,51,opt,name=split,proto3,oneof"`
 }
 
+type Request_Retain struct {
+	Retain *Retention `protobuf:"bytes,60,opt,name=retain,proto3,oneof"`
+}
+
 func (*Request_Ping) isRequest_Call() {}
 
 func (*Request_Prepare) isRequest_Call() {}
@@ -696,6 +718,8 @@ func (*Request_Control) isRequest_Call() {}
 func (*Request_Probe) isRequest_Call() {}
 
 func (*Request_Split) isRequest_Call() {}
+
+func (*Request_Retain) isRequest_Call() {}
 
 // Ping is answered by the node that receives it.
 type Ping struct {
@@ -1208,6 +1232,7 @@ func (x *Lookup) GetId() []byte {
 
 // Read is answered with a fresh state statement, then the receipts asked for, oldest first.
 // There may be fewer than limit, but at least one if from is not above the head.
+// If a retention has dropped that version, a horizon comes before them, and they start after it.
 type Read struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Nonce    []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`        // 16 bytes
@@ -1299,8 +1324,9 @@ type Reply struct {
 	Fence         *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	KeyGeneration uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
 	Keys          *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"` // one for each receipt, if asked for
-	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`       // present if the request was forwarded, or with NOT_LEADER
+	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                        // one for each receipt, if asked for
+	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                              // present if the request was forwarded, or with NOT_LEADER
+	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, and with TOO_OLD
 	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
@@ -1421,6 +1447,13 @@ func (x *Reply) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Reply) GetEarliestMs() int64 {
+	if x != nil {
+		return x.EarliestMs
+	}
+	return 0
 }
 
 func (x *Reply) GetClusterStatus() *ClusterStatus {
@@ -1577,7 +1610,7 @@ type Keys struct {
 	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	NextKey       []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	PeriodMs      int64                  `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"` // between scheduled rotations
-	TimeMs        int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`       // the authority's clock, for minting IDs; never below the floor
+	TimeMs        int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`       // the authority's clock, for minting IDs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,7 +1828,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\"\x88\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\"\xa9\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -1803,7 +1836,9 @@ const file_client_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x12\n" +
 	"\x04boot\x18\x05 \x01(\x04R\x04boot\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"D\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vearliest_ms\x18< \x01(\x03R\n" +
+	"earliestMs\"D\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
@@ -1817,7 +1852,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc9\a\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xfa\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -1843,7 +1878,8 @@ const file_client_proto_rawDesc = "" +
 	"\finstall_keys\x18\x1f \x01(\v2\x13.ledgerlock.KeyringH\x00R\vinstallKeys\x123\n" +
 	"\acontrol\x18  \x01(\v2\x17.ledgerlock.ControlCallH\x00R\acontrol\x12)\n" +
 	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
-	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05splitB\x06\n" +
+	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05split\x12/\n" +
+	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retainB\x06\n" +
 	"\x04call\"\x06\n" +
 	"\x04Ping\"\a\n" +
 	"\x05Probe\"]\n" +
@@ -1886,7 +1922,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\x99\x06\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xba\x06\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -1900,7 +1936,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04keys\x18\n" +
 	" \x01(\v2\x10.ledgerlock.KeysR\x04keys\x12.\n" +
 	"\bcontents\x18\v \x03(\v2\x12.ledgerlock.SealedR\bcontents\x12'\n" +
-	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12@\n" +
+	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x1f\n" +
+	"\vearliest_ms\x18< \x01(\x03R\n" +
+	"earliestMs\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
@@ -1993,9 +2031,10 @@ var file_client_proto_goTypes = []any{
 	(*NodeStatusCall)(nil),    // 24: ledgerlock.NodeStatusCall
 	(*Keyring)(nil),           // 25: ledgerlock.Keyring
 	(*ControlCall)(nil),       // 26: ledgerlock.ControlCall
-	(*ClusterStatus)(nil),     // 27: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 28: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 29: ledgerlock.ControlState
+	(*Retention)(nil),         // 27: ledgerlock.Retention
+	(*ClusterStatus)(nil),     // 28: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 29: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 30: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2016,28 +2055,29 @@ var file_client_proto_depIdxs = []int32{
 	26, // 15: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
 	7,  // 16: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
 	8,  // 17: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	3,  // 18: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 19: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 20: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	11, // 21: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 22: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 23: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 24: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	17, // 25: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 26: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 27: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	18, // 28: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	19, // 29: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	20, // 30: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	27, // 31: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	28, // 32: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	29, // 33: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	10, // 34: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 18: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	3,  // 19: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	4,  // 20: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	4,  // 21: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	11, // 22: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	4,  // 23: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	4,  // 24: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 25: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	17, // 26: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	3,  // 27: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	4,  // 28: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	18, // 29: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	19, // 30: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	20, // 31: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	28, // 32: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	29, // 33: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	30, // 34: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	10, // 35: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2046,6 +2086,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_storage_proto_init()
 	file_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
@@ -2063,6 +2104,7 @@ func file_client_proto_init() {
 		(*Request_Control)(nil),
 		(*Request_Probe)(nil),
 		(*Request_Split)(nil),
+		(*Request_Retain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -737,6 +737,9 @@ type Settings struct {
 	ContentsRetentionMs int64                  `protobuf:"varint,4,opt,name=contents_retention_ms,json=contentsRetentionMs,proto3" json:"contents_retention_ms,omitempty"` // how long superseded contents stay; 0 is for ever
 	Replicas            uint32                 `protobuf:"varint,50,opt,name=replicas,proto3" json:"replicas,omitempty"`                                                   // of each group
 	SplitWithGrowth     bool                   `protobuf:"varint,51,opt,name=split_with_growth,json=splitWithGrowth,proto3" json:"split_with_growth,omitempty"`            // shards are split as nodes are added
+	HistoryRetentionMs  int64                  `protobuf:"varint,60,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`   // how long verdicts and superseded versions stay; 0 is for ever
+	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
+	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -811,6 +814,27 @@ func (x *Settings) GetSplitWithGrowth() bool {
 		return x.SplitWithGrowth
 	}
 	return false
+}
+
+func (x *Settings) GetHistoryRetentionMs() int64 {
+	if x != nil {
+		return x.HistoryRetentionMs
+	}
+	return 0
+}
+
+func (x *Settings) GetRetentionRevision() uint64 {
+	if x != nil {
+		return x.RetentionRevision
+	}
+	return 0
+}
+
+func (x *Settings) GetRetentionSetMs() int64 {
+	if x != nil {
+		return x.RetentionSetMs
+	}
+	return 0
 }
 
 // Keyring is a rotation. Its keys are wrapped by the root key.
@@ -1500,6 +1524,7 @@ type ReplicaStatus struct {
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Last          uint64                 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
 	Replica       uint64                 `protobuf:"varint,50,opt,name=replica,proto3" json:"replica,omitempty"`
+	Store         *StoreStatus           `protobuf:"bytes,60,opt,name=store,proto3" json:"store,omitempty"`
 	Figures       *ReplicaFigures        `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1589,6 +1614,13 @@ func (x *ReplicaStatus) GetReplica() uint64 {
 		return x.Replica
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetStore() *StoreStatus {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetFigures() *ReplicaFigures {
@@ -1707,7 +1739,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rfigures.proto\"\xe8\x02\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\"\xe8\x02\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -1774,14 +1806,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
-	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x83\x02\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x8e\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
 	"\ranchor_budget\x18\x03 \x01(\rR\fanchorBudget\x122\n" +
 	"\x15contents_retention_ms\x18\x04 \x01(\x03R\x13contentsRetentionMs\x12\x1a\n" +
 	"\breplicas\x182 \x01(\rR\breplicas\x12*\n" +
-	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\"\x87\x01\n" +
+	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x120\n" +
+	"\x14history_retention_ms\x18< \x01(\x03R\x12historyRetentionMs\x12-\n" +
+	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
+	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\"\x87\x01\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -1839,7 +1874,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x81\x02\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xb0\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -1848,7 +1883,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x12\n" +
 	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
-	"\areplica\x182 \x01(\x04R\areplica\x124\n" +
+	"\areplica\x182 \x01(\x04R\areplica\x12-\n" +
+	"\x05store\x18< \x01(\v2\x17.ledgerlock.StoreStatusR\x05store\x124\n" +
 	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
@@ -1889,7 +1925,8 @@ var file_cluster_proto_goTypes = []any{
 	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
 	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
 	(*NodeFigures)(nil),        // 23: ledgerlock.NodeFigures
-	(*ReplicaFigures)(nil),     // 24: ledgerlock.ReplicaFigures
+	(*StoreStatus)(nil),        // 24: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 25: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -1919,13 +1956,14 @@ var file_cluster_proto_depIdxs = []int32{
 	19, // 24: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
 	20, // 25: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
 	23, // 26: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	24, // 27: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 28: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 27: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	25, // 28: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 29: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1933,6 +1971,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_storage_proto_init()
 	file_figures_proto_init()
 	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -25,6 +25,11 @@ const (
 	Refusal
 	// State gives an object's head and fence to the caller whose nonce stands in the ID's place.
 	State
+	// Horizon says that a retention has dropped an object's history up to and including this head.
+	Horizon
+	// Loss says that an admin has accepted the loss of a version, whose hash stands in the digest's place.
+	// Otherwise it is a state, for no caller in particular.
+	Loss
 )
 
 // Reason is why an ID was closed, or an attempt refused.
@@ -146,7 +151,7 @@ func ParseBody(body []byte) (s Statement, err error) {
 	s.KeyGeneration, s.Shard, s.Epoch = KeyGeneration(number()), uint32(number()), uint32(number())
 	s.Index, s.TimeMillis, s.Object = number(), int64(number()), string(rest)
 	hasReason := s.Kind == Closure || s.Kind == Refusal
-	if (s.Kind < Receipt || s.Kind > State) && !s.IsRotation() || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
+	if (s.Kind < Receipt || s.Kind > Loss) && !s.IsRotation() || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
 		!bytes.Equal(s.AppendBody(make([]byte, 0, 320)), body) {
 		return Statement{}, errMalformed
 	}

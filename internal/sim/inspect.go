@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -30,9 +29,6 @@ func (s *sim) inspectLog(d *data) {
 	})
 }
 
-// recordRow starts the key of a store's rows of verdicts and refusals, which rise with the log and never change.
-const recordRow = 'r'
-
 // compareStores checks that a shard's replicas have decided alike. Clients see only the leader's decisions.
 func (s *sim) compareStores() *machine.Process {
 	return s.NewMachine("inspector").Start(s.nodes[0].Identity, func(p *machine.Process) {
@@ -52,21 +48,6 @@ func (s *sim) compareStores() *machine.Process {
 			}
 		}
 	})
-}
-
-func agree(aIndex uint64, a []*pb.Transfer_Row, bIndex uint64, b []*pb.Transfer_Row) bool {
-	if aIndex > bIndex {
-		return agree(bIndex, b, aIndex, a)
-	}
-	ignored := func(row *pb.Transfer_Row) bool {
-		const contentsRow = 'c' // a retention drops these at each replica's own pace
-		return row.Key[0] == contentsRow || aIndex != bIndex && row.Key[0] != recordRow
-	}
-	a, b = slices.DeleteFunc(slices.Clone(a), ignored), slices.DeleteFunc(slices.Clone(b), ignored)
-	if aIndex != bIndex {
-		b = b[:min(len(a), len(b))]
-	}
-	return slices.EqualFunc(a, b, func(x, y *pb.Transfer_Row) bool { return bytes.Equal(x.Key, y.Key) && bytes.Equal(x.Value, y.Value) })
 }
 
 // fetchStore asks for a replica's store as a wiped peer would. The index is 0 if it can't be had, as when

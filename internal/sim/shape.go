@@ -26,6 +26,7 @@ type shape struct {
 	think                    time.Duration // between an appliance's calls
 	minContents, maxContents int
 	retention                time.Duration // of replaced contents; 0 is for ever
+	keepHistory              time.Duration // the history retention; 0 is for ever
 }
 
 func (s *sim) drawShape() {
@@ -49,7 +50,7 @@ func (s *sim) drawShape() {
 		s.minContents, s.maxContents = 10<<10, 24<<10
 		s.sizes.Segment, s.sizes.Checkpoint = pick(s, 16, 32, 64)<<10, pick(s, 16, 128)<<10
 	}
-	s.retention = pick(s, 0, 0, 0, s.elections(1, 20))
+	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 }
 
 // elections draws a time between two multiples of the election time-out.
@@ -72,6 +73,7 @@ func (s *sim) build() {
 		RotateEveryMs: s.rotateEvery.Milliseconds(), ElectionTimeoutMs: s.election.Milliseconds(), AnchorBudget: uint32(s.budget),
 		ContentsRetentionMs: s.retention.Milliseconds(),
 	}}
+	s.retain(s.cluster.Settings)
 	var anchorNames []string
 	for i := range s.anchorCount {
 		m := s.newMember(pki.Identity{Role: pki.Anchor, Name: fmt.Sprint("anchor-", i+1)}, i, s.runAnchor)

@@ -41,16 +41,14 @@ func classify(err error) error {
 
 // Config says where a store lives.
 type Config struct {
-	FS     vfs.FS
-	Dir    string
-	Cache  *pebble.Cache
-	Files  *pebble.FileCache
-	Tune   func(*pebble.Options) // may be nil
-	Logger *slog.Logger
-	Log    *wal.Pins
-	// Retention is how long replaced contents stay; 0 is for ever. Elapsed is the monotonic clock for that.
-	Retention time.Duration
-	Elapsed   func() time.Duration
+	FS      vfs.FS
+	Dir     string
+	Cache   *pebble.Cache
+	Files   *pebble.FileCache
+	Tune    func(*pebble.Options) // may be nil
+	Logger  *slog.Logger
+	Log     *wal.Pins
+	Elapsed func() time.Duration // the monotonic clock
 }
 
 // db is Pebble without a log of its own: what is written is durable once flush returns.
@@ -93,7 +91,7 @@ func openDB(c Config) (*db, error) {
 		c.Tune(options)
 	}
 	// Only from these statistics does Pebble know that a few small deletions would free much space.
-	options.DisableTableStats = c.Retention == 0 || options.DisableAutomaticCompactions
+	options.DisableTableStats = options.DisableAutomaticCompactions
 	var err error
 	if d.pebble, err = pebble.Open(c.Dir, options); err == nil {
 		if err = checkSequence(d.pebble); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +34,9 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 			candidates = appendMatches(candidates, list.entries, fingerprint)
 		}
 	}
+	if o.headAt != 0 && id.Compare(s.retention.Floor) < 0 {
+		candidates = append(candidates, o.headAt) // which stays, though the index may no longer lead to it
+	}
 	end := firstOf(s.stored.Index + 1)
 	s.mu.Unlock()
 
@@ -48,7 +52,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 	return s.newest(slices.DeleteFunc(candidates, func(at position) bool { return at >= end }), wanted)
 }
 
-// ByVersion returns the receipt of a version.
+// ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped.
 func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 	receipts, err := s.Receipts(object, version, version)
 	if len(receipts) == 0 {
@@ -57,7 +61,8 @@ func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 	return receipts[0], err
 }
 
-// Receipts returns those of an object's versions from first to last that exist, oldest first.
+// Receipts returns those of an object's versions from first to last that exist and are kept, oldest first.
+// That depends on the horizon, and not on how far this store has come with collecting.
 func (s *Store) Receipts(object string, first, last proof.Version) (receipts []Found, err error) {
 	if first = max(first, 1); first > last {
 		return nil, nil
@@ -71,7 +76,10 @@ func (s *Store) Receipts(object string, first, last proof.Version) (receipts []F
 			receipts = append(receipts, receipt)
 		}
 		if version > first {
-			receipt, err = s.read(receipt.previous)
+			at := receipt.position
+			if receipt, err = s.read(receipt.previous); at < s.horizon() { // after the read, since it may move meanwhile
+				break
+			}
 		}
 	}
 	if err != nil {
@@ -81,7 +89,8 @@ func (s *Store) Receipts(object string, first, last proof.Version) (receipts []F
 	return receipts, nil
 }
 
-// receiptAtOrAfter returns the milestone that follows last, or else the head's receipt, or none if the head is below first.
+// receiptAtOrAfter returns the milestone that follows last, or else the head's receipt, or none if the head is below first
+// or that milestone has been dropped.
 func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Found, error) {
 	s.mu.Lock()
 	o, err := s.object(object, false)
@@ -89,7 +98,7 @@ func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Foun
 		s.mu.Unlock()
 		return Found{}, err
 	}
-	version := (min(last, o.Head.Version) + milestoneEvery - 1) / milestoneEvery * milestoneEvery
+	version := (min(last, o.Head.Version) + milestoneEvery) / milestoneEvery * milestoneEvery
 	var at position
 	if version >= o.Head.Version {
 		at = o.headAt
@@ -109,7 +118,7 @@ func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Foun
 		return Found{}, err
 	}
 	found, err := s.newest(candidates, func(f *Found) bool { return f.Object == object })
-	if err == nil && found.Kind == 0 {
+	if err == nil && found.Kind == 0 && s.horizon() == 0 {
 		err = corrupt("a version has no receipt")
 	}
 	return found, err
@@ -136,7 +145,7 @@ func (s *Store) newest(candidates []position, wanted func(*Found) bool) (Found, 
 	return Found{}, nil
 }
 
-// read returns the record at a position, which must hold one.
+// read returns the record at a position, which must have held one. It is none if that has been dropped.
 func (s *Store) read(at position) (found Found, err error) {
 	s.mu.Lock()
 	for _, t := range s.tables() {
@@ -162,5 +171,8 @@ func (s *Store) read(at position) (found Found, err error) {
 		found, err = parseRecord(in, at)
 		return err
 	})
+	if errors.Is(err, pebble.ErrNotFound) && at < s.horizon() {
+		return Found{}, nil
+	}
 	return found, err
 }

@@ -10,6 +10,7 @@ import (
 // Format numbers the store's format. Numbers in keys are big-endian.
 //
 //	a                            format, then the index and term of the last entry that the store holds
+//	b                            the position up to which history has been collected
 //	c position                   the request that a receipt committed, with its sealed contents
 //	d                            the position up to which a retention has swept
 //	e                            the store's age
@@ -19,31 +20,32 @@ import (
 //	i slot position              a list that finds records by their IDs (index.go)
 //	m position                   the age at which the store first held all before that position
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
-//	r position                   up to chunkRecords records of one entry, each a link back and a statement body
+//	r position                   up to chunkRecords records of one entry, each a link back and a statement body, or a hole
 //	s name                       modified, then a value of the state machine's own
 //	v locator version position   nothing: finds the receipt of a milestone
 //
 // A locator is an object's hash, which two objects can share; the record has the name.
 // Modified is the index of the entry that last changed the row.
 //
-// Rows with a position are facts that never change. A transfer that was cut short can leave some
+// Rows with a position are facts that never change, but may be dropped. A transfer that was cut short can leave some
 // that lie beyond the store's index, so look-ups pass over those.
 const Format = 1
 
 const (
-	appliedRow  = 'a'
-	contentsRow = 'c'
-	sweptRow    = 'd'
-	ageRow      = 'e'
-	seedRow     = 'f'
-	pinRow      = 'g'
-	markRow     = 'm'
-	pointersRow = 'p'
-	objectRow   = 'h'
-	idRow       = 'i'
-	recordsRow  = 'r'
-	valueRow    = 's'
-	versionRow  = 'v'
+	appliedRow   = 'a'
+	collectedRow = 'b'
+	contentsRow  = 'c'
+	sweptRow     = 'd'
+	ageRow       = 'e'
+	seedRow      = 'f'
+	pinRow       = 'g'
+	markRow      = 'm'
+	pointersRow  = 'p'
+	objectRow    = 'h'
+	idRow        = 'i'
+	recordsRow   = 'r'
+	valueRow     = 's'
+	versionRow   = 'v'
 )
 
 // MaxRecords is the most records that one entry can make.

@@ -31,38 +31,48 @@ func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
 func (s *Store) writeMark(b *pebble.Batch, index uint64) {
 	age := binary.AppendUvarint(nil, uint64(s.age()))
 	_ = b.Set([]byte{ageRow}, age, nil)
-	if s.retention > 0 {
-		_ = b.Set(firstOf(index+1).key(markRow), age, nil)
-	}
+	_ = b.Set(firstOf(index+1).key(markRow), age, nil)
 }
 
 // due returns the range for the next sweep, which is empty if it is too early for one.
-func (s *Store) due(p *pebble.DB) (from, to position, err error) {
-	swept, err := get(p, []byte{sweptRow})
-	if err != nil {
+// Contents go with their history, so a range is also due once it is behind the horizon.
+func (s *Store) due(p *pebble.DB, r Retention) (from, to position, err error) {
+	if from, err = getPosition(p, sweptRow); err != nil {
 		return 0, 0, err
 	}
-	from = position(wal.NewCursor(swept).Number())
+	gather, horizon := maxGather, firstOf(r.Horizon)
+	if r.Contents > 0 {
+		gather = min(gather, r.Contents/2)
+	}
 	var ages []time.Duration
 	err = scan(p, (from + 1).key(markRow), []byte{markRow + 1}, func(key, row []byte) error {
 		age := time.Duration(wal.NewCursor(row).Number())
-		if len(ages) == marksPerSweep || len(ages) > 0 && age-ages[0] > min(maxGather, s.retention/2) {
+		if len(ages) == marksPerSweep || len(ages) > 0 && (age-ages[0] > gather || to <= horizon && horizon < positionIn(key)) {
 			return errStop
 		}
 		to, ages = positionIn(key), append(ages, age)
 		return nil
 	})
-	if len(ages) == 0 || s.age()-slices.Max(ages) < s.retention {
+	if len(ages) == 0 || to > horizon && (r.Contents == 0 || s.age()-slices.Max(ages) < r.Contents) {
 		to = from
 	}
 	return from, to, err
 }
 
+func getPosition(p *pebble.DB, row byte) (position, error) {
+	value, err := get(p, []byte{row})
+	return position(wal.NewCursor(value).Number()), err
+}
+
+func setPosition(b *pebble.Batch, row byte, at position) {
+	_ = b.Set([]byte{row}, binary.AppendUvarint(nil, uint64(at)), nil)
+}
+
 // sweep drops the contents that were replaced longer ago than the retention.
-func (s *Store) sweep() error {
+func (s *Store) sweep(r Retention) error {
 	var from, to position
 	err := s.db.use(func(p *pebble.DB) (err error) {
-		from, to, err = s.due(p)
+		from, to, err = s.due(p, r)
 		return err
 	})
 	if err != nil || from == to {
@@ -77,7 +87,7 @@ func (s *Store) sweep() error {
 			_ = b.Delete(pin.key(), nil)
 		}
 		_ = b.DeleteRange([]byte{markRow}, (to + 1).key(markRow), nil)
-		_ = b.Set([]byte{sweptRow}, binary.AppendUvarint(nil, uint64(to)), nil)
+		setPosition(b, sweptRow, to)
 		return s.dropReplaced(p, b, from, to)
 	})
 	if err != nil {

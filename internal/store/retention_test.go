@@ -10,11 +10,12 @@ import (
 
 func TestCopiedHistoryIsSweptInSteps(t *testing.T) {
 	const versions = 300
-	source, r := newRig(t, 0), newRig(t, retention)
+	source, r := newRig(t, 0), newRig(t, 0)
 	receipt := proof.Statement{Kind: proof.Receipt, Object: "object"}
 	for receipt.Index = 1; receipt.Index <= versions; receipt.Index++ {
 		receipt.Head.Version++
 		source.Begin(store.Point{Index: receipt.Index, Term: 1})
+		source.Retain(store.Retention{Contents: retention})
 		must.Do(source.Record(&receipt, store.Request{Data: []byte("contents")}))
 	}
 	source.checkpoint()

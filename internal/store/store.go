@@ -26,7 +26,6 @@ type Store struct {
 	db        *db
 	log       *wal.Pins
 	seed      seed
-	retention time.Duration
 	elapsed   func() time.Duration
 	ageAtZero time.Duration // the store's age when elapsed was 0
 
@@ -41,6 +40,7 @@ type Store struct {
 	active  *table
 	frozen  *table // being written by a checkpoint, or nil
 	spare   *table // an empty one to reuse, or nil
+	collection
 }
 
 // cached is an object in memory. One that a table refers to is never evicted.
@@ -57,7 +57,7 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, retention: c.Retention, elapsed: c.Elapsed}
+	s := &Store{db: d, log: c.Log, elapsed: c.Elapsed}
 	if err = d.use(s.loadSeed); err == nil {
 		err = s.load()
 	}
@@ -81,7 +81,7 @@ func (s *Store) load() error {
 	s.objects, s.active, s.frozen, s.spare = map[string]*cached{}, newTable(s.seed), nil, nil
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
-		return err
+		return errors.Join(err, s.loadCollection(p))
 	})
 }
 
@@ -226,10 +226,7 @@ func (s *Store) Checkpoint() (write func() error) {
 			return err
 		}
 		s.retire(t)
-		if s.retention == 0 {
-			return nil
-		}
-		return s.sweep()
+		return s.collect()
 	}
 }
 

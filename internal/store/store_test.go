@@ -65,21 +65,21 @@ var history = func() (entries [][]step) {
 // rig is a store, with the log that it may point into.
 type rig struct {
 	*store.Store
-	t       *testing.T
-	config  store.Config
-	fs      *vfs.MemFS
-	full    atomic.Bool // no more tables can be made
-	logDir  host.Dir
-	log     *wal.Log
-	starts  uint64
-	applied uint64
-	clock   time.Duration
+	t                *testing.T
+	config           store.Config
+	fs               *vfs.MemFS
+	full             atomic.Bool // no more tables can be made
+	logDir           host.Dir
+	log              *wal.Log
+	starts           uint64
+	applied          uint64
+	clock, retention time.Duration
 }
 
 func newRig(t *testing.T, retention time.Duration) *rig {
-	r := &rig{t: t, fs: vfs.NewCrashableMem(), logDir: must.Get(host.OpenDir(t.TempDir()))}
+	r := &rig{t: t, retention: retention, fs: vfs.NewCrashableMem(), logDir: must.Get(host.OpenDir(t.TempDir()))}
 	r.config = store.Config{
-		Dir: "shard", Logger: slog.New(slog.DiscardHandler), Retention: retention, Elapsed: func() time.Duration { return r.clock },
+		Dir: "shard", Logger: slog.New(slog.DiscardHandler), Elapsed: func() time.Duration { return r.clock },
 		Tune: func(o *pebble.Options) { o.MemTableSize, o.DisableAutomaticCompactions = 1<<20, true },
 	}
 	must.Do(r.open())
@@ -132,6 +132,9 @@ func (r *rig) apply(through uint64) {
 		}
 		must.Do(r.log.Write(r.starts, []*wal.Record{logged}))
 		r.Begin(store.Point{Index: r.applied, Term: 1})
+		if r.applied == 1 {
+			r.Retain(store.Retention{Contents: r.retention})
+		}
 		r.SetValue("applied", fmt.Append(nil, r.applied))
 		for i, s := range history[r.applied] {
 			switch s.Kind {
@@ -185,7 +188,7 @@ func (r *rig) holds(through uint64) (dropped int) {
 			}
 			found := must.Get(r.ByVersion(s.Object, s.Head.Version))
 			must.Equal(r.t, found.Statement, s.Statement)
-			if request := must.Get(r.Request(&found)); request == nil && r.config.Retention > 0 && s.Head != last[s.Object].Head {
+			if request := must.Get(r.Request(&found)); request == nil && r.retention > 0 && s.Head != last[s.Object].Head {
 				dropped++
 			} else {
 				must.Equal(r.t, string(request), s.request)

@@ -54,7 +54,9 @@ func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
 		found.previous = at - back
 	}
 	found.position = at
-	found.Statement, err = proof.ParseBody(in.Sized())
+	if body := in.Sized(); len(body) > 0 || !in.OK() { // otherwise it is a hole, where a record was dropped
+		found.Statement, err = proof.ParseBody(body)
+	}
 	return found, err
 }
 
@@ -65,7 +67,9 @@ func eachRecord(key, row []byte, visit func(*Found)) (err error) {
 		if found, err = parseRecord(in, at); err != nil {
 			return err
 		}
-		visit(&found)
+		if found.Kind != 0 {
+			visit(&found)
+		}
 	}
 	return nil
 }

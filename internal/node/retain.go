@@ -1,0 +1,93 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// maxClockStep bounds the time that a shard's clock loses when all its replicas restart.
+const maxClockStep = time.Minute
+
+// slowClock is a time that has certainly passed. It starts from an admin's word, or another slow clock's,
+// and from there gains only monotonic time. So a wild wall clock can hold it back, but never throw it forward.
+type slowClock struct {
+	passed time.Duration // since 1970
+	at     time.Duration // the monotonic time of that
+}
+
+// read returns milliseconds. Vouched is another time that has certainly passed.
+func (c *slowClock) read(rt host.Runtime, vouchedMillis int64) int64 {
+	now := rt.Elapsed()
+	c.passed = max(c.passed+now-c.at, time.Duration(vouchedMillis)*time.Millisecond)
+	c.passed, c.at = min(c.passed, time.Duration(rt.Now().UnixMilli())*time.Millisecond), now
+	return c.passed.Milliseconds()
+}
+
+// retain passes the retentions, and the time, into the log of each shard that this node leads.
+func (n *node) retain() {
+	clock := slowClock{at: n.Runtime.Elapsed()}
+	var asking atomic.Int64
+	for ; n.ctx.Err() == nil; host.Sleep(n.ctx, n.Runtime, n.election/2) {
+		settings := n.Map().Settings
+		vouched, earliest := settings.RetentionSetMs, n.earliest.Load()
+		for _, g := range n.groups() {
+			if l := g.ledger.Load(); l != nil {
+				vouched, earliest = max(vouched, l.Retention().GetClockMs()), max(earliest, l.Earliest())
+			}
+		}
+		n.earliest.Store(earliest)
+		now := clock.read(n.Runtime, vouched)
+		if asking.Load() > 0 {
+			continue
+		}
+		for _, g := range n.groups() {
+			if call := g.retention(settings, now); call != nil {
+				asking.Add(1)
+				n.askWithin(n.election, &pb.Request{Shard: g.Id, Call: &pb.Request_Retain{Retain: call}}, func(*pb.Reply) { asking.Add(-1) })
+			}
+		}
+	}
+}
+
+// retention returns the call that is due in a shard that this node leads, or nil.
+func (g *group) retention(settings *pb.Settings, nowMillis int64) *pb.Retention {
+	l := g.ledger.Load()
+	if l == nil || !g.leads() {
+		return nil
+	}
+	has := l.Retention() // before retained, which changes first
+	call := &pb.Retention{
+		Revision: settings.RetentionRevision, ContentsMs: settings.ContentsRetentionMs, HistoryMs: settings.HistoryRetentionMs,
+		ClockMs: nowMillis, FromMs: has.GetClockMs(), ElapsedMs: (g.node.Runtime.Elapsed() - time.Duration(g.retained.Load())).Milliseconds(),
+	}
+	if !isNews(call, has) {
+		return nil
+	}
+	return call
+}
+
+// isNews reports whether a call is worth an entry in the log of a shard.
+func isNews(call, has *pb.Retention) bool {
+	if call.Revision > has.GetRevision() || has == nil && (call.ContentsMs != 0 || call.HistoryMs != 0) {
+		return true
+	}
+	step := min(has.GetHistoryMs()/ledger.MarksPerRetention, maxClockStep.Milliseconds())
+	return has.GetHistoryMs() != 0 && call.ClockMs > has.ClockMs+step
+}
+
+// dateForIDs is the date that a client of this node gives a new ID.
+func (n *node) dateForIDs() time.Time {
+	return time.UnixMilli(max(n.Runtime.Now().UnixMilli(), n.earliest.Load()))
+}
+
+func (g *group) describeStore() *pb.StoreStatus {
+	status := new(pb.StoreStatus)
+	if l := g.ledger.Load(); l != nil {
+		l.Describe(status)
+	}
+	return status
+}

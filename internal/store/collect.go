@@ -1,0 +1,236 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/wal"
+)
+
+// Collection drops three things, after a checkpoint and never on the path of a commit:
+//   - A refusal, once its ID has a later record. No request can hit it.
+//   - With a contents retention, replaced contents (retention.go).
+//   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
+//     last receipt before the horizon stays: it is the head, or was replaced less than a retention ago.
+//
+// A dropped record leaves a hole in its row, so that the others keep their positions.
+
+// Retention says what may be dropped. The zero value keeps all.
+type Retention struct {
+	Contents time.Duration
+	// Floor is at most the shard's, so no ID below it can commit, with or without its record.
+	Floor   proof.ID
+	Horizon uint64 // an index
+}
+
+const (
+	retentionName = "retention"
+	// recordsPerStep bounds the work of collecting history after one checkpoint.
+	recordsPerStep = 1 << 18
+)
+
+type collection struct {
+	retention  Retention
+	superseded []supersession // oldest first
+	tidying    sync.Mutex     // held by whoever drops or mends rows; taken before the store's
+}
+
+type supersession struct{ refusal, by position }
+
+// Retain sets the retention, as a change of the current entry. Nothing is dropped until that entry is durable.
+func (s *Store) Retain(r Retention) {
+	s.SetValue(retentionName, append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retention = r
+}
+
+// Retention returns what Retain last set.
+func (s *Store) Retention() Retention {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.retention
+}
+
+func (s *Store) horizon() position { return firstOf(s.Retention().Horizon) }
+
+// storedRetention is that of the last checkpoint.
+func storedRetention(p *pebble.DB) (r Retention, err error) {
+	row, err := get(p, namedKey(valueRow, retentionName))
+	if row == nil {
+		return r, err
+	}
+	in := wal.NewCursor(row)
+	in.Number()
+	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {
+		return Retention{}, corrupt("its retention is malformed")
+	}
+	r.Floor = proof.ID(in.Rest())
+	return r, nil
+}
+
+func (s *Store) loadCollection(p *pebble.DB) (err error) {
+	s.superseded = nil
+	s.retention, err = storedRetention(p)
+	return err
+}
+
+// Supersede says that the next record has the ID of an earlier refusal, which may be none.
+func (s *Store) Supersede(refusal *Found) {
+	if refusal.Kind == proof.Refusal {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
+	}
+}
+
+// collect drops what the store, as of its last checkpoint, no longer needs.
+func (s *Store) collect() error {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	var r Retention
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		r, err = storedRetention(p)
+		return err
+	})
+	if err == nil {
+		err = s.dropSuperseded()
+	}
+	if err == nil && r != (Retention{}) {
+		err = s.sweep(r)
+	}
+	if err == nil && r.Horizon > 0 {
+		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error { return dropHistory(p, b, r) })
+	}
+	return err
+}
+
+// dropSuperseded need not be durable: a refusal that a crash brings back is only waste.
+func (s *Store) dropSuperseded() error {
+	var dead []position
+	s.mu.Lock()
+	for len(dead) < len(s.superseded) && s.superseded[len(dead)].by.index() <= s.stored.Index {
+		dead = append(dead, s.superseded[len(dead)].refusal)
+	}
+	s.superseded = slices.Delete(s.superseded, 0, len(dead))
+	s.mu.Unlock()
+	if len(dead) == 0 {
+		return nil
+	}
+	slices.Sort(dead)
+	stays := func(at position) bool {
+		_, isDead := slices.BinarySearch(dead, at)
+		return !isDead
+	}
+	return s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+		for i, at := range dead {
+			if i > 0 && dead[i-1].chunk() == at.chunk() {
+				continue
+			}
+			key := at.chunk().key(recordsRow)
+			row, err := get(p, key)
+			if err != nil {
+				return err
+			}
+			if row != nil {
+				row, _ = withHoles(key, row, stays)
+				_ = b.Set(key, row, nil)
+			}
+		}
+		return nil
+	})
+}
+
+// withHoles returns a row of records without those that don't stay, and how many are left.
+func withHoles(key, row []byte, stays func(position) bool) (punched []byte, left int) {
+	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
+		back, body := in.Number(), in.Sized()
+		if len(body) > 0 && stays(at) {
+			left++
+		} else {
+			back, body = 0, nil
+		}
+		punched = wal.AppendSized(binary.AppendUvarint(punched, back), body)
+	}
+	return punched, left
+}
+
+// dropHistory takes one step toward the horizon. It stays behind the sweep of contents, which reads the records.
+// It also reads again what earlier steps have left, about a receipt for each object, and drops what has since been replaced.
+func dropHistory(p *pebble.DB, b *pebble.Batch, r Retention) error {
+	from, err := getPosition(p, collectedRow)
+	swept, sweptErr := getPosition(p, sweptRow)
+	to := min(swept, firstOf(r.Horizon))
+	if err = errors.Join(err, sweptErr); err != nil || to <= from {
+		return err
+	}
+	stays, to, err := survivors(p, b, r.Floor, from, to)
+	if err != nil {
+		return err
+	}
+	setPosition(b, collectedRow, to)
+	_ = b.DeleteRange([]byte{idRow}, firstSlotAt(r.Floor).prefix(), nil)
+	_ = b.DeleteRange(from.key(recordsRow), to.key(recordsRow), nil)
+	return scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
+		punched, left := withHoles(key, row, func(at position) bool { return stays[at] })
+		switch old := positionIn(key) < from; {
+		case left == 0 && old:
+			return b.Delete(key, nil)
+		case left > 0 && !(old && bytes.Equal(punched, row)):
+			return b.Set(key, punched, nil)
+		}
+		return nil
+	})
+}
+
+// survivors returns the records that stay, before a position that it may bring nearer. It drops the other receipts' milestones.
+func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position) (stays map[position]bool, end position, err error) {
+	type receipt struct {
+		position
+		version proof.Version
+	}
+	stays, last, fresh := map[position]bool{}, map[string]receipt{}, 0
+	err = scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
+		if fresh >= recordsPerStep {
+			to = positionIn(key)
+			return errStop
+		}
+		return eachRecord(key, row, func(r *Found) {
+			if r.position >= from {
+				fresh++
+			}
+			if r.ID.Compare(floor) >= 0 {
+				stays[r.position] = true
+			}
+			if r.Kind != proof.Receipt {
+				return
+			}
+			replaced := last[r.Object]
+			last[r.Object] = receipt{r.position, r.Head.Version}
+			if replaced.version != 0 && replaced.version%milestoneEvery == 0 {
+				_ = b.Delete(replaced.appendTo(versionPrefix(proof.Locate(r.Object), replaced.version)), nil)
+			}
+			if replaced.version != 0 && replaced.position != r.previous {
+				// A peer had dropped the next receipt before it sent the rest, so the sweep never saw these contents replaced.
+				_ = b.Delete(replaced.key(contentsRow), nil)
+			}
+		})
+	})
+	for _, r := range last {
+		stays[r.position] = true
+	}
+	return stays, to, err
+}
+
+// firstSlotAt is the first slot that may hold an ID, or any above it.
+func firstSlotAt(id proof.ID) slot {
+	s, _ := seed{}.slotOf(id, 0)
+	return s &^ 0xff
+}
