@@ -183,7 +183,7 @@ func dropHistory(p *pebble.DB, b *pebble.Batch, r Retention) error {
 		switch old := positionIn(key) < from; {
 		case left == 0 && old:
 			return b.Delete(key, nil)
-		case left > 0 && !(old && bytes.Equal(punched, row)):
+		case left > 0 && (!old || !bytes.Equal(punched, row)):
 			return b.Set(key, punched, nil)
 		}
 		return nil
