@@ -124,10 +124,16 @@ func (k *call) get(ctx context.Context, version Version) (Value, error) {
 		return Value{}, fmt.Errorf("%w: %q has no version yet", ErrNotFound, k.object)
 	case len(p.receipts) == 0:
 		return Value{}, fmt.Errorf("%w: %q has no version %d, since its head is %d", ErrNotFound, k.object, version, p.head.Version)
-	case len(p.sealed) == 0:
+	}
+	return k.value(p, 0)
+}
+
+// value opens the contents of one of a page's receipts.
+func (k *call) value(p page, i int) (Value, error) {
+	if i >= len(p.sealed) {
 		return Value{}, fmt.Errorf("%w: it came without its contents", ErrBadProof)
 	}
-	receipt, sealed := &p.receipts[0], p.sealed[0]
+	receipt, sealed := &p.receipts[i], p.sealed[i]
 	if sealed.Transaction == nil {
 		return Value{}, fmt.Errorf("version %d of %q: %w", receipt.Head.Version, k.object, ErrDropped)
 	}

@@ -74,8 +74,8 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	return talk(&conversation{client, f, cmd, ctx, timer})
 }
 
-// list prints one of many verdicts. The time-out starts afresh, however long the printing waits.
-func (c *conversation) list(v ledgerlock.Verdict, text string) error {
+// list prints one of many results. The time-out starts afresh, however long the printing waits.
+func (c *conversation) list(v any, text string) error {
 	c.timer.Stop()
 	defer c.timer.Reset(c.timeout)
 	return c.print(c.cmd, v, text)

@@ -63,6 +63,8 @@ func (g *group) submit(c *call) {
 		c.Drop()
 	case c.request.GetPrepare() != nil:
 		g.prepare(c)
+	case c.request.GetList() != nil:
+		g.list(c)
 	case !c.fits(r.Backlog(), maxQueued):
 		c.busy("the shard is overloaded")
 	case c.request.GetCommit() != nil && g.overdue():

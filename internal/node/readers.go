@@ -18,6 +18,7 @@ type readers struct {
 	queues  [readerTasks]*host.Mailbox[read]
 	next    atomic.Uint64
 	waiting atomic.Int64
+	lists   atomic.Int64 // under way, each in a task of its own
 }
 
 // read is a call that has its fresh statement, and still needs history up to that head.

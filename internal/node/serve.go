@@ -115,6 +115,8 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	switch request.Call.(type) {
 	case *pb.Request_Ping:
 		return pb.Reply_OK, nil
+	case *pb.Request_List:
+		return permitList(who, request)
 	case *pb.Request_Commit, *pb.Request_Open, *pb.Request_Resolve:
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence:
@@ -166,6 +168,9 @@ func (n *node) dispatch(c *call) {
 		c.answer(&pb.Reply{NodeStatus: n.status()})
 	case *pb.Request_ClusterStatus:
 		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: n.clusterStatus()}) })
+	case *pb.Request_List:
+		c.group = n.shardAt(request.List.GetFirst())
+		n.route(c)
 	case *pb.Request_RotateKeys:
 		n.rotateKeys(c, request.RotateKeys)
 	case *pb.Request_ChangeMap:

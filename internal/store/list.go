@@ -1,0 +1,91 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/wal"
+)
+
+// Named is an object with its name.
+type Named struct {
+	Name string
+	Object
+}
+
+// List returns the first objects, by name, that have a prefix and are above a name. It has fewer than limit
+// only if there are no more. Each is at least as new as it was at the call.
+func (s *Store) List(prefix, after string, limit int) ([]Named, error) {
+	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
+	changed := s.listChanged(prefix, after, limit)
+	stored, err := s.listStored(prefix, after, limit)
+	merged := make([]Named, 0, min(limit, len(changed)+len(stored)))
+	for len(merged) < limit && len(changed)+len(stored) > 0 {
+		if len(changed) == 0 || len(stored) > 0 && stored[0].Name < changed[0].Name {
+			merged, stored = append(merged, stored[0]), stored[1:]
+			continue
+		}
+		if len(stored) > 0 && stored[0].Name == changed[0].Name {
+			stored = stored[1:]
+		}
+		merged, changed = append(merged, changed[0]), changed[1:]
+	}
+	return merged, err
+}
+
+// listChanged is List for the objects that have changed since the last checkpoint.
+// It searches them without the lock, which every commit needs.
+func (s *Store) listChanged(prefix, after string, limit int) []Named {
+	var all, first []*cached
+	s.mu.Lock()
+	for _, t := range s.tables() {
+		all = append(all, t.changed...)
+	}
+	s.mu.Unlock()
+
+	bound := "" // once the page is full, no name from here on can be in it
+	trim := func() {
+		slices.SortFunc(first, func(a, b *cached) int { return strings.Compare(a.name, b.name) })
+		if first = slices.Compact(first); len(first) > limit {
+			first, bound = first[:limit], first[limit].name
+		}
+	}
+	for _, o := range all {
+		if o.name > after && (bound == "" || o.name < bound) && strings.HasPrefix(o.name, prefix) {
+			if first = append(first, o); len(first) > 2*limit {
+				trim()
+			}
+		}
+	}
+	trim()
+
+	page := make([]Named, len(first))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, o := range first {
+		page[i] = Named{o.name, o.Object}
+	}
+	return page
+}
+
+func (s *Store) listStored(prefix, after string, limit int) (page []Named, err error) {
+	start, end := max(prefix, after+"\x00"), prefix+"\xff" // no name has that byte
+	if start >= end {
+		return nil, nil
+	}
+	err = s.db.use(func(p *pebble.DB) error {
+		return scan(p, namedKey(objectRow, start), namedKey(objectRow, end), func(key, row []byte) error {
+			if len(page) == limit {
+				return errStop
+			}
+			in := wal.NewCursor(row)
+			in.Number()
+			o, err := parseObject(in.Rest())
+			page = append(page, Named{string(key[1:]), o})
+			return err
+		})
+	})
+	return page, err
+}

@@ -1,0 +1,121 @@
+package ledgerlock
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// Entry is an object in a listing. It has no proof: [Client.Head] gives one.
+type Entry struct {
+	Object string `json:"object"`
+	// Head is at least as new as any commit that was confirmed before the listing began.
+	Head             Head             `json:"head"`
+	WriterGeneration WriterGeneration `json:"writer_generation"` // the object's fence
+}
+
+// List yields the objects whose names have a prefix, and that the profile may read, once each and in the order of their
+// names' bytes. It misses none whose first commit was confirmed before it began. An error ends it.
+func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+	return c.ListAfter(ctx, prefix, "")
+}
+
+// ListAfter is List for the names above a given one, so that a caller can go on where it stopped.
+func (c *Client) ListAfter(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		prefixes, err := c.readable(prefix)
+		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
+			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
+		}
+		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
+			more, err = c.merge(ctx, &pb.List{Prefix: []byte(prefixes[0]), After: after, Last: math.MaxUint64}, yield)
+		}
+		if err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// readable narrows a prefix to those under it that the profile may read. They rise, and none includes another.
+func (c *Client) readable(prefix string) (prefixes []string, err error) {
+	if c.identity.CanRead(prefix) {
+		return []string{prefix}, nil
+	}
+	for _, p := range slices.Sorted(slices.Values(slices.Concat(c.identity.Read, c.identity.Write))) {
+		if strings.HasPrefix(p, prefix) && (prefixes == nil || !strings.HasPrefix(p, prefixes[len(prefixes)-1])) {
+			prefixes = append(prefixes, p)
+		}
+	}
+	if prefixes == nil {
+		return nil, fmt.Errorf("%w: %s may read nothing under %q", ErrDenied, c.identity, prefix)
+	}
+	return prefixes, nil
+}
+
+// span is a listing's progress through a range of hashes. It names no shard, so a split only divides it.
+type span struct {
+	entries []*pb.Listing_Entry // not yet yielded
+	rest    *pb.List            // asks for those that follow; nil if none do
+}
+
+// merge yields the entries of all spans in order. It reports whether it reached the end.
+func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, error) bool) (finished bool, err error) {
+	var ready []*span // by their first entries
+	for unsorted := []*span{{rest: all}}; len(unsorted)+len(ready) > 0; {
+		if len(unsorted) == 0 {
+			s, e := ready[0], ready[0].entries[0]
+			head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
+			if !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer)}, nil) {
+				return false, nil
+			}
+			s.entries, ready, unsorted = s.entries[1:], slices.Delete(ready, 0, 1), append(unsorted, s)
+		}
+		last := len(unsorted) - 1
+		switch s := unsorted[last]; {
+		case len(s.entries) > 0:
+			at, _ := slices.BinarySearchFunc(ready, s, func(a, b *span) int { return strings.Compare(a.entries[0].Object, b.entries[0].Object) })
+			ready, unsorted = slices.Insert(ready, at, s), unsorted[:last]
+		case s.rest == nil:
+			unsorted = unsorted[:last]
+		default:
+			beyond, err := c.turnPage(ctx, s)
+			if err != nil {
+				return false, err
+			}
+			if beyond != nil {
+				unsorted = append(unsorted, beyond)
+			}
+		}
+	}
+	return true, nil
+}
+
+// turnPage fetches a span's next entries. If its shard ends before it does, the result is the part beyond.
+func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error) {
+	asked := s.rest
+	reply, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: asked}})
+	if err == nil {
+		err = statusError(reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page := reply.Listing
+	if page == nil || page.Last < asked.First || page.Last > asked.Last || page.Next != "" && page.Next <= asked.After {
+		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", wire.ErrProtocol)
+	}
+	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
+		s.rest = &pb.List{Prefix: asked.Prefix, After: page.Next, First: asked.First, Last: page.Last}
+	}
+	if page.Last < asked.Last {
+		beyond = &span{rest: &pb.List{Prefix: asked.Prefix, After: asked.After, First: page.Last + 1, Last: asked.Last}}
+	}
+	return beyond, nil
+}
