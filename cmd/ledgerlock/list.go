@@ -7,8 +7,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func followCommands() []*cobra.Command { return []*cobra.Command{listCommand()} }
-
 func listCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list [PREFIX]",

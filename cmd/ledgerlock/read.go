@@ -42,6 +42,13 @@ func getCommand() *cobra.Command {
 	return cmd
 }
 
+// versionLine describes a committed version.
+func versionLine(v ledgerlock.Verdict) string {
+	r := v.Receipt
+	return fmt.Sprintf("version %d  %s  ID %s  key generation %d  writer generation %d  hash %.12s",
+		r.Version, r.Time.UTC().Format(time.RFC3339), v.ID, r.KeyGeneration, r.WriterGeneration, r.Hash)
+}
+
 func logCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "log OBJECT", Short: "Print an object's verified history, oldest first", Args: arguments("OBJECT")}
 	f := addClientFlags(cmd)
@@ -52,9 +59,8 @@ func logCommand() *cobra.Command {
 				if passGap(cmd, err) {
 					continue
 				}
-				if r := v.Receipt; err == nil {
-					err = c.list(v, fmt.Sprintf("version %d  %s  ID %s  key generation %d  writer generation %d  hash %.12s",
-						r.Version, r.Time.UTC().Format(time.RFC3339), v.ID, r.KeyGeneration, r.WriterGeneration, r.Hash))
+				if err == nil {
+					err = c.list(v, versionLine(v))
 				}
 				if err != nil {
 					return err

@@ -41,3 +41,9 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 	}
 	return listing, nil
 }
+
+// IsHead reports whether the shard owns an object, and its head is a given one as of the last entry applied.
+func (l *Ledger) IsHead(object string, head proof.Head) (bool, error) {
+	o, err := l.store.Object(object)
+	return err == nil && l.state.Load().owns(object) && expects(head, o.Head), err
+}

@@ -35,6 +35,8 @@ type group struct {
 	figures   groupFigures
 	reporting atomic.Bool  // to the control group
 	retained  atomic.Int64 // when the shard's clock last moved, or later
+
+	board board
 }
 
 func newGroup(n *node, info *pb.ShardInfo) *group {
@@ -65,6 +67,8 @@ func (g *group) submit(c *call) {
 		g.prepare(c)
 	case c.request.GetList() != nil:
 		g.list(c)
+	case c.request.GetFollow() != nil && g.Id != control.Group:
+		g.serveFollow(c, c.request.GetFollow())
 	case !c.fits(r.Backlog(), maxQueued):
 		c.busy("the shard is overloaded")
 	case c.request.GetCommit() != nil && g.overdue():

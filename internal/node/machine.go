@@ -102,6 +102,9 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	if err := m.ledger.Apply(request, encoded, at, &m.result); err != nil {
 		return err
 	}
+	if m.result.Committed {
+		m.board.committed(request.Object)
+	}
 	if request.GetInstallKeys() != nil {
 		m.keyed.Store(int64(n.Runtime.Elapsed()))
 		n.noteGeneration(uint64(m.ledger.Generation()))

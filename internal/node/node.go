@@ -71,6 +71,7 @@ type node struct {
 	router
 	signing    *host.Mailbox[*call]
 	reads      readers
+	watches    watches
 	scheduler  control.Scheduler
 	generation atomic.Uint64 // the newest key generation that any reply has named
 	rotated    host.Signal

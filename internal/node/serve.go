@@ -76,6 +76,8 @@ type client struct {
 	who  pki.Identity
 	told atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
 
+	watches map[uint64]*watcher // by tag; guarded by the node's watches
+
 	mu      sync.Mutex // keeps a certificate ahead of the replies that need it
 	signers []uint64   // whose certificates it has been sent
 }
@@ -84,6 +86,7 @@ func (c *client) serve() error {
 	n := c.node
 	n.clients.Add(1)
 	defer n.clients.Add(-1)
+	defer n.watches.unwatchAll(c)
 	for {
 		request := new(pb.Request)
 		if err := c.conn.Receive(request, wire.MaxRequest); err != nil {
@@ -113,18 +116,18 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	var allowed bool
 	var act string
 	switch request.Call.(type) {
-	case *pb.Request_Ping:
+	case *pb.Request_Ping, *pb.Request_Unwatch:
 		return pb.Reply_OK, nil
 	case *pb.Request_List:
 		return permitList(who, request)
 	case *pb.Request_Commit, *pb.Request_Open, *pb.Request_Resolve:
 		allowed, act = who.CanWrite(request.Object), "write"
-	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence:
+	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
 		allowed, act = who.CanRead(request.Object), "read"
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
-		*pb.Request_Retain:
+		*pb.Request_Retain, *pb.Request_Follow:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")
@@ -149,7 +152,7 @@ func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
-	case frame-contents > maxEnvelope:
+	case frame-contents > maxEnvelope && request.GetFollow() == nil:
 		return fmt.Errorf("the request has %d bytes beside any contents, which is over the limit of %d", frame-contents, maxEnvelope)
 	}
 	return nil
@@ -168,6 +171,10 @@ func (n *node) dispatch(c *call) {
 		c.answer(&pb.Reply{NodeStatus: n.status()})
 	case *pb.Request_ClusterStatus:
 		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: n.clusterStatus()}) })
+	case *pb.Request_Watch:
+		n.watch(c, request.Watch)
+	case *pb.Request_Unwatch:
+		n.watches.unwatch(c.from.(*client), c.request.Tag)
 	case *pb.Request_List:
 		c.group = n.shardAt(request.List.GetFirst())
 		n.route(c)

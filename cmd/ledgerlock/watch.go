@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+func followCommands() []*cobra.Command { return []*cobra.Command{listCommand(), watchCommand()} }
+
+func watchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch OBJECT",
+		Short: "Print an object's head, and then each version as it commits",
+		Long: `Print the object's head, and then each later version as it commits: verified, in order and with no gaps.
+
+Once it has started it outlasts any outage, and reports that on standard error. With --timeout, it gives up
+after being out of touch for so long. A signal ends it with exit code 0.`,
+		Args: arguments("OBJECT"),
+	}
+	f := addFollowFlags(cmd)
+	from := cmd.Flags().Uint64("from", 0, "start at this `version`, from 1 (default: the head)")
+	count := cmd.Flags().Uint("count", 0, "stop after this `number` of versions (default: never)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("from") && *from == 0 {
+			return usageErrorf("versions count from 1")
+		}
+		return f.follow(cmd, func(c *conversation, options []ledgerlock.WatchOption) error {
+			head, err := c.Head(c.ctx, args[0])
+			if err != nil {
+				return err
+			}
+			c.timer.Stop()
+			after, printed := ledgerlock.Head{Version: cmp.Or(ledgerlock.Version(*from), head.Version, 1) - 1}, uint(0)
+			for value, err := range c.Watch(c.ctx, args[0], after, append(options, ledgerlock.WithoutContents())...) {
+				if err == nil {
+					err = c.print(cmd, value.Verdict, versionLine(value.Verdict))
+				}
+				if printed++; err != nil || printed == *count {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return cmd
+}
+
+// followFlags are those of the commands that watch.
+type followFlags struct {
+	*clientFlags
+	heartbeat time.Duration
+}
+
+func addFollowFlags(cmd *cobra.Command) *followFlags {
+	f := &followFlags{clientFlags: addClientFlags(cmd)}
+	cmd.Flags().DurationVar(&f.heartbeat, "heartbeat", ledgerlock.DefaultHeartbeat, "test an idle connection this often")
+	timeout := cmd.Flag("timeout")
+	timeout.Usage, timeout.DefValue = "give up after being out of touch for so long (default: never, once it has started)", "0s"
+	return f
+}
+
+// follow is converse for a command that runs until a signal. Its options report outages, and time them if that was asked for.
+func (f *followFlags) follow(cmd *cobra.Command, talk func(*conversation, []ledgerlock.WatchOption) error) error {
+	if f.heartbeat < ledgerlock.MinHeartbeat {
+		return usageErrorf("--heartbeat is at least %s", ledgerlock.MinHeartbeat)
+	}
+	err := f.converse(cmd, func(c *conversation) error {
+		return talk(c, []ledgerlock.WatchOption{ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(func(cause error) {
+			if cause == nil {
+				c.timer.Stop()
+				note(cmd, "in touch with the cluster again")
+				return
+			}
+			note(cmd, "out of touch with the cluster, and still trying: %v", cause)
+			if cmd.Flags().Changed("timeout") {
+				c.timer.Reset(f.timeout)
+			}
+		})})
+	})
+	if signal := context.Cause(cmd.Context()); signal != nil && errors.Is(err, signal) {
+		return nil
+	}
+	return err
+}

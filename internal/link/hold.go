@@ -1,0 +1,45 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+var errNoConnection = errors.New("there is no connection")
+
+// Hold sends a Watch once, on the main connection, and waits for as long as its node holds it. It waits for no dial.
+// The node is pinged only after it has been silent for about a heartbeat, however many calls it holds.
+// An error means that no reply will come.
+func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.startSearch() // for next time, if the calls so far have all taken shortcuts
+	c := p.main
+	if c == nil {
+		return nil, errNoConnection
+	}
+	p.lastTag++
+	w := &call{signal: p.rt.NewSignal(), sentAt: p.rt.Elapsed()}
+	request.Tag, c.pending[p.lastTag] = p.lastTag, w
+	p.unlocked(func() { c.wire.Send(request) })
+	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // so that a fleet that was told something at once drifts apart
+	for w.reply == nil && w.err == nil {
+		if ctx.Err() != nil || c.doubt != nil {
+			delete(c.pending, request.Tag)
+			c.wire.Send(&pb.Request{Tag: request.Tag, Call: &pb.Request_Unwatch{Unwatch: new(pb.Unwatch)}})
+			return nil, fmt.Errorf("%s: %w", c.address, errors.Join(c.doubt, context.Cause(ctx)))
+		}
+		now := p.rt.Elapsed()
+		wait := c.heardAt() + heartbeat - now
+		if wait <= 0 {
+			wait = p.watch(c, now)
+		}
+		p.unlocked(func() { w.signal.Wait(ctx, wait) })
+	}
+	return w.reply, w.err
+}

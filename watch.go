@@ -1,0 +1,223 @@
+package ledgerlock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+// A watch's heartbeat.
+const (
+	DefaultHeartbeat = time.Minute
+	MinHeartbeat     = time.Second
+)
+
+const (
+	// contactTimeout is how long a watch seeks the cluster before it reports trouble, and pauses. It outlasts a failover.
+	contactTimeout = 5 * time.Second
+	// pageTimeout is the same for a read that may bring megabytes over a slow link.
+	pageTimeout = 5 * time.Minute
+)
+
+// WatchOption changes a watch's defaults.
+type WatchOption func(*watch)
+
+// WithoutContents makes a watch yield only verdicts.
+func WithoutContents() WatchOption { return func(w *watch) { w.contents = false } }
+
+// OnlyNewest makes a watch that is behind skip to the head, for a caller that wants the present and not the history.
+// Versions still only rise, and the first is no older than the head when the watch began.
+func OnlyNewest() WatchOption { return func(w *watch) { w.newest = true } }
+
+// WithHeartbeat sets how long an idle watch's connection may be silent before it is tested. That bounds the time
+// to notice a dead one, and sets the cost on a metered link. A watch that is out of touch pauses for up to a quarter of it.
+func WithHeartbeat(every time.Duration) WatchOption { return func(w *watch) { w.heartbeat = every } }
+
+// OnTrouble has report called with the cause when a watch can't tell whether its object changes, and with nil
+// once it can again. It is called between values, by the goroutine that iterates.
+func OnTrouble(report func(cause error)) WatchOption { return func(w *watch) { w.report = report } }
+
+// Watch yields the object's versions after a head, in order and with no gaps, as they commit. It verifies each, with
+// its link to the one before. The zero Head starts at version 1, and one without a hash stands for its version.
+//
+// It outlasts any outage. It ends with an error: that of the context, or one that trying again won't mend,
+// such as ErrDenied, ErrRolledBack, ErrDropped, or ErrNotFound for a head that is not in the chain.
+// A caller may take as long over a value as it likes, and misses nothing.
+func (c *Client) Watch(ctx context.Context, object string, after Head, opts ...WatchOption) iter.Seq2[Value, error] {
+	return func(yield func(Value, error) bool) {
+		w := &watch{at: after, yield: yield, contents: true, heartbeat: DefaultHeartbeat, report: func(error) {}}
+		for _, opt := range opts {
+			opt(w)
+		}
+		var err error
+		if w.call, err = c.begin(ctx, object); err == nil {
+			err = w.run(ctx)
+		}
+		if !errors.Is(err, errEnough) {
+			yield(Value{}, err)
+		}
+	}
+}
+
+var errEnough = errors.New("the caller wants no more")
+
+// outage is an error that a watch outlasts.
+type outage struct{ error }
+
+type watch struct {
+	call
+	contents, newest bool
+	heartbeat        time.Duration
+	report           func(error)
+	yield            func(Value, error) bool
+
+	at       Head // the last version that was passed on, or over
+	head     Head // the object's, when the watch last made contact
+	failures int  // since the watch last worked
+	troubled bool // and has reported that
+}
+
+func (w *watch) run(ctx context.Context) error {
+	if w.heartbeat < MinHeartbeat {
+		return fmt.Errorf("%w: a heartbeat is at least %s", ErrInvalid, MinHeartbeat)
+	}
+	for {
+		err := w.makeContact(ctx)
+		reached := err == nil
+		if reached && w.troubled {
+			w.troubled = false
+			w.report(nil)
+		}
+		for err == nil {
+			err = w.next(ctx)
+		}
+		passing, ok := errors.AsType[outage](err)
+		if !ok {
+			return err
+		}
+		// One lost connection is no trouble yet.
+		if w.failures++; !w.troubled && (!reached || w.failures > 2) && ctx.Err() == nil {
+			w.troubled = true
+			w.report(passing.error)
+		}
+		if !host.Sleep(ctx, w.rt, host.Jitter(min(25*time.Millisecond<<min(2*w.failures, 20), w.heartbeat/4))) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// readWithin is a read for which running out of time is an outage.
+func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Read) (page, error) {
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	done := w.rt.NewSignal()
+	defer done.Notify()
+	w.rt.Go(func() {
+		done.Wait(context.Background(), limit)
+		cancel(fmt.Errorf("tried for %s", limit))
+	})
+	p, err := w.read(limited, read)
+	if err != nil && limited.Err() != nil {
+		err = outage{err}
+	}
+	return p, err
+}
+
+// makeContact reads the head. So it connects, fetches the keys, and checks the shard against what this client has proof of.
+func (w *watch) makeContact(ctx context.Context) error {
+	p, err := w.readWithin(ctx, contactTimeout, &pb.Read{})
+	switch w.head = p.head; {
+	case err != nil:
+		return err
+	case w.head.Version < w.at.Version:
+		return fmt.Errorf("%w: %q has no version %d, since its head is %d", ErrNotFound, w.object, w.at.Version, w.head.Version)
+	case w.head.Version == w.at.Version && w.at.Hash.IsZero():
+		w.at = w.head
+	}
+	return nil
+}
+
+// next waits for the versions that follow, and passes them on.
+func (w *watch) next(ctx context.Context) error {
+	at, start := w.at.Message(), w.rt.Elapsed()
+	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Call: &pb.Request_Watch{Watch: &pb.Watch{
+		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest,
+	}}}, w.heartbeat)
+	if w.rt.Elapsed()-start > 4*contactTimeout {
+		w.failures = 0
+	}
+	switch {
+	case err != nil:
+		return outage{err}
+	case reply.Status == pb.Reply_UNAVAILABLE || reply.Status == pb.Reply_BUSY:
+		return outage{statusError(reply)}
+	case reply.Status == pb.Reply_INVALID:
+		return statusError(reply)
+	case len(reply.Proofs) == 0:
+		return w.readOn(ctx)
+	}
+	receipts, err := w.accept(reply)
+	if err != nil {
+		return err
+	}
+	return w.pass(ctx, page{receipts: receipts, sealed: reply.Contents})
+}
+
+// readOn takes one step with ordinary reads, which find out why the node had nothing to say.
+func (w *watch) readOn(ctx context.Context) error {
+	if w.at.Version > 0 && !w.at.Hash.IsZero() {
+		p, err := w.readWithin(ctx, contactTimeout, &pb.Read{From: uint64(w.at.Version), Limit: 1})
+		if err != nil {
+			return err
+		}
+		if len(p.receipts) == 0 || p.receipts[0].Head != w.at {
+			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
+		}
+	}
+	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents}
+	if w.newest {
+		read.From = 0
+	}
+	p, err := w.readWithin(ctx, pageTimeout, read)
+	switch {
+	case err != nil:
+		return err
+	case p.head.Version <= w.at.Version:
+		return outage{errors.New("the node ended the watch, though nothing has changed")}
+	}
+	return w.pass(ctx, p)
+}
+
+// pass yields a page's versions.
+func (w *watch) pass(ctx context.Context, p page) (err error) {
+	for i := range p.receipts {
+		r := &p.receipts[i]
+		follows := r.Head.Version == w.at.Version+1 && (w.at.Hash.IsZero() || r.Previous == w.at.Hash)
+		skips := w.newest && r.Head.Version > w.at.Version+1
+		if r.Kind != proof.Receipt || !follows && !skips {
+			return w.brokenChain(w.at.Version + 1)
+		}
+		if w.at, w.failures = r.Head, 0; w.newest && w.at.Version < w.head.Version {
+			continue // it was read for others, just before this watch made contact
+		}
+		value := Value{Verdict: r.verdict()}
+		if w.contents {
+			value, err = w.value(p, i)
+		}
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		w.state.Prove(w.object, r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
+		if !w.yield(value, nil) {
+			return errEnough
+		}
+	}
+	return nil
+}
