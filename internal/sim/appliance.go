@@ -43,7 +43,7 @@ func (c *caller) within(d time.Duration, call func(context.Context)) {
 func (s *sim) runAppliance(p *program) error {
 	process := p.process
 	c, alive := s.newCaller(process, p.credentials, p.data.disk), process.Context()
-	workers := host.NewGroup(process)
+	workers, finishFollowers := host.NewGroup(process), s.startFollowers(c)
 	for range pick(s, 1, 1, 2, 3) {
 		workers.Go(func() {
 			for pause := time.Duration(0); host.Sleep(alive, process, pause) && !s.calm; {
@@ -57,6 +57,7 @@ func (s *sim) runAppliance(p *program) error {
 	}
 	if alive.Err() == nil {
 		c.within(progressBound, func(ctx context.Context) { s.mustCommit(ctx, c, pick(s, s.names...)) })
+		finishFollowers()
 		p.finished = alive.Err() == nil
 	}
 	host.Sleep(alive, process, time.Hour)

@@ -47,7 +47,7 @@ func (s *sim) drawWorkload() {
 	}
 	s.calls = append(swarm(s, 0.6, []call{
 		(*sim).write, (*sim).write, (*sim).retry, (*sim).retry, (*sim).reuse, (*sim).ask, (*sim).open, (*sim).prepare, (*sim).submit,
-		(*sim).read, (*sim).read,
+		(*sim).read, (*sim).read, (*sim).list,
 	}), (*sim).write, (*sim).write, (*sim).read)
 	if s.Chance(0.6) {
 		s.startAdmin()

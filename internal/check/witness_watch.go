@@ -1,0 +1,35 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// ErrOutOfOrder means that a watch has repeated a version, gone back, or left a gap that it was not allowed.
+var ErrOutOfOrder = errors.New("a watch is out of order")
+
+// Watch records all that the library's yields, so that it is checked against the chain, and shows each value to
+// visit until that returns false. It checks the order itself. If skips is set, the watch is of only the newest.
+func (c *Client) Watch(ctx context.Context, object string, after ledgerlock.Head, skips bool, visit func(ledgerlock.Value) bool, options ...ledgerlock.WatchOption) error {
+	if skips {
+		options = append(options, ledgerlock.OnlyNewest())
+	}
+	start, last := c.witness.Now(), after.Version
+	for v, err := range c.library.Watch(ctx, object, after, options...) {
+		if err != nil {
+			return err
+		}
+		version := v.Head().Version
+		if version <= last || version > last+1 && !skips {
+			return fmt.Errorf("%w: version %d of %q came after %d", ErrOutOfOrder, version, object, last)
+		}
+		if c.learnValue(object, start, v); !visit(v) {
+			break
+		}
+		last = version
+	}
+	return nil
+}
