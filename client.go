@@ -72,16 +72,25 @@ func (c *Client) stateOpener(s *setup.Client) func() (host.Dir, error) {
 }
 
 func (c *Client) openDefaultState() (host.Dir, error) {
+	path, err := c.DefaultStateDir()
+	if err != nil {
+		return nil, err
+	}
+	return host.OpenDir(path)
+}
+
+// DefaultStateDir is the state directory that the client uses if none is named.
+func (c *Client) DefaultStateDir() (string, error) {
 	base := os.Getenv("XDG_STATE_HOME")
 	if base == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return nil, fmt.Errorf("none was named, and there is no default: %w", err)
+			return "", fmt.Errorf("none was named, and there is no default: %w", err)
 		}
 		base = filepath.Join(home, ".local", "state")
 	}
 	name := url.PathEscape(string(c.identity.Role) + "-" + c.identity.Name)
-	return host.OpenDir(filepath.Join(base, "ledgerlock", c.cluster.String(), name))
+	return filepath.Join(base, "ledgerlock", c.cluster.String(), name), nil
 }
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.

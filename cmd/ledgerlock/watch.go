@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-func followCommands() []*cobra.Command { return []*cobra.Command{listCommand(), watchCommand()} }
+func followCommands() []*cobra.Command { return []*cobra.Command{listCommand(), watchCommand(), agentCommand()} }
 
 func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -30,14 +30,15 @@ after being out of touch for so long. A signal ends it with exit code 0.`,
 		if cmd.Flags().Changed("from") && *from == 0 {
 			return usageErrorf("versions count from 1")
 		}
-		return f.follow(cmd, func(c *conversation, options []ledgerlock.WatchOption) error {
+		return f.follow(cmd, func(c *conversation) error {
 			head, err := c.Head(c.ctx, args[0])
 			if err != nil {
 				return err
 			}
 			c.timer.Stop()
 			after, printed := ledgerlock.Head{Version: cmp.Or(ledgerlock.Version(*from), head.Version, 1) - 1}, uint(0)
-			for value, err := range c.Watch(c.ctx, args[0], after, append(options, ledgerlock.WithoutContents())...) {
+			options := []ledgerlock.WatchOption{ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(c.trouble)}
+			for value, err := range c.Watch(c.ctx, args[0], after, options...) {
 				if err == nil {
 					err = c.print(cmd, value.Verdict, versionLine(value.Verdict))
 				}
@@ -65,26 +66,27 @@ func addFollowFlags(cmd *cobra.Command) *followFlags {
 	return f
 }
 
-// follow is converse for a command that runs until a signal. Its options report outages, and time them if that was asked for.
-func (f *followFlags) follow(cmd *cobra.Command, talk func(*conversation, []ledgerlock.WatchOption) error) error {
+// follow is converse for a command that runs until a signal.
+func (f *followFlags) follow(cmd *cobra.Command, talk func(*conversation) error) error {
 	if f.heartbeat < ledgerlock.MinHeartbeat {
 		return usageErrorf("--heartbeat is at least %s", ledgerlock.MinHeartbeat)
 	}
-	err := f.converse(cmd, func(c *conversation) error {
-		return talk(c, []ledgerlock.WatchOption{ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(func(cause error) {
-			if cause == nil {
-				c.timer.Stop()
-				note(cmd, "in touch with the cluster again")
-				return
-			}
-			note(cmd, "out of touch with the cluster, and still trying: %v", cause)
-			if cmd.Flags().Changed("timeout") {
-				c.timer.Reset(f.timeout)
-			}
-		})})
-	})
+	err := f.converse(cmd, talk)
 	if signal := context.Cause(cmd.Context()); signal != nil && errors.Is(err, signal) {
 		return nil
 	}
 	return err
+}
+
+// trouble reports the start or the end of an outage, and times it if that was asked for.
+func (c *conversation) trouble(cause error) {
+	if cause == nil {
+		c.timer.Stop()
+		note(c.cmd, "in touch with the cluster again")
+		return
+	}
+	note(c.cmd, "cannot follow the object, and will keep trying: %v", cause)
+	if c.cmd.Flags().Changed("timeout") {
+		c.timer.Reset(c.timeout)
+	}
 }

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/agent"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+func agentCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "agent OBJECT --file PATH [--exec CMD]",
+		Short: "Keep a file equal to an object's verified head",
+		Long: `Keep PATH equal to the object's verified head, and run CMD after each change.
+
+The file is replaced atomically and durably, keeps its mode and owner, and never gets an older version.
+While the cluster is out of reach, it keeps the last one.
+
+CMD runs in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set. It runs
+again for the same version only if it failed, if the agent was killed before it had recorded the success,
+or if the file or the state directory was restored, edited or lost.`,
+		Args: arguments("OBJECT"),
+	}
+	f, config := addFollowFlags(cmd), agent.Config{HookOutput: os.Stderr}
+	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
+	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
+	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill that command after so long, and count it as failed")
+	cobra.CheckErr(cmd.MarkFlagRequired("file"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if config.File == "" || config.HookTimeout <= 0 {
+			return usageErrorf("--file needs a path, and --exec-timeout must be positive")
+		}
+		return f.follow(cmd, func(c *conversation) error {
+			config.Object, config.Heartbeat = args[0], f.heartbeat
+			return c.runAgent(config)
+		})
+	}
+	return cmd
+}
+
+func (c *conversation) runAgent(config agent.Config) error {
+	c.timer.Stop()
+	profile, err := c.loadProfile()
+	if err = cmp.Or(err, proof.CheckObject(config.Object)); err != nil {
+		return err
+	}
+	if who := profile.Credentials.Identity; !who.CanRead(config.Object) {
+		return fmt.Errorf("%w: %s may not read %q", ledgerlock.ErrDenied, who, config.Object)
+	}
+	if config.StateDir = c.state; c.state == "" {
+		if config.StateDir, err = c.DefaultStateDir(); err != nil {
+			return fmt.Errorf("the state directory: %w", err)
+		}
+	}
+	config.Client, config.Cluster, config.Trouble = c.Client, profile.Credentials.CA.Cluster.String(), c.trouble
+	config.Note = func(format string, args ...any) { note(c.cmd, format, args...) }
+	config.Installed = func(v agent.Version) {
+		// A full log must not stop the configuration.
+		_ = c.print(c.cmd, v, fmt.Sprintf("%s holds version %d, ID %s", quote(v.File), v.Version, v.ID))
+	}
+	return cmp.Or(agent.Run(c.ctx, config), context.Cause(c.ctx))
+}

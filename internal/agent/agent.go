@@ -1,0 +1,209 @@
+// Package agent keeps a file equal to an object's verified head, and runs a hook after each change.
+//
+// A change takes four steps, and the agent may be killed between any two:
+//
+//  1. The record, in the state directory, names the new version as not done (record.go).
+//  2. The file is replaced (file.go).
+//  3. The hook runs (hook.go).
+//  4. The record says done.
+//
+// So the file is never newer than the record, and no version below the record's is ever written. The hook's
+// last run is always after the file's last change, and is repeated only if step 4 was not reached.
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// Config says what an agent keeps.
+type Config struct {
+	Client                *ledgerlock.Client
+	Cluster, Object, File string
+	StateDir              string
+	Heartbeat             time.Duration
+
+	Hook        string // for the shell; empty for none
+	HookTimeout time.Duration
+	HookOutput  *os.File
+
+	// Installed is called each time that the file has been given a version.
+	Installed func(Version)
+	// Note tells the operator something. Trouble is as for ledgerlock.OnTrouble. Both may be called concurrently.
+	Note    func(format string, args ...any)
+	Trouble func(cause error)
+
+	reached func(step string) // lets tests kill the agent
+}
+
+// Version is the version that the file is to hold.
+type Version struct {
+	Object string `json:"object"`
+	File   string `json:"file"`
+	ledgerlock.Head
+	Previous ledgerlock.Hash `json:"previous"`
+	ID       ledgerlock.ID   `json:"id"`
+}
+
+const (
+	// lookEvery is how often the file is checked for changes that the agent didn't make. It is also the first pause after a failure.
+	lookEvery = time.Second
+	maxPause  = 5 * time.Minute
+)
+
+type agent struct {
+	Config
+	target  target
+	records *records
+
+	record   record // its Version is 0 if there is none
+	contents []byte // of that version; nil until they are known
+	placed   bool   // the file has held them, in this process
+}
+
+// Run runs an agent until ctx ends, and lets a hook that is running finish. It fails only at the start.
+func Run(ctx context.Context, c Config) (err error) {
+	a := &agent{Config: c}
+	if a.target, err = findTarget(c.File); err != nil {
+		return err
+	}
+	a.File = a.target.path
+	if a.records, err = openRecords(c.StateDir, a.File); err != nil {
+		return err
+	}
+	defer a.records.close()
+	if err := a.resume(); err != nil {
+		return err
+	}
+
+	var following sync.WaitGroup
+	defer following.Wait()
+	f := &follower{Config: c, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
+	following.Go(func() { f.run(ctx) })
+
+	for pause := lookEvery; ctx.Err() == nil; {
+		wait := lookEvery
+		if err := a.converge(); err != nil {
+			wait, pause = pause, min(2*pause, maxPause)
+			a.Note("%v; trying again in %s", err, wait)
+		} else {
+			pause = lookEvery
+		}
+		select {
+		case value := <-f.newest:
+			a.adopt(value)
+			pause = lookEvery
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// resume takes up where the last agent stopped. It needs no cluster.
+func (a *agent) resume() error {
+	found, err := a.target.read()
+	if err != nil {
+		return err
+	}
+	r, err := a.records.load()
+	switch sum := digest(found); {
+	case errors.Is(err, errDamaged):
+		a.Note("%v; starting afresh", err)
+	case err != nil:
+		return err
+	case r.Cluster != a.Cluster || r.Object != a.Object: // the file is new to this object
+	case sum == r.Contents:
+		a.record, a.contents, a.placed = r, found, r.Done
+	default:
+		if a.record = r; r.Done || sum != r.Replaces {
+			a.Note("%s does not hold version %d, as this agent's record says: one of them was restored from a snapshot, or the file was edited",
+				a.File, r.Version.Version)
+		}
+		a.record.Done = false
+	}
+	return nil
+}
+
+func (a *agent) adopt(value ledgerlock.Value) {
+	a.contents, a.placed = value.Contents, false
+	a.record = record{
+		Version: Version{a.Object, a.File, value.Head(), value.Verdict.Receipt.Previous, value.Verdict.ID},
+		Cluster: a.Cluster, Contents: digest(value.Contents),
+	}
+}
+
+// converge takes whichever of the four steps are still to be taken.
+func (a *agent) converge() error {
+	if a.contents == nil {
+		return nil
+	}
+	r := &a.record
+	if !a.placed || a.target.touched() {
+		if err := a.place(); err != nil {
+			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)
+		}
+	}
+	if !r.Done {
+		if err := a.runHook(r.Version); err != nil {
+			return fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err)
+		}
+		a.step("hooked")
+		r.Done = true
+	}
+	if a.records.touched() {
+		a.Note("the agent's record in %s was restored from a snapshot, or removed: writing it again", a.StateDir)
+	}
+	if err := a.records.save(*r); err != nil {
+		return fmt.Errorf("cannot record that version %d is done: %w", r.Version.Version, err)
+	}
+	a.step("done")
+	return nil
+}
+
+// place makes the file hold the record's version, durably.
+func (a *agent) place() error {
+	r := &a.record
+	found, err := a.target.read()
+	if err != nil {
+		return err
+	}
+	if a.placed {
+		if digest(found) == r.Contents {
+			return nil
+		}
+		a.Note("%s no longer holds version %d: it was restored from a snapshot, or edited", a.File, r.Version.Version)
+	}
+	a.placed, r.Done, r.Replaces = false, false, digest(found)
+	if err := a.records.save(*r); err != nil {
+		return err
+	}
+	a.step("recorded")
+	if err := a.target.replace(a.contents, a.step); err != nil {
+		return err
+	}
+	a.placed = true
+	a.Installed(r.Version)
+	return nil
+}
+
+func (a *agent) step(name string) {
+	if a.reached != nil {
+		a.reached(name)
+	}
+}
+
+// digest is zero for no file at all.
+func digest(contents []byte) ledgerlock.Hash {
+	if contents == nil {
+		return ledgerlock.Hash{}
+	}
+	return sha256.Sum256(contents)
+}

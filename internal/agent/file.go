@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+)
+
+// target is the file that the agent keeps.
+type target struct {
+	path string
+	seen fs.FileInfo // when it was last read or written; nil if it has never existed
+}
+
+// findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
+func findTarget(path string) (target, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return target{}, err
+	}
+	if _, err := os.Lstat(path); err == nil {
+		path, err = filepath.EvalSymlinks(path)
+		return target{path: path}, err
+	}
+	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
+	return target{path: filepath.Join(dir, filepath.Base(path))}, err
+}
+
+// read returns nil if there is no file. It stops just past the size of any contents.
+func (t *target) read() ([]byte, error) {
+	info, err := os.Stat(t.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not a regular file", t.path)
+	}
+	f, err := os.Open(t.path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	t.seen = info
+	contents := make([]byte, min(info.Size(), ledgerlock.MaxContents+1))
+	_, err = io.ReadFull(f, contents)
+	return contents, err
+}
+
+// touched reports whether the file may have changed since it was last read or written.
+func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
+
+func unchanged(path string, seen fs.FileInfo) bool {
+	now, err := os.Stat(path)
+	return err == nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
+}
+
+// replace gives the file new contents, atomically and durably, with the mode and owner that it last had.
+// The temporary file always has the same name, so crashes leave at most one behind, until the next change.
+func (t *target) replace(contents []byte, reached func(step string)) error {
+	temporary := filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path))))
+	if err := os.Remove(temporary); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	reached("created")
+	written, err := t.fill(f, contents)
+	if err = errors.Join(err, f.Close()); err == nil {
+		reached("written")
+		err = os.Rename(temporary, t.path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary))
+	}
+	reached("renamed")
+	t.seen = written
+	dir, err := host.OpenDir(filepath.Dir(t.path))
+	if err != nil {
+		return err
+	}
+	return dir.SyncDir()
+}
+
+func (t *target) fill(f *os.File, contents []byte) (fs.FileInfo, error) {
+	if _, err := f.Write(contents); err != nil {
+		return nil, err
+	}
+	if t.seen != nil {
+		owner := t.seen.Sys().(*syscall.Stat_t)
+		if err := errors.Join(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(t.seen.Mode())); err != nil {
+			return nil, fmt.Errorf("cannot keep its owner and mode: %w", err)
+		}
+	}
+	if err := f.Sync(); err != nil {
+		return nil, err
+	}
+	return f.Stat()
+}
