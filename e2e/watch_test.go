@@ -84,5 +84,5 @@ func TestWatchersUnderLoadMissNothingWhileNodesFail(t *testing.T) {
 	check(t, c.WaitHealthy(patient(t)))
 	check(t, c.Stop("node-3"))
 	keepUp("with a node stopped")
-	l.finish()
+	l.finish(1)
 }

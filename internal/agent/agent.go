@@ -151,7 +151,8 @@ func (a *agent) converge() error {
 			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)
 		}
 	}
-	if !r.Done {
+	due := !r.Done
+	if due {
 		if err := a.runHook(r.Version); err != nil {
 			return fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err)
 		}
@@ -164,7 +165,9 @@ func (a *agent) converge() error {
 	if err := a.records.save(*r); err != nil {
 		return fmt.Errorf("cannot record that version %d is done: %w", r.Version.Version, err)
 	}
-	a.step("done")
+	if due {
+		a.step("done")
+	}
 	return nil
 }
 

@@ -1,0 +1,189 @@
+// Command watchers measures what idle watchers cost a fresh cluster and their links, how soon commits reach them,
+// and how long it takes to list their objects. Each watcher has its own identity and connection.
+//
+// Latency runs from the start of a Put to the verified contents in a watcher's hands.
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+)
+
+var (
+	binaryPath = flag.String("ledgerlock", "ledgerlock", "the `path` of the binary")
+	watchers   = flag.Int("watchers", 10_000, "how many watch")
+	objects    = flag.Int("objects", 1, "how many objects they are spread over")
+	rounds     = flag.Int("rounds", 20, "how often to commit to every object")
+	size       = flag.Int("size", 1024, "of the contents, in bytes, from 8")
+	pause      = flag.Duration("pause", time.Second, "after each round has reached everyone")
+	rate       = flag.Int("rate", 5000, "commits a second, within a round")
+	idle       = flag.Duration("idle", 0, "first measure the cost of doing nothing, for so long")
+	heartbeat  = flag.Duration("heartbeat", ledgerlock.DefaultHeartbeat, "the watchers'")
+)
+
+// perProcess fits a limit of 20,000 open files, for nodes and for crowds.
+const perProcess = 12_000
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	run := measure
+	if flag.NArg() > 0 {
+		run = serveCrowd
+	}
+	err := run(ctx)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func objectName(i int) string { return fmt.Sprintf("site/%06d/config", i) }
+
+func measure(ctx context.Context) error {
+	processes := (*watchers + perProcess - 1) / perProcess
+	cluster, err := local.Start(ctx, local.Options{Binary: *binaryPath, Nodes: max(3, processes)})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	admin, err := ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(cluster.Path("state")))
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	fmt.Printf("%d watchers of %d objects, on %d nodes\n", *watchers, *objects, len(cluster.Nodes()))
+	if err := commitToAll(ctx, admin); err != nil {
+		return err
+	}
+	if err := timeListing(ctx, admin); err != nil {
+		return err
+	}
+	if err := idleCost(ctx, admin, nil, "no watchers"); err != nil {
+		return err
+	}
+	all, err := startCrowds(ctx, cluster.Path("admin.toml"), processes)
+	defer all.stop()
+	if err == nil {
+		_, err = all.await(1)
+	}
+	if err == nil {
+		err = idleCost(ctx, admin, all, "idle watchers")
+	}
+	if err != nil {
+		return err
+	}
+	var latencies, slowest []time.Duration
+	for round := range *rounds {
+		time.Sleep(*pause)
+		if err := commitToAll(ctx, admin); err != nil {
+			return err
+		}
+		r, err := all.await(round + 2)
+		if err != nil {
+			return err
+		}
+		latencies, slowest = append(latencies, r.Latencies...), append(slowest, slices.Max(r.Latencies))
+	}
+	if *rounds > 0 {
+		fmt.Printf("%d deliveries of %d bytes: p50 %s, p99 %s\n", len(latencies), *size, quantile(latencies, 0.5), quantile(latencies, 0.99))
+		fmt.Printf("the last watcher of a round: median %s, worst %s\n", quantile(slowest, 0.5), quantile(slowest, 1))
+	}
+	for _, name := range cluster.Nodes() {
+		fmt.Printf("%s: peak resident memory %d MiB\n", name, peakMemory(cluster.Process(name).PID())>>20)
+	}
+	return nil
+}
+
+func quantile(all []time.Duration, q float64) time.Duration {
+	slices.Sort(all)
+	return all[int(q*float64(len(all)-1))].Round(100 * time.Microsecond)
+}
+
+func peakMemory(pid int) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	kiB, _ := strconv.Atoi(append(strings.Fields(rest), "0")[0])
+	return kiB << 10
+}
+
+// commitToAll makes one round. The contents begin with the time.
+func commitToAll(ctx context.Context, admin *ledgerlock.Client) error {
+	var writers sync.WaitGroup
+	failures, start := make([]error, *objects), time.Now()
+	for i := range *objects {
+		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
+		writers.Go(func() {
+			contents := make([]byte, max(*size, 8))
+			rand.Read(contents)
+			binary.BigEndian.PutUint64(contents, uint64(time.Now().UnixNano()))
+			if v, err := admin.Put(ctx, objectName(i), contents); v.Outcome != ledgerlock.Committed {
+				failures[i] = errors.Join(err, errors.New(v.String()))
+			}
+		})
+	}
+	writers.Wait()
+	return cmp.Or(failures...)
+}
+
+func timeListing(ctx context.Context, admin *ledgerlock.Client) error {
+	listed, start := 0, time.Now()
+	for _, err := range admin.List(ctx, "site/") {
+		if listed++; err != nil {
+			return err
+		}
+	}
+	fmt.Printf("listed %d objects in %s\n", listed, time.Since(start).Round(100*time.Microsecond))
+	return nil
+}
+
+// idleCost prints what the nodes use while nothing commits, and what the watchers' links carry.
+func idleCost(ctx context.Context, admin *ledgerlock.Client, all crowds, label string) error {
+	if *idle == 0 {
+		return nil
+	}
+	var cpu time.Duration
+	var memory uint64
+	var bytes float64
+	for _, sign := range []int{-1, 1} {
+		if all == nil || sign < 0 {
+			time.Sleep(5 * time.Second) // also lets the last work end
+		} else {
+			time.Sleep(*idle)
+		}
+		status, err := admin.Status(ctx)
+		r, crowdErr := all.await(0)
+		if err = cmp.Or(err, crowdErr); err != nil {
+			return err
+		}
+		bytes, memory = bytes+float64(sign)*float64(r.Bytes), 0
+		for _, node := range status.Nodes {
+			cpu, memory = cpu+time.Duration(sign)*node.CPU, memory+node.MemoryBytes
+		}
+	}
+	span := *idle
+	if all == nil {
+		span = 5 * time.Second
+	}
+	fmt.Printf("%s: all nodes use %.1f%% of a core, and %d MiB\n", label, 100*cpu.Seconds()/span.Seconds(), memory>>20)
+	if all != nil {
+		fmt.Printf("each link carries %.0f bytes an hour, both ways, with TCP and IPv4 headers\n", bytes/float64(*watchers)/span.Hours())
+	}
+	return nil
+}
