@@ -151,8 +151,7 @@ func (a *agent) converge() error {
 			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)
 		}
 	}
-	due := !r.Done
-	if due {
+	if !r.Done {
 		if err := a.runHook(r.Version); err != nil {
 			return fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err)
 		}
@@ -165,9 +164,7 @@ func (a *agent) converge() error {
 	if err := a.records.save(*r); err != nil {
 		return fmt.Errorf("cannot record that version %d is done: %w", r.Version.Version, err)
 	}
-	if due {
-		a.step("done")
-	}
+	a.step(fmt.Sprint("done ", r.Version.Version))
 	return nil
 }
 

@@ -48,7 +48,7 @@ func TestAgentKilledAtEachStep(t *testing.T) {
 		{"written", "old", "1=old 2=new"},
 		{"renamed", "new", "1=old 2=new"},
 		{"hooked", "new", "1=old 2=new 2=new"},
-		{"done", "new", "1=old 2=new"},
+		{"done 2", "new", "1=old 2=new"},
 	} {
 		t.Run(test.step, func(t *testing.T) {
 			t.Parallel()
@@ -73,11 +73,11 @@ func TestAgentKilledAtEachStep(t *testing.T) {
 			}
 
 			put("old")
-			run("done")
+			run("done 1")
 			put("new")
 			run(test.step)
 			must.Equal(t, read("etc/config"), test.holds)
-			must.Equal(t, run("done"), "") // a crash is not taken for a restore
+			must.Equal(t, run("done 2"), "") // a crash is not taken for a restore
 			must.Equal(t, read("etc/config"), "new")
 			must.Equal(t, read("hooks"), test.hooks)
 			must.Equal(t, fmt.Sprint(must.Get(must.Get(host.OpenDir(filepath.Join(dir, "etc"))).List())), "[config]")
