@@ -12,10 +12,12 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -109,19 +111,20 @@ func Run(ctx context.Context, c Config) (err error) {
 
 // resume takes up where the last agent stopped. It needs no cluster.
 func (a *agent) resume() error {
-	found, err := a.target.read()
+	found := bytes.NewBuffer([]byte{})
+	sum, err := a.target.read(found)
 	if err != nil {
 		return err
 	}
 	r, err := a.records.load()
-	switch sum := digest(found); {
+	switch {
 	case errors.Is(err, errDamaged):
 		a.Note("%v; starting afresh", err)
 	case err != nil:
 		return err
 	case r.Cluster != a.Cluster || r.Object != a.Object: // the file is new to this object
 	case sum == r.Contents:
-		a.record, a.contents, a.placed = r, found, r.Done
+		a.record, a.contents, a.placed = r, found.Bytes(), r.Done
 	default:
 		if a.record = r; r.Done || sum != r.Replaces {
 			a.Note("%s does not hold version %d, as this agent's record says: one of them was restored from a snapshot, or the file was edited",
@@ -136,7 +139,7 @@ func (a *agent) adopt(value ledgerlock.Value) {
 	a.contents, a.placed = value.Contents, false
 	a.record = record{
 		Version: Version{a.Object, a.File, value.Head(), value.Verdict.Receipt.Previous, value.Verdict.ID},
-		Cluster: a.Cluster, Contents: digest(value.Contents),
+		Cluster: a.Cluster, Contents: sha256.Sum256(value.Contents),
 	}
 }
 
@@ -171,17 +174,17 @@ func (a *agent) converge() error {
 // place makes the file hold the record's version, durably.
 func (a *agent) place() error {
 	r := &a.record
-	found, err := a.target.read()
+	found, err := a.target.read(io.Discard)
 	if err != nil {
 		return err
 	}
 	if a.placed {
-		if digest(found) == r.Contents {
+		if found == r.Contents {
 			return nil
 		}
 		a.Note("%s no longer holds version %d: it was restored from a snapshot, or edited", a.File, r.Version.Version)
 	}
-	a.placed, r.Done, r.Replaces = false, false, digest(found)
+	a.placed, r.Done, r.Replaces = false, false, found
 	if err := a.records.save(*r); err != nil {
 		return err
 	}
@@ -198,12 +201,4 @@ func (a *agent) step(name string) {
 	if a.reached != nil {
 		a.reached(name)
 	}
-}
-
-// digest is zero for no file at all.
-func digest(contents []byte) ledgerlock.Hash {
-	if contents == nil {
-		return ledgerlock.Hash{}
-	}
-	return sha256.Sum256(contents)
 }

@@ -34,26 +34,26 @@ func findTarget(path string) (target, error) {
 	return target{path: filepath.Join(dir, filepath.Base(path))}, err
 }
 
-// read returns nil if there is no file. It stops just past the size of any contents.
-func (t *target) read() ([]byte, error) {
+// read copies the file to w, and returns its SHA-256, which is zero if there is no file. It stops just past the size of any contents.
+func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 	info, err := os.Stat(t.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
+		return sum, nil
 	case err != nil:
-		return nil, err
+		return sum, err
 	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is not a regular file", t.path)
+		return sum, fmt.Errorf("%s is not a regular file", t.path)
 	}
 	f, err := os.Open(t.path)
 	if err != nil {
-		return nil, err
+		return sum, err
 	}
 	defer f.Close()
 	t.seen = info
-	contents := make([]byte, min(info.Size(), ledgerlock.MaxContents+1))
-	_, err = io.ReadFull(f, contents)
-	return contents, err
+	hash := sha256.New()
+	_, err = io.Copy(io.MultiWriter(w, hash), io.LimitReader(f, ledgerlock.MaxContents+1))
+	return ledgerlock.Hash(hash.Sum(nil)), err
 }
 
 // touched reports whether the file may have changed since it was last read or written.
