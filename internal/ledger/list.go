@@ -11,12 +11,6 @@ const (
 	maxListedBytes = 256 << 10
 )
 
-// Range is the hashes that the shard owns, as of the last entry applied.
-func (l *Ledger) Range() (first, last uint64) {
-	s := l.state.Load()
-	return s.First, s.Last
-}
-
 // List returns a page of what this replica has applied, or nil if the shard doesn't own the first hash.
 func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 	objects, err := l.store.List(string(list.Prefix), list.After, maxListed)

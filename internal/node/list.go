@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"sort"
 
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -26,12 +25,6 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 		return pb.Reply_DENIED, fmt.Errorf("%s may not list %q", who, list.GetPrefix())
 	}
 	return pb.Reply_OK, nil
-}
-
-// shardAt returns the shard that owns a hash, as far as this node knows.
-func (n *node) shardAt(hash uint64) *group {
-	shards := n.groups[1:]
-	return shards[sort.Search(len(shards), func(i int) bool { return shards[i].Last >= hash })]
 }
 
 // confirm has this node's own replica commit a new entry. If the reply is OK, it has applied all that was committed before.

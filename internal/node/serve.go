@@ -152,7 +152,8 @@ func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
-	case frame-contents > maxEnvelope && request.GetFollow() == nil:
+	case request.GetFollow() != nil: // only nodes send it
+	case frame-contents > maxEnvelope:
 		return fmt.Errorf("the request has %d bytes beside any contents, which is over the limit of %d", frame-contents, maxEnvelope)
 	}
 	return nil

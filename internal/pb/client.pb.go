@@ -374,6 +374,10 @@ type Request struct {
 	//	*Request_Lookup
 	//	*Request_Read
 	//	*Request_Evidence
+	//	*Request_List
+	//	*Request_Watch
+	//	*Request_Unwatch
+	//	*Request_Follow
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
 	//	*Request_ChangeMap
@@ -532,6 +536,42 @@ func (x *Request) GetEvidence() *Proof {
 	return nil
 }
 
+func (x *Request) GetList() *List {
+	if x != nil {
+		if x, ok := x.Call.(*Request_List); ok {
+			return x.List
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWatch() *Watch {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUnwatch() *Unwatch {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Unwatch); ok {
+			return x.Unwatch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFollow() *Follow {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Follow); ok {
+			return x.Follow
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetClusterStatus() *ClusterStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_ClusterStatus); ok {
@@ -649,6 +689,22 @@ type Request_Evidence struct {
 	Evidence *Proof `protobuf:"bytes,13,opt,name=evidence,proto3,oneof"`
 }
 
+type Request_List struct {
+	List *List `protobuf:"bytes,14,opt,name=list,proto3,oneof"`
+}
+
+type Request_Watch struct {
+	Watch *Watch `protobuf:"bytes,15,opt,name=watch,proto3,oneof"`
+}
+
+type Request_Unwatch struct {
+	Unwatch *Unwatch `protobuf:"bytes,40,opt,name=unwatch,proto3,oneof"`
+}
+
+type Request_Follow struct {
+	Follow *Follow `protobuf:"bytes,41,opt,name=follow,proto3,oneof"` // for nodes
+}
+
 type Request_ClusterStatus struct {
 	// For admins:
 	ClusterStatus *ClusterStatusCall `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3,oneof"`
@@ -702,6 +758,14 @@ func (*Request_Lookup) isRequest_Call() {}
 func (*Request_Read) isRequest_Call() {}
 
 func (*Request_Evidence) isRequest_Call() {}
+
+func (*Request_List) isRequest_Call() {}
+
+func (*Request_Watch) isRequest_Call() {}
+
+func (*Request_Unwatch) isRequest_Call() {}
+
+func (*Request_Follow) isRequest_Call() {}
 
 func (*Request_ClusterStatus) isRequest_Call() {}
 
@@ -1327,6 +1391,8 @@ type Reply struct {
 	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                        // one for each receipt, if asked for
 	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                              // present if the request was forwarded, or with NOT_LEADER
 	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, and with TOO_OLD
+	Listing       *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	Followed      *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
 	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
@@ -1454,6 +1520,20 @@ func (x *Reply) GetEarliestMs() int64 {
 		return x.EarliestMs
 	}
 	return 0
+}
+
+func (x *Reply) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+func (x *Reply) GetFollowed() *Followed {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
 }
 
 func (x *Reply) GetClusterStatus() *ClusterStatus {
@@ -1828,7 +1908,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\"\xa9\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\"\xa9\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -1852,7 +1932,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xfa\a\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xac\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -1867,7 +1947,11 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\v2\x13.ledgerlock.ResolveH\x00R\aresolve\x12,\n" +
 	"\x06lookup\x18\v \x01(\v2\x12.ledgerlock.LookupH\x00R\x06lookup\x12&\n" +
 	"\x04read\x18\f \x01(\v2\x10.ledgerlock.ReadH\x00R\x04read\x12/\n" +
-	"\bevidence\x18\r \x01(\v2\x11.ledgerlock.ProofH\x00R\bevidence\x12F\n" +
+	"\bevidence\x18\r \x01(\v2\x11.ledgerlock.ProofH\x00R\bevidence\x12&\n" +
+	"\x04list\x18\x0e \x01(\v2\x10.ledgerlock.ListH\x00R\x04list\x12)\n" +
+	"\x05watch\x18\x0f \x01(\v2\x11.ledgerlock.WatchH\x00R\x05watch\x12/\n" +
+	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x12,\n" +
+	"\x06follow\x18) \x01(\v2\x12.ledgerlock.FollowH\x00R\x06follow\x12F\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x1d.ledgerlock.ClusterStatusCallH\x00R\rclusterStatus\x129\n" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
 	"rotateKeys\x126\n" +
@@ -1922,7 +2006,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xba\x06\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\x9b\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -1938,7 +2022,9 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\v \x03(\v2\x12.ledgerlock.SealedR\bcontents\x12'\n" +
 	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
-	"earliestMs\x12@\n" +
+	"earliestMs\x12-\n" +
+	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x120\n" +
+	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
@@ -2025,16 +2111,22 @@ var file_client_proto_goTypes = []any{
 	(*Keys)(nil),              // 18: ledgerlock.Keys
 	(*Sealed)(nil),            // 19: ledgerlock.Sealed
 	(*Route)(nil),             // 20: ledgerlock.Route
-	(*ClusterStatusCall)(nil), // 21: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 22: ledgerlock.RotateKeys
-	(*MapChange)(nil),         // 23: ledgerlock.MapChange
-	(*NodeStatusCall)(nil),    // 24: ledgerlock.NodeStatusCall
-	(*Keyring)(nil),           // 25: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 26: ledgerlock.ControlCall
-	(*Retention)(nil),         // 27: ledgerlock.Retention
-	(*ClusterStatus)(nil),     // 28: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 29: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 30: ledgerlock.ControlState
+	(*List)(nil),              // 21: ledgerlock.List
+	(*Watch)(nil),             // 22: ledgerlock.Watch
+	(*Unwatch)(nil),           // 23: ledgerlock.Unwatch
+	(*Follow)(nil),            // 24: ledgerlock.Follow
+	(*ClusterStatusCall)(nil), // 25: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),        // 26: ledgerlock.RotateKeys
+	(*MapChange)(nil),         // 27: ledgerlock.MapChange
+	(*NodeStatusCall)(nil),    // 28: ledgerlock.NodeStatusCall
+	(*Keyring)(nil),           // 29: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 30: ledgerlock.ControlCall
+	(*Retention)(nil),         // 31: ledgerlock.Retention
+	(*Listing)(nil),           // 32: ledgerlock.Listing
+	(*Followed)(nil),          // 33: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 34: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 35: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 36: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2047,37 +2139,43 @@ var file_client_proto_depIdxs = []int32{
 	14, // 7: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
 	15, // 8: ledgerlock.Request.read:type_name -> ledgerlock.Read
 	17, // 9: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	21, // 10: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	22, // 11: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	23, // 12: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	24, // 13: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	25, // 14: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	26, // 15: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	7,  // 16: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	8,  // 17: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	27, // 18: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	3,  // 19: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 20: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 21: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	11, // 22: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 23: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 24: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 25: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	17, // 26: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 27: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 28: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	18, // 29: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	19, // 30: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	20, // 31: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	28, // 32: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	29, // 33: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	30, // 34: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	10, // 35: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 10: ledgerlock.Request.list:type_name -> ledgerlock.List
+	22, // 11: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	23, // 12: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	24, // 13: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	25, // 14: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	26, // 15: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	27, // 16: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	28, // 17: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	29, // 18: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	30, // 19: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	7,  // 20: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	8,  // 21: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	31, // 22: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	3,  // 23: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	4,  // 24: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	4,  // 25: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	11, // 26: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	4,  // 27: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	4,  // 28: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 29: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	17, // 30: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	3,  // 31: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	4,  // 32: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	18, // 33: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	19, // 34: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	20, // 35: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	32, // 36: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	33, // 37: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	34, // 38: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	35, // 39: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	36, // 40: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	10, // 41: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2087,6 +2185,7 @@ func file_client_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_storage_proto_init()
+	file_watch_proto_init()
 	file_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
@@ -2096,6 +2195,10 @@ func file_client_proto_init() {
 		(*Request_Lookup)(nil),
 		(*Request_Read)(nil),
 		(*Request_Evidence)(nil),
+		(*Request_List)(nil),
+		(*Request_Watch)(nil),
+		(*Request_Unwatch)(nil),
+		(*Request_Follow)(nil),
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),
 		(*Request_ChangeMap)(nil),
