@@ -10,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/page"
 )
 
 func upCommand() *cobra.Command {
@@ -58,6 +60,16 @@ Each logs to D/NAME.log. One that ends is reported, and not restarted: start it 
 func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error {
 	const patience = 30 * time.Second
 	ctx := cmd.Context()
+	client, err := ledgerlock.New(cluster.AdminProfile())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	statusPage, err := page.Serve(anyLoopbackPort, client)
+	if err != nil {
+		return err
+	}
+	defer statusPage.Close()
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	switch err := cluster.WaitHealthy(starting); {
@@ -66,9 +78,10 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 	case cluster.Crashed() != nil:
 		return cluster.Crashed()
 	case err != nil:
-		note(cmd, "%v\nThe machines keep running. See: %s", err, commandLine("status", nil, []string{"--profile", profile}))
+		note(cmd, "%v\nThe machines keep running. See %s or: %s", err, statusPage.URL, commandLine("status", nil, []string{"--profile", profile}))
 	default:
-		err := printLine(cmd, "The cluster is ready. Ctrl-C stops it. In another terminal:\n  export LEDGERLOCK_PROFILE=%s", quote(profile))
+		err := printLine(cmd, "The cluster is ready. Ctrl-C stops it. Its status page is at\n  %s\nIn another terminal:\n  export LEDGERLOCK_PROFILE=%s",
+			statusPage.URL, quote(profile))
 		if err != nil {
 			return err
 		}

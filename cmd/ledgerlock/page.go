@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/page"
+)
+
+// anyLoopbackPort is where the status page listens by default.
+const anyLoopbackPort = "127.0.0.1:0"
+
+func pageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "page",
+		Short: "Serve the read-only status page to this machine",
+		Long: `Serve the status page until interrupted: nodes, anchors, shards, the rotation's progress,
+rate and latency, and a look-up of IDs that closes none. It needs an admin's profile.
+
+It listens only on loopback. The address that it prints holds a secret, which is new at each start.`,
+		Args: arguments(),
+	}
+	f := addClientFlags(cmd)
+	listen := cmd.Flags().String("listen", anyLoopbackPort, "the loopback `address` to listen on; port 0 picks a free one")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.converse(cmd, func(c *conversation) error {
+			server, err := page.Serve(*listen, c.Client)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			defer server.Close()
+			if _, err := c.Status(c.ctx); err != nil {
+				return err
+			}
+			if err := f.print(cmd, map[string]string{"url": server.URL}, server.URL); err != nil {
+				return err
+			}
+			<-cmd.Context().Done()
+			return nil
+		})
+	}
+	return cmd
+}
