@@ -70,7 +70,7 @@ func (m *Machine) diskSpace() (size, free uint64) {
 	return fs.Blocks * uint64(fs.Bsize), fs.Bavail * uint64(fs.Bsize)
 }
 
-// release is set by the linker where the build can't see the repository, as in a container.
+// release is set by the linker, in packaging/build.sh and the Dockerfile.
 var release string
 
 // Release names this build.

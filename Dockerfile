@@ -1,0 +1,15 @@
+# One node or anchor, whose folder is mounted at /machine. See docs/installing.md.
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG TARGETARCH RELEASE
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath \
+    -ldflags "-X github.com/ledgerlock/ledgerlock/internal/monitor.release=$RELEASE" -o /ledgerlock ./cmd/ledgerlock
+
+FROM scratch
+COPY --from=build /ledgerlock /ledgerlock
+USER 65532:65532
+ENTRYPOINT ["/ledgerlock"]
+CMD ["serve", "/machine"]

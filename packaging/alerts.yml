@@ -1,0 +1,93 @@
+# Prometheus alert rules. docs/operations.md has a section for each, under the same name.
+# They need one thing of the scrape configuration: that the job is named ledgerlock.
+groups:
+  - name: ledgerlock
+    rules:
+      # Callers are waiting now.
+      - alert: LedgerlockShardRefusing
+        expr: |
+          group by (cluster_id, shard) (ledgerlock_shard_replicas or ledgerlock_replica_joined)
+          unless on (cluster_id, shard) ledgerlock_replica_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has no leader, and refuses service.
+      - alert: LedgerlockShardHalted
+        expr: max by (cluster_id, shard) (ledgerlock_replica_halted) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has halted, because a client's proof shows that it was rolled back.
+      - alert: LedgerlockKeyOverdue
+        expr: max by (cluster_id, shard) (ledgerlock_replica_key_overdue and ledgerlock_replica_leader == 1) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} refuses commits, because its key is long overdue.
+
+      # The next fault could stop service.
+      - alert: LedgerlockMachineDown
+        expr: up{job="ledgerlock"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: LedgerlockMachineNotReady
+        expr: ledgerlock_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} runs, but can't serve."
+      - alert: LedgerlockMachineRestarting
+        expr: changes(ledgerlock_start_time_seconds[15m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} keeps restarting."
+      - alert: LedgerlockReplicaStale
+        expr: count by (cluster_id, machine) (ledgerlock_replica_joined == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} has replicas that are out of their groups: {{ $value }}."
+      - alert: LedgerlockAnchorLost
+        expr: count by (cluster_id, anchor) (ledgerlock_anchor_usable == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.anchor }} does not store the promises of {{ $value }} of its nodes."
+      - alert: LedgerlockRotationLate
+        expr: |
+          time() - max by (cluster_id) (ledgerlock_key_rotation_time_seconds) > max by (cluster_id) (ledgerlock_key_rotation_period_seconds) + 60
+          or max by (cluster_id) (ledgerlock_key_retired_below) < max by (cluster_id) (ledgerlock_key_generation offset 1m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A rotation has not begun on time, or some shard has not finished it.
+      - alert: LedgerlockDiskSpace
+        expr: |
+          ledgerlock_disk_free_bytes / ledgerlock_disk_size_bytes < 0.15
+          or ledgerlock_disk_free_bytes / ledgerlock_disk_size_bytes < 0.5 and predict_linear(ledgerlock_disk_free_bytes[3h], 86400) < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} has {{ $value | humanizePercentage }} of its disk left, and is running out."
+      - alert: LedgerlockOpenFiles
+        expr: ledgerlock_info * on (job, instance) group_left process_open_fds / on (job, instance) group_left process_max_fds > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} uses {{ $value | humanizePercentage }} of its open files, and will soon turn clients away."
+
+      # Service is slow.
+      - alert: LedgerlockSlowCommits
+        expr: |
+          sum by (cluster_id) (rate(ledgerlock_commit_duration_seconds_bucket{le="0.05"}[5m]))
+          / sum by (cluster_id) (rate(ledgerlock_commit_duration_seconds_count[5m])) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of commits are answered within 50 ms.
+      - alert: LedgerlockOverloaded
+        expr: sum by (cluster_id) (rate(ledgerlock_failures_total{status="busy"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes tell {{ $value | humanize }} requests a second to come back later.

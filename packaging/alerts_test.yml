@@ -1,0 +1,104 @@
+# promtool test rules packaging/alerts_test.yml
+# Each case lists every alert that fires, so it also shows which stay quiet.
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster, through an election, a quick repair, a restart and a rotation
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerlock", instance="n1"}', values: 1x5 0 1x20}
+      - {series: 'ledgerlock_ready{machine="node-1"}', values: 1x6 0 1x20}
+      - {series: 'ledgerlock_start_time_seconds{machine="node-1"}', values: 0x6 400x20}
+      - {series: 'ledgerlock_shard_replicas{machine="node-1", shard="1"}', values: 3x27}
+      - {series: 'ledgerlock_replica_leader{machine="node-2", shard="1"}', values: 0x6 1x20}
+      - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 1x5 0x21}
+      - {series: 'ledgerlock_replica_joined{machine="node-1", shard="1"}', values: 1x5 0x3 1x17}
+      - {series: 'ledgerlock_replica_key_overdue{machine="node-3", shard="1"}', values: 1x27} # a follower's
+      - {series: 'ledgerlock_replica_halted{machine="node-1", shard="1"}', values: 0x27}
+      - {series: 'ledgerlock_anchor_usable{machine="node-1", anchor="anchor-1"}', values: 1x5 0 1x20}
+      - {series: 'ledgerlock_key_rotation_period_seconds{machine="node-1"}', values: 600x27}
+      - {series: 'ledgerlock_key_rotation_time_seconds{machine="node-1"}', values: 0x9 600x9 1200x9}
+      - {series: 'ledgerlock_key_generation{machine="node-1"}', values: 1x9 2x9 3x9}
+      - {series: 'ledgerlock_key_retired_below{machine="node-1"}', values: 1x10 2x8 3x9}
+      - {series: 'ledgerlock_disk_size_bytes{machine="node-1"}', values: 1000x27}
+      - {series: 'ledgerlock_disk_free_bytes{machine="node-1"}', values: 900-5x27}
+      - {series: 'ledgerlock_commit_duration_seconds_bucket{le="0.05"}', values: 0+995x27}
+      - {series: 'ledgerlock_commit_duration_seconds_count', values: 0+1000x27}
+      - {series: 'ledgerlock_failures_total{status="busy"}', values: 0x6 5000x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 27m}
+
+  - name: shard 1 has only stale replicas, and every node of shard 2 is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerlock", instance="n4"}', values: 0x10}
+      - {series: 'ledgerlock_replica_joined{machine="node-1", shard="1"}', values: 0x10}
+      - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 0x10}
+      - {series: 'ledgerlock_shard_replicas{machine="node-1", shard="2"}', values: 3x10}
+    promql_expr_test:
+      - expr: &firing group by (alertname, shard, machine, anchor) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockMachineDown"}'}
+          - {value: 1, labels: '{alertname="LedgerlockReplicaStale", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockShardRefusing", shard="1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockShardRefusing", shard="2"}'}
+
+  - name: the control group has stopped rotating, and a shard was rolled back
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_key_rotation_period_seconds{machine="node-1"}', values: 600x40}
+      - {series: 'ledgerlock_key_rotation_time_seconds{machine="node-1"}', values: 0x40}
+      - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 1x40}
+      - {series: 'ledgerlock_replica_key_overdue{machine="node-1", shard="1"}', values: 0x31 1x8}
+      - {series: 'ledgerlock_replica_halted{machine="node-1", shard="2"}', values: 0x31 1x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockRotationLate"}'}
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockRotationLate"}'}
+          - {value: 1, labels: '{alertname="LedgerlockKeyOverdue", shard="1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockShardHalted", shard="2"}'}
+
+  - name: a shard holds up a rotation, and a node has lost its anchors
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_key_generation{machine="node-1"}', values: 2x10}
+      - {series: 'ledgerlock_key_retired_below{machine="node-1"}', values: 1x10}
+      - {series: 'ledgerlock_anchor_usable{machine="node-2", anchor="anchor-1"}', values: 0x10}
+      - {series: 'ledgerlock_ready{machine="node-2"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockRotationLate"}'}
+          - {value: 1, labels: '{alertname="LedgerlockAnchorLost", anchor="anchor-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockMachineNotReady", machine="node-2"}'}
+
+  - name: too much load
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_disk_size_bytes{machine="full"}', values: 1000x20}
+      - {series: 'ledgerlock_disk_free_bytes{machine="full"}', values: 100x20}
+      - {series: 'ledgerlock_disk_size_bytes{machine="filling"}', values: 1000x20}
+      - {series: 'ledgerlock_disk_free_bytes{machine="filling"}', values: 450-1x20}
+      - {series: 'ledgerlock_start_time_seconds{machine="full"}', values: 0+60x20}
+      - {series: 'ledgerlock_info{machine="full", instance="n1"}', values: 1x20}
+      - {series: 'process_open_fds{instance="n1"}', values: 800x20}
+      - {series: 'process_max_fds{instance="n1"}', values: 1000x20}
+      - {series: 'ledgerlock_commit_duration_seconds_bucket{le="0.05"}', values: 0+980x20}
+      - {series: 'ledgerlock_commit_duration_seconds_count', values: 0+1000x20}
+      - {series: 'ledgerlock_failures_total{status="busy"}', values: 0+600x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockDiskSpace", machine="full"}'}
+          - {value: 1, labels: '{alertname="LedgerlockDiskSpace", machine="filling"}'}
+          - {value: 1, labels: '{alertname="LedgerlockMachineRestarting", machine="full"}'}
+          - {value: 1, labels: '{alertname="LedgerlockOpenFiles", machine="full"}'}
+          - {value: 1, labels: '{alertname="LedgerlockSlowCommits"}'}
+          - {value: 1, labels: '{alertname="LedgerlockOverloaded"}'}

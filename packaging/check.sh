@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Checks what operators install: the alert rules, the archives and the systemd unit.
+set -euo pipefail
+cd "$(dirname "$0")"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+promtool check config prometheus.yml
+promtool test rules alerts_test.yml
+
+RELEASE=checked ./build.sh "$work"
+tar -C "$work" -xzf "$work/ledgerlock-linux-$(go env GOARCH).tar.gz" --strip-components=1
+"$work/ledgerlock" version | grep '^ledgerlock checked,'
+bash -n "$work/completions/ledgerlock.bash"
+
+# systemd-analyze looks for the program, and only warns of a misspelt setting.
+sed "s|/usr/local/bin|$work|" ledgerlock@.service >"$work/ledgerlock@.service"
+systemd-analyze verify --recursive-errors=no "$work/ledgerlock@.service"
