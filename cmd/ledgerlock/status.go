@@ -22,12 +22,14 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	}
 	f := addClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
+	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor included: use it before stopping a machine")
+	good := func(s *ledgerlock.Status) bool { return s.Healthy() && (!*strict || len(local.Problems(s)) == 0) }
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
 			f.timeout = *wait
 		}
 		return f.converse(cmd, func(c *conversation) error {
-			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *ledgerlock.Status) bool { return *wait <= 0 || s.Healthy() })
+			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *ledgerlock.Status) bool { return *wait <= 0 || good(s) })
 			if err != nil {
 				return err
 			}
@@ -35,8 +37,11 @@ It exits 0 only if every shard serves and every replica has joined.`,
 				Healthy bool `json:"healthy"`
 				*ledgerlock.Status
 			}{status.Healthy(), status}
-			if err := f.print(cmd, report, describeStatus(status)); err != nil || report.Healthy {
+			if err := f.print(cmd, report, describeStatus(status)); err != nil || good(status) {
 				return err
+			}
+			if report.Healthy {
+				return errors.New("the cluster serves, but has problems")
 			}
 			return errors.New("the cluster is not healthy")
 		})
