@@ -172,7 +172,7 @@ func (w *write) failed(err error) (Verdict, error) {
 // report moves the cursor over a commit that the application is about to be told of.
 func (k *call) report(v Verdict) Verdict {
 	if v.Outcome == Committed {
-		k.state.Reported(k.object, Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}, v.Receipt.Head())
+		k.known.heads.Reported(Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}, v.Receipt.Head())
 	}
 	return v
 }

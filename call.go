@@ -19,6 +19,7 @@ import (
 type call struct {
 	*Client
 	object string
+	known  *known
 	view   view
 	seen   Head // the newest proven head when the last request was sent
 	hinted bool // the last reply gave the head and fence beside its proofs
@@ -36,7 +37,11 @@ func (c *Client) begin(ctx context.Context, object string) (call, error) {
 	if err := proof.CheckObject(object); err != nil {
 		return call{}, err
 	}
-	return call{Client: c, object: object, view: c.views.get(object)}, c.state.Ready(ctx)
+	return c.callOn(object, c.knownOf(object)), c.state.Ready(ctx)
+}
+
+func (c *Client) callOn(object string, k *known) call {
+	return call{Client: c, object: object, known: k, view: k.get()}
 }
 
 // beginWrite is begin for a call that may change the object or its fence.
@@ -52,7 +57,7 @@ func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact, error) {
 	request.Object, request.KeyGeneration = k.object, uint64(k.view.keys.Active)
 	for try := 0; ; try++ {
-		if k.seen, _ = k.state.Heads(k.object); k.seen.Version > 0 {
+		if k.seen, _ = k.known.heads.Get(); k.seen.Version > 0 {
 			request.Seen = k.seen.Message()
 		}
 		reply, err := k.pool.Call(ctx, request)
@@ -74,7 +79,7 @@ func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact,
 
 // accuse sends the proof of the newest head as evidence. It returns nil if the shard has that head after all.
 func (k *call) accuse(ctx context.Context) error {
-	evidence := k.state.Evidence(k.object)
+	evidence := k.known.heads.Evidence()
 	if evidence == nil {
 		return fmt.Errorf("%w: it lacks version %d of %q", ErrRolledBack, k.seen.Version, k.object)
 	}
@@ -136,7 +141,7 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if len(facts) > 0 {
 		first := &facts[0]
 		if first.Kind == proof.Receipt || first.Kind == proof.State {
-			k.state.Prove(k.object, first.Head, first.proof, k.verifier.Certificate(first.proof.Signer))
+			k.known.heads.Prove(first.Head, first.proof, k.verifier.Certificate(first.proof.Signer))
 		}
 		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
 			k.view.head, k.view.fence = first.Head, first.Fence
@@ -145,7 +150,7 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if k.hinted = reply.Head != nil; k.hinted {
 		k.view.head, k.view.fence = proof.HeadOf(reply.Head), proof.WriterOf(reply.Fence)
 	}
-	k.views.put(k.object, &k.view)
+	k.known.put(&k.view)
 	return facts, nil
 }
 

@@ -32,7 +32,7 @@ type Client struct {
 	pool     *link.Pool
 	state    *intent.Directory
 	intents  IntentStore
-	views    viewCache
+	objects  sync.Map // of *known, by name
 	ids      idClock
 }
 

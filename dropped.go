@@ -50,7 +50,7 @@ func fromOldest(yield func(Verdict, error) bool) func(Verdict, error) bool {
 func (k *call) notingGaps(cursor Head, yield func(Verdict, error) bool) func(Verdict, error) bool {
 	return func(v Verdict, err error) bool {
 		if gap, ok := errors.AsType[*DroppedError](err); ok {
-			k.state.Reported(k.object, cursor, gap.Through)
+			k.known.heads.Reported(cursor, gap.Through)
 		}
 		return yield(v, err)
 	}

@@ -20,6 +20,7 @@ import (
 type Session struct {
 	client   *Client
 	object   string
+	known    *known
 	writer   proof.Writer
 	cursor   Head // what the application had been told of when the session opened
 	openedAt Head
@@ -42,11 +43,11 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{client: c, object: object, writer: state.Fence, openedAt: state.Head, head: state.Head}
+	s := &Session{client: c, object: object, known: k.known, writer: state.Fence, openedAt: state.Head, head: state.Head}
 	if s.settled, err = k.settleAll(ctx); err != nil {
 		return nil, err
 	}
-	_, s.cursor = c.state.Heads(object)
+	_, s.cursor = k.known.heads.Get()
 	return s, nil
 }
 
@@ -125,7 +126,7 @@ func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
 		if err != nil {
 			yield(Verdict{}, err)
 		} else if finished {
-			s.client.state.Reported(s.object, s.cursor, s.openedAt)
+			s.known.heads.Reported(s.cursor, s.openedAt)
 		}
 	}
 }
@@ -133,7 +134,7 @@ func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.
 func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w, err := s.client.newWrite(ctx, s.object, contents, opts)
+	w, err := s.newWrite(contents, opts)
 	if err != nil {
 		return w.failed(err)
 	}
@@ -148,7 +149,7 @@ func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, op
 // Prepare seals a commit without sending or saving it, for a caller with an outbox of its own. See [Client.Submit].
 // A request that waits through two rotations is closed, as key retired.
 func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (*Request, error) {
-	w, err := s.client.newWrite(ctx, s.object, contents, opts)
+	w, err := s.newWrite(contents, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +158,11 @@ func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, o
 		return nil, err
 	}
 	return &Request{w.cluster, s.object, t}, nil
+}
+
+func (s *Session) newWrite(contents []byte, opts []WriteOption) (*write, error) {
+	w := &write{call: s.client.callOn(s.object, s.known)}
+	return w, w.configure(contents, opts)
 }
 
 func (s *Session) seal(ctx context.Context, w *write, expected Head, contents []byte) (*pb.Transaction, error) {

@@ -1,9 +1,11 @@
 package ledgerlock
 
 import (
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
@@ -17,37 +19,29 @@ type view struct {
 	fence  proof.Writer
 }
 
-// viewsPerAge bounds each half of the cache.
-const viewsPerAge = 1 << 16
-
-// viewCache keeps the views that were stored most recently.
-type viewCache struct {
-	mu         sync.Mutex
-	young, old map[string]*view
+// known is all that a client has of an object. A session holds on to its own, so its calls look nothing up.
+type known struct {
+	heads *intent.Heads
+	mu    sync.Mutex
+	view  view
 }
 
-func (c *viewCache) get(object string) view {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if v := c.young[object]; v != nil {
-		return *v
-	}
-	if v := c.old[object]; v != nil {
-		return *v
-	}
-	return view{}
+func (k *known) get() view {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view
 }
 
-func (c *viewCache) put(object string, v *view) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	cached := c.young[object]
-	if cached == nil {
-		if c.young == nil || len(c.young) == viewsPerAge {
-			c.young, c.old = map[string]*view{}, c.young
-		}
-		cached = new(view)
-		c.young[object] = cached
+func (k *known) put(v *view) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.view = *v
+}
+
+func (c *Client) knownOf(object string) *known {
+	k, ok := c.objects.Load(object)
+	if !ok {
+		k, _ = c.objects.LoadOrStore(strings.Clone(object), &known{heads: c.state.Heads(object)})
 	}
-	*cached = *v
+	return k.(*known)
 }

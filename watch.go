@@ -214,7 +214,7 @@ func (w *watch) pass(ctx context.Context, p page) (err error) {
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
-		w.state.Prove(w.object, r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
+		w.known.heads.Prove(r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
 		if !w.yield(value, nil) {
 			return errEnough
 		}

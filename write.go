@@ -117,7 +117,17 @@ func checkSize(contents []byte) error {
 }
 
 func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) (*write, error) {
-	w := &write{plain: contents, attempts: defaultAttempts}
+	w := new(write)
+	err := w.configure(contents, opts)
+	if err == nil {
+		w.call, err = c.beginWrite(ctx, object)
+	}
+	w.object = object
+	return w, err
+}
+
+func (w *write) configure(contents []byte, opts []WriteOption) error {
+	w.plain, w.attempts = contents, defaultAttempts
 	for _, opt := range opts {
 		opt(w)
 	}
@@ -125,11 +135,7 @@ func (c *Client) newWrite(ctx context.Context, object string, contents []byte, o
 	if err == nil && w.named {
 		_, err = proof.IDOf(w.id[:])
 	}
-	if err == nil {
-		w.call, err = c.beginWrite(ctx, object)
-	}
-	w.object = object
-	return w, err
+	return err
 }
 
 // ready makes sure of fresh keys and an ID.

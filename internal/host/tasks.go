@@ -68,6 +68,13 @@ func (m *Mailbox[T]) Take() []T {
 	return m.taken
 }
 
+// A client with a Crowd of calls under way makes one write in each Gather, to its disk and to each connection.
+// A system call costs more than all the rest of a request, at both ends. A quieter client never waits.
+const (
+	Crowd  = 16
+	Gather = time.Millisecond
+)
+
 // Random returns 64 random bits.
 func Random() uint64 {
 	var b [8]byte

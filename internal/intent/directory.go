@@ -12,9 +12,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -44,41 +44,62 @@ type Directory struct {
 	open    func() (host.Dir, error) // nil if nothing is to be stored
 	log     logFile                  // the writer's alone
 
+	// These are read without the lock:
+	objects      sync.Map    // of *Heads, by name
+	certificates sync.Map    // by SignerID
+	loaded       atomic.Bool // the log has been read
+
 	mu      sync.Mutex
 	state   state
-	queue   []byte       // records of intents and settles that the state has, and the log lacks
-	savers  []*waiter    // wait for the queue to be durable
-	readers []*waiter    // wait for the state to have all of the log
-	closers []*waiter    // wait for the writer to end
-	alone   map[key]bool // intents being saved that no other call relies on
+	queue   []change  // that the state has, and the log lacks
+	savers  []*waiter // wait for the queue to be durable
+	readers []*waiter // wait for the state to have all of the log
+	closers []*waiter // wait for the writer to end
 	wake    host.Signal
 	running bool  // the writer's task
-	loaded  bool  // the log has been read
 	current bool  // the writer holds the lock and has read the log, so nobody else has added to it
 	blocked error // why the writer can't have the lock
 	closed  bool
 }
 
+// change is an intent that was saved or, without a request, settled.
+type change struct {
+	key
+	saved
+}
+
 type waiter struct {
 	signal host.Signal
-	done   bool
 	err    error
+	done   atomic.Bool // err is set
 }
 
 // New returns a cluster's state directory. It calls open when it first needs the disk.
 // With a nil open it keeps heads in memory, and is no Store.
 func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) *Directory {
-	return &Directory{rt: rt, cluster: cluster, open: open, alone: map[key]bool{}, wake: rt.NewSignal(), loaded: open == nil}
+	d := &Directory{rt: rt, cluster: cluster, open: open, wake: rt.NewSignal()}
+	d.loaded.Store(open == nil)
+	return d
 }
 
 // await joins a list of the writer's, and returns its answer. It unlocks while it waits.
 func (d *Directory) await(ctx context.Context, list *[]*waiter) error {
 	w := &waiter{signal: d.rt.NewSignal()}
-	*list = append(*list, w)
-	d.startWriter()
-	d.wake.Notify()
+	d.join(list, w)
 	d.wait(ctx, w.signal, host.Forever)
-	if w.done {
+	return d.leave(ctx, list, w)
+}
+
+func (d *Directory) join(list *[]*waiter, w *waiter) {
+	if *list = append(*list, w); len(*list) == 1 {
+		d.startWriter()
+		d.wake.Notify()
+	}
+}
+
+// leave returns the writer's answer, or why there is none.
+func (d *Directory) leave(ctx context.Context, list *[]*waiter, w *waiter) error {
+	if w.done.Load() {
 		return w.err
 	}
 	*list = slices.DeleteFunc(*list, func(other *waiter) bool { return other == w })
@@ -90,11 +111,11 @@ func (d *Directory) await(ctx context.Context, list *[]*waiter) error {
 
 // Ready reads the log, unless that has been done. It comes before any use of the heads, and never waits for the lock.
 func (d *Directory) Ready(ctx context.Context) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.loaded {
+	if d.loaded.Load() {
 		return nil
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	return d.refresh(ctx)
 }
 
@@ -111,25 +132,35 @@ func (d *Directory) refresh(ctx context.Context) error {
 
 // Save implements Store. While another process writes, it waits for its turn.
 func (d *Directory) Save(ctx context.Context, object string, id proof.ID, request []byte) error {
+	k, w := key{object, id}, &waiter{signal: d.rt.NewSignal()}
+	if err := d.enqueue(change{k, saved{request, w}}); err != nil {
+		return err
+	}
+	if w.signal.Wait(ctx, host.Forever) && w.err == nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.leave(ctx, &d.savers, w)
+	if err != nil && d.state.intents[k].by == w {
+		d.settle(k) // it will never be sent, but may have reached the disk
+	}
+	return err
+}
+
+func (d *Directory) enqueue(c change) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.closed:
 		return errClosed
-	case d.state.intentBytes+len(request) > maxIntentBytes:
+	case d.state.intentBytes+len(c.request) > maxIntentBytes:
 		return fmt.Errorf("the requests without a verdict are at their limit of %d bytes: reconcile their objects", maxIntentBytes)
 	}
-	k := key{object, id}
-	_, replaces := d.state.intents[k]
-	d.state.save(k, request)
-	d.queue = appendRecord(d.queue, kindIntent, object, id[:], request)
-	d.alone[k] = !replaces
-	err := d.await(ctx, &d.savers)
-	if err != nil && d.alone[k] {
-		d.settle(k) // it will never be sent, but may have reached the disk
-	}
-	delete(d.alone, k)
-	return err
+	d.state.save(c.key, c.saved)
+	d.queue = append(d.queue, c)
+	d.join(&d.savers, c.by)
+	return nil
 }
 
 // Load implements Store.
@@ -137,7 +168,7 @@ func (d *Directory) Load(ctx context.Context, object string, id proof.ID) ([]byt
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.refresh(ctx)
-	return d.state.intents[key{object, id}], err
+	return d.state.intents[key{object, id}].request, err
 }
 
 // Unsettled implements Store. The IDs rise.
@@ -163,7 +194,7 @@ func (d *Directory) Settle(object string, id proof.ID) {
 
 func (d *Directory) settle(k key) {
 	if d.state.settle(k) {
-		d.queue = appendRecord(d.queue, kindSettled, k.object, k.id[:])
+		d.queue = append(d.queue, change{key: k})
 		d.changed()
 	}
 }
@@ -171,59 +202,6 @@ func (d *Directory) settle(k key) {
 func (d *Directory) changed() {
 	if d.open != nil && !d.closed {
 		d.startWriter()
-	}
-}
-
-// Heads returns an object's newest proven head, and its cursor: the head up to which every version has been reported.
-func (d *Directory) Heads(object string) (proven, cursor proof.Head) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if h := d.state.objects[object]; h != nil {
-		return h.proven, h.cursor
-	}
-	return proven, cursor
-}
-
-// Prove keeps a head with its verified proof, and the certificate that the proof names, if the head is the newest.
-func (d *Directory) Prove(object string, head proof.Head, p *pb.Proof, certificate []byte) {
-	if head.Version == 0 {
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	h := d.state.headsOf(object)
-	if head.Version <= h.proven.Version {
-		return
-	}
-	_, _ = p.MarshalToSizedBufferVT(d.state.prove(h, head, p.SizeVT())) // it has room, so it can't fail
-	if d.state.signer(p.Signer) == nil {
-		d.state.signers = append(d.state.signers, signer{id: p.Signer, certificate: certificate})
-	}
-	d.state.touch(h)
-	d.changed()
-}
-
-// Evidence returns the exported proof of an object's newest proven head, or nil.
-func (d *Directory) Evidence(object string) *pb.Proof {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	h, p := d.state.objects[object], new(pb.Proof)
-	if h == nil || p.UnmarshalVT(h.proof) != nil || d.state.signer(p.Signer) == nil {
-		return nil
-	}
-	p.Certificate, p.Format = d.state.signer(p.Signer).certificate, proof.Format
-	return p
-}
-
-// Reported notes that the application has been told of the versions after one head, up to another.
-// The cursor moves only if that leaves no gap.
-func (d *Directory) Reported(object string, after, upTo proof.Head) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if h := d.state.headsOf(object); after.Version <= h.cursor.Version && h.cursor.Version < upTo.Version {
-		h.cursor = upTo
-		d.state.touch(h)
-		d.changed()
 	}
 }
 

@@ -32,7 +32,7 @@ func request(n, size int) []byte { return bytes.Repeat([]byte{byte(n)}, size) }
 func head(n int) proof.Head { return proof.Head{Version: proof.Version(n), Hash: proof.Hash{byte(n)}} }
 
 func prove(d *Directory, n int) {
-	d.Prove(object, head(n), &pb.Proof{Statement: fmt.Append(nil, n), Signer: proof.SignerID(certificate)}, certificate)
+	d.Heads(object).Prove(head(n), &pb.Proof{Statement: fmt.Append(nil, n), Signer: proof.SignerID(certificate)}, certificate)
 }
 
 func check(t testing.TB, err error) {
@@ -117,8 +117,8 @@ func TestSavedIntentsSurviveCrashes(t *testing.T) {
 							t.Fatalf("intent %d came back with %d of %d bytes, and %v", n, len(got), size, err)
 						}
 					}
-					if proven, _ := d.Heads(object); proven.Version > 0 && string(d.Evidence(object).GetStatement()) != fmt.Sprint(proven.Version) {
-						t.Fatalf("version %d has the proof %v", proven.Version, d.Evidence(object))
+					if proven, _ := d.Heads(object).Get(); proven.Version > 0 && string(d.Heads(object).Evidence().GetStatement()) != fmt.Sprint(proven.Version) {
+						t.Fatalf("version %d has the proof %v", proven.Version, d.Heads(object).Evidence())
 					}
 				})
 			}
@@ -243,8 +243,8 @@ func TestIntentsShareSyncsAndTheLogStaysSmall(t *testing.T) {
 			})
 		}
 		group.Wait()
-		d.Reported(object, head(0), head(2))
-		d.Reported(object, head(3), head(4))
+		d.Heads(object).Reported(head(0), head(2))
+		d.Heads(object).Reported(head(3), head(4))
 		check(t, d.Close())
 		log, err := host.ReadFile(p.Dir(disk), fileName)
 		if check(t, err); syncs > writers*each/10 || len(log) > 2<<20 {
@@ -252,7 +252,7 @@ func TestIntentsShareSyncsAndTheLogStaysSmall(t *testing.T) {
 		}
 		d = open(p, disk)
 		expectUnsettled(t, d, "[]")
-		if proven, cursor := d.Heads(object); proven != head(writers*each-1) || cursor != head(2) || !bytes.Equal(d.Evidence(object).Certificate, certificate) {
+		if proven, cursor := d.Heads(object).Get(); proven != head(writers*each-1) || cursor != head(2) || !bytes.Equal(d.Heads(object).Evidence().Certificate, certificate) {
 			t.Errorf("the heads came back as %v and %v", proven, cursor)
 		}
 	})
@@ -288,11 +288,11 @@ func FuzzLog(f *testing.F) {
 	one := id(1)
 	f.Add(appendRecord(appendRecord(nil, kindIntent, object, one[:], []byte("request")), kindSettled, object, one[:]), byte(kindHeads), make([]byte, 90))
 	f.Fuzz(func(t *testing.T, raw []byte, k byte, fields []byte) {
-		var first, second state
+		first, second := New(host.Real, cluster, nil), New(host.Real, cluster, nil)
 		scan(raw, first.apply)
 		scan(appendRecord(nil, kind(k), object, fields), first.apply) // a checksum that the fuzzer won't find
-		whole := first.appendAll(nil)
-		if scan(whole, second.apply) != len(whole) || !bytes.Equal(second.appendAll(nil), whole) {
+		whole := first.state.appendAll(nil, 0)
+		if scan(whole, second.apply) != len(whole) || !bytes.Equal(second.state.appendAll(nil, 0), whole) {
 			t.Fatal("the rewritten log reads differently")
 		}
 	})

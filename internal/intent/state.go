@@ -2,26 +2,23 @@ package intent
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-const (
-	idSize   = len(proof.ID{})
-	headSize = 8 + len(proof.Hash{})
-)
+const idSize = len(proof.ID{})
 
-// state is what the log's records add up to. Heads only rise, so records of them may come in any order.
+// state is what the log's records add up to.
 type state struct {
-	intents     map[key][]byte
+	intents     map[key]saved
 	intentBytes int
-	objects     map[string]*heads
-	all         []*heads // in a fixed order
-	dirty       []*heads // those that differ from the log
+	all         []*Heads     // those that have been read or written, in a fixed order
+	dirty       []dirtyHeads // those that differ from the log, oldest first
 	headBytes   int
 	signers     []signer
 }
@@ -31,143 +28,125 @@ type key struct {
 	id     proof.ID
 }
 
-type heads struct {
-	object string
-	proven proof.Head // the newest with a proof
-	proof  []byte     // a pb.Proof of it, without the certificate
-	cursor proof.Head // every version up to it has been reported to the application
-	dirty  bool
+type saved struct {
+	request []byte
+	by      *waiter // the call that saved it, unless another may rely on it too
+}
+
+type dirtyHeads struct {
+	*Heads
+	since time.Duration
 }
 
 type signer struct {
-	id          uint64
 	certificate []byte
 	logged      bool
 }
 
-func (s *state) save(k key, request []byte) {
+func (s *state) save(k key, v saved) {
 	if s.intents == nil {
-		s.intents = map[key][]byte{}
+		s.intents = map[key]saved{}
 	}
-	s.intentBytes += len(request) - len(s.intents[k])
-	s.intents[k] = request
+	old, replaces := s.intents[k]
+	if replaces {
+		v.by = nil
+	}
+	s.intentBytes += len(v.request) - len(old.request)
+	s.intents[k] = v
 }
 
 func (s *state) settle(k key) (found bool) {
-	request, found := s.intents[k]
-	s.intentBytes -= len(request)
+	old, found := s.intents[k]
+	s.intentBytes -= len(old.request)
 	delete(s.intents, k)
 	return found
 }
 
-func (s *state) headsOf(object string) *heads {
-	h := s.objects[object]
-	if h == nil {
-		if s.objects == nil {
-			s.objects = map[string]*heads{}
-		}
-		h = &heads{object: strings.Clone(object)}
-		s.objects[h.object], s.all = h, append(s.all, h)
-		s.headBytes += recordOverhead + len(object) + 2*headSize
+// count notes the size of an object's latest record.
+func (s *state) count(h *Heads, size int) {
+	if h.size == 0 {
+		s.all = append(s.all, h)
 	}
-	return h
+	s.headBytes, h.size = s.headBytes+size-h.size, size
 }
 
-// prove raises the proven head, and returns the room for its proof.
-func (s *state) prove(h *heads, head proof.Head, size int) []byte {
-	s.headBytes += size - len(h.proof)
-	h.proven, h.proof = head, slices.Grow(h.proof[:0], size)[:size]
-	return h.proof
-}
-
-func (s *state) touch(h *heads) {
-	if !h.dirty {
-		h.dirty, s.dirty = true, append(s.dirty, h)
+func (d *Directory) noteCertificate(id uint64, certificate []byte, logged bool) {
+	s := &d.state
+	if _, known := d.certificates.LoadOrStore(id, certificate); !known {
+		s.signers = append(s.signers, signer{certificate: certificate})
 	}
-}
-
-func (s *state) signer(id uint64) *signer {
 	for i := range s.signers {
-		if s.signers[i].id == id {
-			return &s.signers[i]
+		if logged && bytes.Equal(s.signers[i].certificate, certificate) {
+			s.signers[i].logged = true
 		}
 	}
-	return nil
 }
 
 // apply takes in one record of the log.
-func (s *state) apply(k kind, object string, fields []byte) {
-	switch {
+func (d *Directory) apply(k kind, object string, fields []byte) {
+	switch s := &d.state; {
 	case k == kindIntent && len(fields) > idSize:
-		s.save(key{object, proof.ID(fields)}, bytes.Clone(fields[idSize:]))
+		s.save(key{object, proof.ID(fields)}, saved{request: bytes.Clone(fields[idSize:])})
 	case k == kindSettled && len(fields) == idSize:
 		s.settle(key{object, proof.ID(fields)})
 	case k == kindHeads && len(fields) >= 2*headSize:
-		h, encoded := s.headsOf(object), fields[2*headSize:]
-		if cursor := parseHead(fields); cursor.Version > h.cursor.Version {
-			h.cursor = cursor
-		}
-		if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
-			copy(s.prove(h, proven, len(encoded)), encoded)
-		}
+		h := d.Heads(object)
+		h.apply(fields)
+		s.count(h, recordOverhead+len(object)+len(fields))
 	case k == kindCertificate:
-		id := proof.SignerID(fields)
-		if s.signer(id) == nil {
-			s.signers = append(s.signers, signer{id: id, certificate: bytes.Clone(fields)})
-		}
-		s.signer(id).logged = true
+		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	}
 }
 
 // forgetLog prepares for reading a log that has replaced the one that was read.
 func (s *state) forgetLog() {
 	s.intents, s.intentBytes = nil, 0
+	s.forgetSigners()
+}
+
+func (s *state) forgetSigners() {
 	for i := range s.signers {
 		s.signers[i].logged = false
 	}
 }
 
-// appendDirty appends the records of the heads that have moved.
-func (s *state) appendDirty(b []byte) []byte {
+// appendDirty appends the records of the heads that had moved by some time.
+func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 	for i := range s.signers {
 		if signer := &s.signers[i]; !signer.logged {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	for _, h := range s.dirty {
-		var both [2 * headSize]byte
-		b, h.dirty = appendRecord(b, kindHeads, h.object, appendHead(appendHead(both[:0], h.cursor), h.proven), h.proof), false
+	for ; len(s.dirty) > 0 && s.dirty[0].since <= by; s.dirty = s.dirty[1:] {
+		b = s.appendHeads(b, s.dirty[0].Heads)
 	}
-	s.dirty = s.dirty[:0]
 	return b
 }
 
+func (s *state) appendHeads(b []byte, h *Heads) []byte {
+	longer := h.appendTo(b)
+	s.count(h, len(longer)-len(b))
+	return longer
+}
+
 // appendAll appends the fewest records that add up to the state.
-func (s *state) appendAll(b []byte) []byte {
+func (s *state) appendAll(b []byte, now time.Duration) []byte {
 	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
-		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k])
+		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k].request)
 	}
-	for i := range s.signers {
-		s.signers[i].logged = false
+	s.forgetSigners()
+	s.dirty = slices.DeleteFunc(s.dirty, func(h dirtyHeads) bool { return h.size > 0 })
+	old := s.all
+	b = s.appendDirty(b, now)
+	for _, h := range old {
+		b = s.appendHeads(b, h)
 	}
-	s.dirty = append(s.dirty[:0], s.all...)
-	return s.appendDirty(b)
+	return b
 }
 
 // size is roughly that of appendAll.
 func (s *state) size() int { return s.intentBytes + s.headBytes }
 
 func compareKeys(a, b key) int {
-	if c := a.id.Compare(b.id); c != 0 {
-		return c
-	}
-	return strings.Compare(a.object, b.object)
-}
-
-func appendHead(b []byte, h proof.Head) []byte {
-	return append(binary.BigEndian.AppendUint64(b, uint64(h.Version)), h.Hash[:]...)
-}
-
-func parseHead(b []byte) proof.Head {
-	return proof.Head{Version: proof.Version(binary.BigEndian.Uint64(b)), Hash: proof.Hash(b[8:])}
+	return cmp.Or(a.id.Compare(b.id), strings.Compare(a.object, b.object))
 }

@@ -16,8 +16,8 @@ import (
 const (
 	// linger is how long the writer waits for another intent. The verdict of the last usually comes within it.
 	linger = 20 * time.Millisecond
-	// headsEvery is how often a busy writer adds the heads that have moved.
-	headsEvery = 2 * time.Second
+	// headsAfter is how long a busy writer leaves heads that have moved, since they may well move again.
+	headsAfter = 2 * time.Second
 	lockPoll   = 8 * time.Millisecond
 	// hintPatience is how long the writer waits for the lock when no intent does.
 	hintPatience = 250 * time.Millisecond
@@ -36,8 +36,9 @@ type logFile struct {
 	torn    bool      // something else follows them
 	failed  bool      // a write has failed, so the disk may not hold what reads return
 	named   bool      // this edition's directory entry is known to be durable
-	headsAt time.Duration
-	spare   []byte // the queue's other buffer
+	wroteAt time.Duration
+	spare   []change // the queue's other buffer
+	records []byte
 }
 
 func (d *Directory) startWriter() {
@@ -68,7 +69,8 @@ func (d *Directory) pause(timeout time.Duration) (woken bool) {
 
 func answer(waiters []*waiter, err error) {
 	for _, w := range waiters {
-		w.done, w.err = true, err
+		w.err = err
+		w.done.Store(true)
 		w.signal.Notify()
 	}
 }
@@ -85,6 +87,7 @@ func (d *Directory) runWriter() {
 	for {
 		d.serveReaders()
 		if len(d.savers) > 0 {
+			d.gather()
 			err = d.flush(false)
 			continue
 		}
@@ -105,7 +108,7 @@ func (d *Directory) runWriter() {
 		err = nil
 	}
 	answer(take(&d.closers), err)
-	d.running, d.queue, d.log.spare = false, nil, nil
+	d.running, d.queue, d.log.spare, d.log.records = false, nil, nil, nil
 }
 
 func (d *Directory) serveReaders() {
@@ -132,9 +135,20 @@ func (d *Directory) flush(withHeads bool) error {
 	if d.log.spare = batch; err == nil {
 		err = d.write(batch, len(savers) > 0, withHeads)
 	}
+	clear(batch)
 	err = d.describe(err)
-	answer(savers, err)
-	return err
+	return d.unlocked(func() error {
+		answer(savers, err)
+		return err
+	})
+}
+
+// gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
+func (d *Directory) gather() {
+	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && len(d.state.intents) >= host.Crowd {
+		d.wait(context.Background(), d.rt.NewSignal(), left)
+	}
+	d.log.wroteAt = d.rt.Elapsed()
 }
 
 func (d *Directory) openDir() (err error) {
@@ -208,12 +222,19 @@ func (d *Directory) read() error {
 	if replaced {
 		d.state.forgetLog()
 	}
-	intact := scan(tail, d.state.apply)
+	intact := scan(tail, d.apply)
 	if replaced || intact > 0 {
-		scan(d.queue, d.state.apply)
+		for _, c := range d.queue {
+			if c.request == nil {
+				d.state.settle(c.key)
+			} else {
+				d.state.save(c.key, c.saved)
+			}
+		}
 	}
 	l.end, l.torn = l.end+int64(intact), intact < len(tail)
-	d.loaded, d.current = true, l.lock != nil
+	d.current = l.lock != nil
+	d.loaded.Store(true)
 	return nil
 }
 
@@ -255,27 +276,35 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 }
 
 // write appends records that the state already has, or rewrites the log from the state.
-func (d *Directory) write(batch []byte, durable, withHeads bool) (err error) {
-	l := &d.log
+func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
+	l, now := &d.log, d.rt.Elapsed()
 	if l.edition == 0 || l.torn || l.failed || l.end > garbageFactor*int64(d.state.size())+garbageSlack {
 		edition := host.Random() | 1
-		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()+4096), Format, d.cluster, edition))
+		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()+4096), Format, d.cluster, edition), now)
 		err = d.unlocked(func() error { return l.rewrite(whole, edition) })
 	} else {
-		if now := d.rt.Elapsed(); withHeads || now-l.headsAt > headsEvery {
-			batch, l.headsAt = d.state.appendDirty(batch), now
+		if !withHeads {
+			now -= headsAfter
 		}
+		l.records = d.state.appendDirty(l.records[:0], now)
 		err = d.unlocked(func() error { return l.append(batch, durable) })
 	}
 	l.failed = err != nil
 	return err
 }
 
-func (l *logFile) append(records []byte, durable bool) error {
-	if _, err := l.file.WriteAt(records, l.end); err != nil {
+func (l *logFile) append(batch []change, durable bool) error {
+	for _, c := range batch {
+		if c.request == nil {
+			l.records = appendRecord(l.records, kindSettled, c.object, c.id[:])
+		} else {
+			l.records = appendRecord(l.records, kindIntent, c.object, c.id[:], c.request)
+		}
+	}
+	if _, err := l.file.WriteAt(l.records, l.end); err != nil {
 		return err
 	}
-	if l.end += int64(len(records)); !durable {
+	if l.end += int64(len(l.records)); !durable {
 		return nil
 	}
 	if err := l.file.Sync(); err != nil || l.named {

@@ -134,7 +134,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	defer p.mu.Unlock()
 	c.greeted = true
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
-	p.earliest = max(p.earliest, hello.EarliestMs)
+	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
 		p.search.succeeded(hello.Addresses)
 	}
@@ -153,7 +153,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
 		p.informant, p.informedAt = c, now
 	}
 	p.setClock(reply.Keys.GetTimeMs(), now)
-	p.earliest = max(p.earliest, reply.EarliestMs)
+	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
 	if reply.Route != nil {
 		p.forwarded(reply.Route, now)
 	}
@@ -186,7 +186,16 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
 	} else if reply.Status == pb.Reply_UNAVAILABLE && reply.RetryAfterMs == 0 && c.servedAt <= w.sentAt {
 		p.unserved(c, reply, now)
 	}
+	w.replied.Store(true)
 	return w
+}
+
+// gap is how long after the last write a request may wait for others.
+func (c *conn) gap() time.Duration {
+	if len(c.pending) < host.Crowd {
+		return 0
+	}
+	return host.Gather
 }
 
 // owe registers a call that is about to be sent.

@@ -8,13 +8,12 @@ package link
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
@@ -38,98 +37,17 @@ type Pool struct {
 	routes  routes
 
 	// What the authority has told this client.
-	clock      time.Time // its time when Elapsed was 0; zero until it has said
-	earliest   int64     // the least date for a new ID, in milliseconds
+	clock      atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
+	earliest   atomic.Int64 // the least date for a new ID, in milliseconds
 	generation proof.KeyGeneration
 	informant  *conn // the last connection to name a generation, while it is up
 	informedAt time.Duration
-}
-
-// call is one request's wait for a connection, and then for a reply.
-type call struct {
-	signal host.Signal
-	size   int
-	sentAt time.Duration
-	reply  *pb.Reply
-	err    error // why no reply will come
-	final  bool  // sending again won't help
-}
-
-func (w *call) fail(err error, final bool) {
-	w.err, w.final = err, final
-	w.signal.Notify()
 }
 
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network wire.Network, addresses []string, verifier *proof.Verifier) *Pool {
 	return &Pool{rt: rt, network: network, verifier: verifier, search: search{stable: shuffled(addresses)}}
-}
-
-// Call sends the request, as often as it takes, and returns the first reply that is not an invitation to
-// send it again. It sets the request's tag. After an error, any number of copies may have arrived.
-func (p *Pool) Call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
-	w := &call{signal: p.rt.NewSignal(), size: request.SizeVT()}
-	var last error
-	for try := 0; ctx.Err() == nil; try++ {
-		p.exchange(ctx, request, w)
-		pause := Backoff(try)
-		switch status := w.reply.GetStatus(); {
-		case w.final:
-			return nil, w.err
-		case w.err != nil:
-			last = w.err
-		case w.reply == nil: // ctx has ended
-		case status == pb.Reply_BUSY:
-			last = fmt.Errorf("the cluster is overloaded: %q", w.reply.Detail)
-			pause += host.Jitter(2 * min(time.Duration(w.reply.RetryAfterMs)*time.Millisecond, maxRetryAfter))
-		case status == pb.Reply_UNAVAILABLE || status == pb.Reply_NOT_LEADER:
-			last = fmt.Errorf("the shard is unavailable: %q", w.reply.Detail)
-		default:
-			return w.reply, nil
-		}
-		host.Sleep(ctx, p.rt, pause)
-	}
-	if last == nil {
-		return nil, fmt.Errorf("no reply from the cluster: %w", context.Cause(ctx))
-	}
-	return nil, fmt.Errorf("%w: %w", last, context.Cause(ctx))
-}
-
-// exchange sends the request on one connection, and returns once w has its result or ctx has ended.
-func (p *Pool) exchange(ctx context.Context, request *pb.Request, w *call) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	w.reply, w.err = nil, nil
-	c := p.connection(ctx, request.Object, w)
-	if c == nil {
-		return
-	}
-	p.lastTag++
-	request.Tag, w.sentAt = p.lastTag, p.rt.Elapsed()
-	c.owe(request.Tag, w)
-	resendAfter := time.Duration(0)
-	for now := w.sentAt; w.reply == nil && w.err == nil; now = p.rt.Elapsed() {
-		if ctx.Err() != nil {
-			delete(c.pending, request.Tag)
-			if c.trouble != nil {
-				w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
-			}
-			return
-		}
-		wait := p.watch(c, now)
-		send := now-w.sentAt >= resendAfter && (resendAfter == 0 || c.doubt == nil)
-		if send {
-			resendAfter = 2*(now-w.sentAt) + p.timing.overdue(w.size)
-		}
-		p.unlocked(func() {
-			if send {
-				c.wire.Send(request)
-			}
-			w.signal.Wait(ctx, wait)
-		})
-		p.timing.overslept(p.rt.Elapsed() - now - wait)
-	}
 }
 
 // unlocked runs f, which may wait, without the mutex.
@@ -139,14 +57,14 @@ func (p *Pool) unlocked(f func()) {
 	f()
 }
 
-// connection returns the one to use for an object, or nil after it has set w.err. It unlocks while it waits.
-func (p *Pool) connection(ctx context.Context, object string, w *call) *conn {
+// connection returns the one to use for a call, or nil after it has set w.err. It unlocks while it waits.
+func (p *Pool) connection(ctx context.Context, w *call) *conn {
 	for w.err == nil {
 		if p.closed {
 			w.fail(ErrClosed, true)
 			break
 		}
-		if c := p.routes.pick(object); c != nil {
+		if c := p.routes.pick(w.at); c != nil && w.routed {
 			return c
 		}
 		if p.main != nil {
@@ -176,14 +94,13 @@ func (p *Pool) release(err error) {
 
 // Now is the authority's time, if a node has told it. It is never below a floor that one has named.
 func (p *Pool) Now() (now time.Time, known bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.UnixMilli(max(p.clock.Add(p.rt.Elapsed()).UnixMilli(), p.earliest)), !p.clock.IsZero()
+	clock := p.clock.Load()
+	return time.UnixMilli(max(time.UnixMicro(clock).Add(p.rt.Elapsed()).UnixMilli(), p.earliest.Load())), clock != 0
 }
 
 func (p *Pool) setClock(millis int64, now time.Duration) {
 	if millis > 0 {
-		p.clock = time.UnixMilli(millis).Add(-now)
+		p.clock.Store(time.UnixMilli(millis).Add(-now).UnixMicro())
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 const (
@@ -54,12 +53,9 @@ func (r *routes) find(hash uint64) (int, bool) {
 	return i, i < len(r.ranges) && r.ranges[i].first <= hash
 }
 
-// pick returns the connection to the object's leader, or nil.
-func (r *routes) pick(object string) *conn {
-	if len(r.ranges) == 0 || object == "" {
-		return nil
-	}
-	if i, ok := r.find(proof.Locate(object)); ok {
+// pick returns the connection to the leader for an object's hash, or nil.
+func (r *routes) pick(hash uint64) *conn {
+	if i, ok := r.find(hash); ok {
 		return r.ranges[i].leader.working()
 	}
 	return nil

@@ -51,6 +51,7 @@ func (t *timing) measure(sample time.Duration) {
 
 // answered takes the time that a request took. That includes the shard's work, so it is only an upper bound.
 func (t *timing) answered(size int, took, now time.Duration) {
+	t.overslept(0)
 	if took >= t.quiet() {
 		t.calmSince = now
 	} else if now-t.calmSince >= calmFor {

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -57,14 +58,16 @@ type Conn struct {
 	rt      host.Runtime
 	stream  Stream
 	length  [4]byte
-	patient bool // it carries requests, which can wait a moment; every commit waits for the others
+	patient bool          // it carries requests, which can wait a moment; every commit waits for the others
+	wroteAt time.Duration // flush's own
 
 	mu       sync.Mutex
-	queued   *[]byte     // nil if nothing waits
-	inFlight int         // bytes in the write that is under way
-	writing  bool        // a task is running flush
-	drained  host.Signal // nil until somebody waits
-	err      error       // why the connection was closed
+	queued   *[]byte       // nil if nothing waits
+	inFlight int           // bytes in the write that is under way
+	gap      time.Duration // that the last message allows
+	writing  bool          // a task is running flush
+	drained  host.Signal   // nil until somebody waits
+	err      error         // why the connection was closed
 }
 
 // NewConn takes over a stream, and sends the Hello.
@@ -79,7 +82,10 @@ func NewConn(rt host.Runtime, stream Stream, hello *pb.Hello) *Conn {
 func (c *Conn) Peer() pki.Identity { return c.stream.Peer() }
 
 // Send queues a message and never waits. If it can't be sent, the connection closes, which Receive reports.
-func (c *Conn) Send(m Outgoing) {
+func (c *Conn) Send(m Outgoing) { c.SendAfter(m, 0) }
+
+// SendAfter is Send for a message that can wait for others to share its write, until the last write is this old.
+func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	size := m.SizeVT()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,7 +105,7 @@ func (c *Conn) Send(m Outgoing) {
 		return
 	}
 	*c.queued = b[:len(b)+size]
-	if !c.writing {
+	if c.gap = gap; !c.writing {
 		c.writing = true
 		c.rt.Go(c.flush)
 	}
@@ -109,12 +115,28 @@ func (c *Conn) flush() {
 	if c.patient {
 		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
 	}
+	c.gather()
 	for batch := c.nextBatch(); batch != nil; batch = c.nextBatch() {
 		if _, err := c.stream.Write(*batch); err != nil {
 			c.CloseWith(err)
 		}
 		putBuffer(batch)
+		c.gather()
 	}
+}
+
+// gather waits for as long as the last message that is queued allows.
+func (c *Conn) gather() {
+	c.mu.Lock()
+	gap, idle := c.gap, c.queued == nil
+	c.mu.Unlock()
+	if gap == 0 || idle {
+		return
+	}
+	if left := c.wroteAt + gap - c.rt.Elapsed(); left > 0 {
+		host.Sleep(context.Background(), c.rt, left)
+	}
+	c.wroteAt = c.rt.Elapsed()
 }
 
 func (c *Conn) nextBatch() (batch *[]byte) {

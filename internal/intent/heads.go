@@ -1,0 +1,142 @@
+package intent
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+const headSize = 8 + len(proof.Hash{})
+
+// Heads is what a directory keeps of one object. It has a lock of its own, taken after the directory's,
+// so calls on different objects seldom meet.
+type Heads struct {
+	directory *Directory
+	object    string
+	size      int // of its record, when last read or written; under the directory's lock
+
+	mu     sync.Mutex
+	proven proof.Head // the newest with a proof
+	proof  []byte     // a pb.Proof of it, without the certificate
+	cursor proof.Head // every version up to it has been reported to the application
+	dirty  bool       // it differs from the log
+}
+
+// Heads returns an object's, which stay valid for the life of the directory.
+func (d *Directory) Heads(object string) *Heads {
+	h, ok := d.objects.Load(object)
+	if !ok {
+		object = strings.Clone(object)
+		h, _ = d.objects.LoadOrStore(object, &Heads{directory: d, object: object})
+	}
+	return h.(*Heads)
+}
+
+// Get returns the newest proven head, and the cursor: the head up to which every version has been reported.
+func (h *Heads) Get() (proven, cursor proof.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.proven, h.cursor
+}
+
+// Prove keeps a head with its verified proof, and the certificate that the proof names, if the head is the newest.
+func (h *Heads) Prove(head proof.Head, p *pb.Proof, certificate []byte) {
+	if head.Version == 0 {
+		return
+	}
+	h.directory.addCertificate(p.Signer, certificate)
+	h.change(func() bool {
+		if head.Version <= h.proven.Version {
+			return false
+		}
+		size := p.SizeVT()
+		h.proven, h.proof = head, slices.Grow(h.proof[:0], size)[:size]
+		_, _ = p.MarshalToSizedBufferVT(h.proof) // it has room, so it can't fail
+		return true
+	})
+}
+
+// Reported notes that the application has been told of the versions after one head, up to another.
+// The cursor moves only if that leaves no gap.
+func (h *Heads) Reported(after, upTo proof.Head) {
+	h.change(func() bool {
+		if after.Version > h.cursor.Version || h.cursor.Version >= upTo.Version {
+			return false
+		}
+		h.cursor = upTo
+		return true
+	})
+}
+
+// change runs f with the lock, and has the heads written if it reports that they moved.
+func (h *Heads) change(f func() (moved bool)) {
+	h.mu.Lock()
+	first := f() && !h.dirty
+	h.dirty = h.dirty || first
+	h.mu.Unlock()
+	if d := h.directory; first {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.open != nil {
+			d.state.dirty = append(d.state.dirty, dirtyHeads{h, d.rt.Elapsed()})
+			d.changed()
+		}
+	}
+}
+
+// Evidence returns the exported proof of the newest proven head, or nil.
+func (h *Heads) Evidence() *pb.Proof {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := new(pb.Proof)
+	if p.UnmarshalVT(h.proof) != nil {
+		return nil
+	}
+	certificate, ok := h.directory.certificates.Load(p.Signer)
+	if !ok {
+		return nil
+	}
+	p.Certificate, p.Format = certificate.([]byte), proof.Format
+	return p
+}
+
+func (d *Directory) addCertificate(signer uint64, certificate []byte) {
+	if _, ok := d.certificates.Load(signer); !ok {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.noteCertificate(signer, certificate, false)
+	}
+}
+
+// appendTo appends the record of the heads as they stand, which is then all that the log needs.
+func (h *Heads) appendTo(b []byte) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var both [2 * headSize]byte
+	h.dirty = false
+	return appendRecord(b, kindHeads, h.object, appendHead(appendHead(both[:0], h.cursor), h.proven), h.proof)
+}
+
+// apply takes in a record's fields. Heads only rise, so records of them may come in any order.
+func (h *Heads) apply(fields []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if cursor := parseHead(fields); cursor.Version > h.cursor.Version {
+		h.cursor = cursor
+	}
+	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
+		h.proven, h.proof = proven, append(h.proof[:0], fields[2*headSize:]...)
+	}
+}
+
+func appendHead(b []byte, h proof.Head) []byte {
+	return append(binary.BigEndian.AppendUint64(b, uint64(h.Version)), h.Hash[:]...)
+}
+
+func parseHead(b []byte) proof.Head {
+	return proof.Head{Version: proof.Version(binary.BigEndian.Uint64(b)), Hash: proof.Hash(b[8:])}
+}
