@@ -1,7 +1,6 @@
 package ledgerlock
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,8 +47,10 @@ func OnTrouble(report func(cause error)) WatchOption { return func(w *watch) { w
 // its link to the one before. The zero Head starts at version 1, and one without a hash stands for its version.
 //
 // It outlasts any outage. It ends with an error: that of the context, or one that trying again won't mend,
-// such as ErrDenied, ErrRolledBack, ErrDropped, or ErrNotFound for a head that is not in the chain.
-// A caller may take as long over a value as it likes, and misses nothing.
+// such as ErrDenied, ErrRolledBack, or ErrNotFound for a head that is not in the chain.
+//
+// A caller may take as long over a value as it likes. If a retention overtakes it, it is told with ErrDropped, and
+// may go on: that comes with the verdict of a version whose contents are gone, or as a [DroppedError].
 func (c *Client) Watch(ctx context.Context, object string, after Head, opts ...WatchOption) iter.Seq2[Value, error] {
 	return func(yield func(Value, error) bool) {
 		w := &watch{at: after, yield: yield, contents: true, heartbeat: DefaultHeartbeat, report: func(error) {}}
@@ -167,6 +168,9 @@ func (w *watch) next(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if receipts[0].Kind == proof.Horizon {
+		return w.readOn(ctx)
+	}
 	return w.pass(ctx, page{receipts: receipts, sealed: reply.Contents})
 }
 
@@ -177,7 +181,7 @@ func (w *watch) readOn(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(p.receipts) == 0 || p.receipts[0].Head != w.at {
+		if p.horizon == nil && (len(p.receipts) == 0 || p.receipts[0].Head != w.at) {
 			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
 		}
 	}
@@ -196,7 +200,12 @@ func (w *watch) readOn(ctx context.Context) error {
 }
 
 // pass yields a page's versions.
-func (w *watch) pass(ctx context.Context, p page) (err error) {
+func (w *watch) pass(ctx context.Context, p page) error {
+	if p.horizon != nil && !w.newest {
+		if w.at = p.horizon.Head; !w.yield(Value{}, p.dropped()) {
+			return errEnough
+		}
+	}
 	for i := range p.receipts {
 		r := &p.receipts[i]
 		follows := r.Head.Version == w.at.Version+1 && (w.at.Hash.IsZero() || r.Previous == w.at.Hash)
@@ -207,17 +216,29 @@ func (w *watch) pass(ctx context.Context, p page) (err error) {
 		if w.at, w.failures = r.Head, 0; w.newest && w.at.Version < w.head.Version {
 			continue // it was read for others, just before this watch made contact
 		}
-		value := Value{Verdict: r.verdict()}
-		if w.contents {
-			value, err = w.value(p, i)
-		}
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		if err := w.show(ctx, p, i); err != nil {
 			return err
 		}
-		w.known.heads.Prove(r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
-		if !w.yield(value, nil) {
-			return errEnough
-		}
+	}
+	return nil
+}
+
+func (w *watch) show(ctx context.Context, p page, i int) (err error) {
+	r, value := &p.receipts[i], Value{}
+	if w.contents {
+		value, err = w.value(p, i)
+	}
+	switch dropped := errors.Is(err, ErrDropped); {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case dropped && w.newest:
+		return nil // so it is no longer the newest
+	case err != nil && !dropped:
+		return err
+	}
+	w.known.heads.Prove(r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
+	if value.Verdict = r.verdict(); !w.yield(value, err) {
+		return errEnough
 	}
 	return nil
 }

@@ -39,6 +39,9 @@ after being out of touch for so long. A signal ends it with exit code 0.`,
 			after, printed := ledgerlock.Head{Version: cmp.Or(ledgerlock.Version(*from), head.Version, 1) - 1}, uint(0)
 			options := []ledgerlock.WatchOption{ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(c.trouble)}
 			for value, err := range c.Watch(c.ctx, args[0], after, options...) {
+				if passGap(cmd, err) {
+					continue
+				}
 				if err == nil {
 					err = c.print(cmd, value.Verdict, versionLine(value.Verdict))
 				}

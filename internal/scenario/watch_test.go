@@ -46,7 +46,9 @@ func (k *client) watch(after ledgerlock.Head, options ...ledgerlock.WatchOption)
 	}))
 	k.process.Go(func() {
 		for value, err := range k.Watch(ctx, object, after, options...) {
-			if w.err = err; err == nil {
+			if errors.Is(err, ledgerlock.ErrDropped) {
+				w.told = append(w.told, fmt.Sprintf("(%v)", err))
+			} else if w.err = err; err == nil {
 				w.told = append(w.told, string(value.Contents))
 			}
 		}
@@ -106,6 +108,18 @@ func TestWatchRefusesAHeadThatIsNotInTheChain(t *testing.T) {
 			must.Equal(t, w.story(), "")
 		}
 	}
+}
+
+func TestWatchReportsTheGapThatARetentionLeaves(t *testing.T) {
+	c := newCluster(t, retaining)
+	k := c.newClient()
+	first := c.ends(k.put("v1"), "v1").Receipt.Head()
+	c.fill(2, 4)
+	c.RunFor(4 * keepHistory)
+	all, newest := k.watch(first), k.watch(first, ledgerlock.OnlyNewest())
+	c.fill(5, 5)
+	all.hears(`(the retention has dropped the history of "config" up to version 3) v4 v5`)
+	newest.hears("v4 v5")
 }
 
 func TestChangeOfLeaderCostsAWatcherNothing(t *testing.T) {

@@ -52,17 +52,17 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 		if lifetime := s.patience(); !s.calm {
 			c.process.Go(func() { host.Sleep(ctx, c.process, lifetime); withdraw() })
 		}
-		err := c.Watch(ctx, f.object, f.at, skips, func(v ledgerlock.Value) bool {
+		err := c.Watch(ctx, f.object, f.at, skips, func(v ledgerlock.Value, dropped error) bool {
+			s.judge(c, dropped)
 			f.at = v.Head()
 			s.counts["versions watched"]++
 			return s.calm || s.Chance(0.9) || host.Sleep(ctx, c.process, s.elections(0.1, 4))
 		}, heartbeat)
 		withdraw()
-		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) {
+		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) {
 			s.failf("%s: %w", c.process.Machine.Name, err)
 		}
 		s.judge(c, err)
-		skips = skips || errors.Is(err, ledgerlock.ErrDropped)
 		host.Sleep(alive, c.process, s.Latency)
 	}
 }
