@@ -30,6 +30,9 @@ func Start(t testing.TB) *Cluster {
 // Admin returns a profile that may write every object, and rotate the keys.
 func (c *Cluster) Admin() *ledgerlock.Profile { return c.local.AdminProfile() }
 
+// AdminFile is the path of that profile, for a program under test.
+func (c *Cluster) AdminFile() string { return c.local.Path(deploy.AdminProfile) }
+
 // CAFile is the path of the CA's certificate, which verifies verdicts offline.
 func (c *Cluster) CAFile() string { return c.local.Path(deploy.CAFile) }
 
