@@ -77,6 +77,9 @@ type page struct {
 	receipts []fact // consecutive, from the version asked for; at least one if any was asked for and exists
 	sealed   []*pb.Sealed
 	horizon  *fact // set if that version has been dropped; the receipts then start after it
+
+	state     *fact  // of the head
+	rotations []fact // if asked for
 }
 
 func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
@@ -89,7 +92,11 @@ func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	p, from := page{head: state.Head, receipts: facts[1:], sealed: reply.Contents}, Version(read.From)
+	end := len(facts)
+	for facts[end-1].IsRotation() {
+		end--
+	}
+	p, from := page{head: state.Head, receipts: facts[1:end], sealed: reply.Contents, state: state, rotations: facts[end:]}, Version(read.From)
 	if from == 0 {
 		from = max(p.head.Version, 1)
 	}

@@ -16,11 +16,11 @@ import (
 // Verify checks a verdict's JSON offline, against the cluster's CA certificate in PEM. It reads no clock.
 // The JSON must show exactly what its proof says: a field that is changed, added, repeated or missing is an error.
 func Verify(verdict, caPEM []byte) (Verdict, error) {
-	ca, err := profile.ParseCA(caPEM)
+	verifier, err := verifierOf(caPEM)
 	if err != nil {
-		return Verdict{}, fmt.Errorf("the CA certificate: %w", err)
+		return Verdict{}, err
 	}
-	verdict = bytes.TrimPrefix(verdict, []byte("\ufeff"))
+	verdict = bytes.TrimPrefix(verdict, byteOrderMark)
 	var shown verdictJSON
 	if err := json.Unmarshal(verdict, &shown); err != nil {
 		return Verdict{}, fmt.Errorf("not a verdict in JSON: %w", err)
@@ -28,7 +28,7 @@ func Verify(verdict, caPEM []byte) (Verdict, error) {
 	if len(shown.Proof) == 0 {
 		return Verdict{}, errors.New("the verdict has no proof, so its outcome is unknown")
 	}
-	proven, err := shown.proven(verifierFor(ca))
+	proven, err := shown.proven(verifier)
 	if err == nil {
 		err = showsOnly(verdict, proven)
 	}
@@ -38,14 +38,31 @@ func Verify(verdict, caPEM []byte) (Verdict, error) {
 	return proven, nil
 }
 
+var byteOrderMark = []byte("\ufeff")
+
+func verifierOf(caPEM []byte) (*proof.Verifier, error) {
+	ca, err := profile.ParseCA(caPEM)
+	if err != nil {
+		return nil, fmt.Errorf("the CA certificate: %w", err)
+	}
+	return verifierFor(ca), nil
+}
+
+// exportedFact verifies a proof that stands alone.
+func exportedFact(exported []byte, verifier *proof.Verifier) (*fact, error) {
+	f := &fact{proof: new(pb.Proof), verifier: verifier}
+	err := f.proof.UnmarshalVT(exported)
+	if err != nil || len(exported) == 0 {
+		return nil, errors.New("it is missing or malformed")
+	}
+	f.Statement, err = verifier.VerifyExported(f.proof)
+	return f, err
+}
+
 // proven returns the verdict that the proof supports.
 func (v *verdictJSON) proven(verifier *proof.Verifier) (Verdict, error) {
-	f := &fact{proof: new(pb.Proof), verifier: verifier}
-	err := f.proof.UnmarshalVT(v.Proof)
+	f, err := exportedFact(v.Proof, verifier)
 	if err != nil {
-		return Verdict{}, fmt.Errorf("it is malformed: %w", err)
-	}
-	if f.Statement, err = verifier.VerifyExported(f.proof); err != nil {
 		return Verdict{}, err
 	}
 	proven := f.verdict()
@@ -58,10 +75,10 @@ func (v *verdictJSON) proven(verifier *proof.Verifier) (Verdict, error) {
 	return proven, nil
 }
 
-// showsOnly compares JSON with that of the proven verdict, whatever its spacing and order.
-func showsOnly(shown []byte, proven Verdict) error {
+// showsOnly compares JSON with that of what is proven, whatever its spacing and order.
+func showsOnly(shown []byte, proven any) error {
 	expected, err := json.Marshal(proven)
-	if err != nil {
+	if err != nil || bytes.Equal(shown, expected) {
 		return err
 	}
 	want, got := map[string]json.Token{}, map[string]json.Token{}

@@ -94,7 +94,11 @@ func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
 	if err := f.print(cmd, v, v.String()); err != nil {
 		note(cmd, "%v\n%s", err, v)
 	}
-	switch v.Outcome {
+	return exitFor(v.Outcome)
+}
+
+func exitFor(outcome ledgerlock.Outcome) error {
+	switch outcome {
 	case ledgerlock.Committed:
 		return nil
 	case ledgerlock.Closed:
@@ -118,26 +122,37 @@ func suggest(cmd *cobra.Command, name string, args []string, flags ...string) st
 // readInput reads a file, or standard input for "-". It stops reading just past the limit.
 func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
 	var data []byte
-	read := func() (err error) {
-		name, input := "standard input", os.Stdin
-		if path != "-" {
-			if input, err = os.Open(path); err != nil {
-				return err
-			}
-			defer input.Close()
-			name = quote(path)
-		}
+	err := withInput(cmd, path, func(name string, input io.Reader) (err error) {
 		if data, err = io.ReadAll(io.LimitReader(input, limit+1)); int64(len(data)) > limit {
 			return fmt.Errorf("%s is over the limit of %d bytes", name, limit)
 		}
 		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// withInput passes use a file, or standard input for "-". After a signal it returns an error, and leaves use running.
+func withInput(cmd *cobra.Command, path string, use func(name string, input io.Reader) error) error {
+	read := func() error {
+		if path == "-" {
+			return use("standard input", os.Stdin)
+		}
+		input, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		return use(quote(path), input)
 	}
 	done := make(chan error, 1)
 	go func() { done <- read() }() // a signal doesn't end a read
 	select {
 	case err := <-done:
-		return data, err
+		return err
 	case <-cmd.Context().Done():
-		return nil, context.Cause(cmd.Context())
+		return context.Cause(cmd.Context())
 	}
 }

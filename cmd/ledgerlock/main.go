@@ -82,6 +82,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand())
 	group("Objects:", idCommand(), commitCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	group("Following objects:", followCommands()...)
+	group("Many objects:", rolloutCommand(), auditCommand())
 	root.AddCommand(
 		benchCommand(),
 		versionCommand(),

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,26 +18,38 @@ const maxVerdict = 64 << 10
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE --ca CA",
-		Short: "Check a saved verdict offline",
-		Long: `Check every field of a verdict that was saved from --json (- is standard input), without the cluster.
+		Short: "Check a saved verdict, or an exported history, offline",
+		Long: `Check every field of a verdict that was saved from --json, or of a history from "audit --export",
+without the cluster. - is standard input.
 
-A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. Anything else gives 1.`,
+A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A sound history gives 0. Anything else gives 1.`,
 		Args: arguments("FILE"),
 	}
 	f := addClientFlags(cmd)
 	caFile := cmd.Flags().String("ca", "", "the cluster's CA certificate `file`, ca.pem")
-	contentsFile := cmd.Flags().String("contents", "", "also check that the verdict is about this `file`")
+	contentsFile := cmd.Flags().String("contents", "", "also check that the verdict, or the history's head, is about this `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("ca"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		saved, err := readInput(cmd, args[0], maxVerdict)
-		if err != nil {
-			return err
-		}
 		ca, err := readInput(cmd, *caFile, maxVerdict)
 		if err != nil {
 			return err
 		}
-		v, err := ledgerlock.Verify(saved, ca)
+		var v ledgerlock.Verdict
+		var history ledgerlock.VerifiedHistory
+		err = withInput(cmd, args[0], func(name string, input io.Reader) error {
+			buffered := bufio.NewReaderSize(input, maxVerdict+1)
+			start, err := buffered.Peek(maxVerdict + 1)
+			switch {
+			case ledgerlock.IsHistory(start):
+				history, err = ledgerlock.VerifyHistory(buffered, ca)
+				v = history.Last
+			case err == nil:
+				err = fmt.Errorf("%s is no exported history, and is over the limit of %d bytes for one verdict", name, maxVerdict)
+			case errors.Is(err, io.EOF):
+				v, err = ledgerlock.Verify(start, ca)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -46,7 +62,11 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. Anythi
 				return errors.New("the verdict is sound, but it is not about these contents")
 			}
 		}
-		return f.conclude(cmd, v)
+		if history.Object == "" {
+			return f.conclude(cmd, v)
+		}
+		return f.print(cmd, history, fmt.Sprintf("sound: %q, %d versions (%d with their contents), up to version %d, which was its head at %s",
+			history.Object, history.Versions, history.Opened, history.Head.Version, history.Time.Format(time.RFC3339)))
 	}
 	return cmd
 }

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+func auditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit [PREFIX]",
+		Short: "Verify whole chains, and the key generation of each version",
+		Long: `Verify every version of every object under PREFIX: its proof, its link to the version before, that its key
+generation was the active one at its place in the shard's log, and that its contents open under that generation.
+It prints each finding, and then the counts. It exits 0 only if it finished and found nothing.
+
+With --export, the argument is one OBJECT, whose history is also written to a file that "ledgerlock verify" checks offline.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	f, flags := addClientFlags(cmd), cmd.Flags()
+	skip := flags.Bool("skip-contents", false, "check the signed statements alone, and fetch no contents")
+	export := flags.String("export", "", "write the object's history to this `file`")
+	withContents := flags.Bool("with-contents", false, "put each version's contents in the export, unsealed")
+	cmd.MarkFlagsMutuallyExclusive("skip-contents", "with-contents")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case flags.Changed("export") && (len(args) == 0 || *export == "" || *export == "-"):
+			return usageErrorf("--export needs a file's name, and an OBJECT")
+		case *withContents && *export == "":
+			return usageErrorf("--with-contents needs --export")
+		}
+		return f.converse(cmd, func(c *conversation) (err error) {
+			plan := ledgerlock.Audit{Objects: args, SkipContents: *skip, Patience: f.timeout}
+			if *export != "" {
+				c.timer.Stop()
+				return c.audit(plan, func(plan ledgerlock.Audit) (counts ledgerlock.AuditCounts, err error) {
+					err = replaceFile(*export, func(file *os.File) (err error) {
+						counts, err = c.Export(c.ctx, plan, file, *withContents)
+						return err
+					})
+					return counts, err
+				})
+			}
+			prefix := append(args, "")[0]
+			if plan.Objects, err = c.objectsUnder(prefix); err != nil {
+				return err
+			}
+			if len(plan.Objects) == 0 && prefix != "" {
+				return fmt.Errorf("no object starts with %s", quote(prefix))
+			}
+			return c.audit(plan, func(plan ledgerlock.Audit) (ledgerlock.AuditCounts, error) { return c.Audit(c.ctx, plan) })
+		})
+	}
+	return cmd
+}
+
+// audit runs a plan, and prints its findings and counts.
+func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (ledgerlock.AuditCounts, error)) error {
+	var unprinted error
+	bar := newProgressBar(c.cmd)
+	plan.Progress = func(n ledgerlock.AuditCounts) { bar.show("auditing", n.Objects, len(plan.Objects)) }
+	plan.Each = func(finding ledgerlock.Finding) {
+		bar.clear()
+		unprinted = cmp.Or(unprinted, c.print(c.cmd, finding, finding.String()))
+	}
+	n, err := run(plan)
+	bar.clear()
+	result := "sound"
+	if n.Findings > 0 {
+		result = "broken"
+	} else if err != nil {
+		result = "unfinished"
+	}
+	summary := struct {
+		Result string `json:"result"`
+		ledgerlock.AuditCounts
+	}{result, n}
+	text := fmt.Sprintf("%s: %d objects, %d versions (%d with their contents), %d findings", result, n.Objects, n.Versions, n.Opened, n.Findings)
+	if err = cmp.Or(err, unprinted, c.print(c.cmd, summary, text)); err == nil && n.Findings > 0 {
+		return exitError
+	}
+	return err
+}
+
+// replaceFile leaves what is at path alone unless write succeeds.
+func replaceFile(path string, write func(*os.File) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	if err = cmp.Or(write(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // the first error is the one that matters
+	}
+	return err
+}

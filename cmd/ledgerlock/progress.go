@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	barWidth = 24
+	// logEvery is the time between lines of progress where there is no terminal to redraw.
+	logEvery = 5 * time.Second
+)
+
+// progressBar shows on standard error how far a long command has come.
+type progressBar struct {
+	out      io.Writer
+	terminal bool
+	logged   time.Time
+
+	stage string
+	began time.Time // the stage
+	first int       // what was done by then
+}
+
+func newProgressBar(cmd *cobra.Command) *progressBar {
+	info, err := os.Stderr.Stat()
+	return &progressBar{out: cmd.ErrOrStderr(), terminal: err == nil && info.Mode()&os.ModeCharDevice != 0, logged: time.Now()}
+}
+
+func (b *progressBar) show(stage string, done, total int) {
+	now := time.Now()
+	if stage != b.stage {
+		b.stage, b.began, b.first = stage, now, done
+	}
+	filled := barWidth * done / max(total, 1)
+	line := fmt.Sprintf("%s [%s%s] %d/%d", stage, strings.Repeat("#", filled), strings.Repeat(".", barWidth-filled), done, total)
+	if done > b.first && done < total {
+		left := now.Sub(b.began).Seconds() * float64(total-done) / float64(done-b.first)
+		line += fmt.Sprintf(", %s left", time.Duration(left+1)*time.Second)
+	}
+	if b.terminal {
+		fmt.Fprint(b.out, "\r", line, "\x1b[K")
+	} else if now.Sub(b.logged) >= logEvery {
+		b.logged = now
+		fmt.Fprintln(b.out, line)
+	}
+}
+
+// clear makes room for other output.
+func (b *progressBar) clear() {
+	if b.terminal {
+		fmt.Fprint(b.out, "\r\x1b[K")
+	}
+}

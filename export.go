@@ -1,0 +1,202 @@
+package ledgerlock
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+// An exported history is JSON, a value a line: the statement of the head, and then each version's verdict, oldest first.
+// The rotations of a key generation come before its first verdict. A verdict may be followed by its contents.
+
+// maxHistoryValue is well above the largest value, which is contents in base64.
+const maxHistoryValue = 2 * MaxContents
+
+// statementJSON is a statement that is no verdict.
+type statementJSON struct {
+	Statement     string        `json:"statement"`
+	Object        string        `json:"object"`
+	Head          Head          `json:"head,omitzero"`
+	KeyGeneration KeyGeneration `json:"key_generation"`
+	Shard         uint32        `json:"shard"`
+	Epoch         uint32        `json:"epoch"`
+	Index         uint64        `json:"index"`
+	Time          time.Time     `json:"time"`
+	Proof         []byte        `json:"proof"`
+}
+
+var statementNames = map[proof.Kind]string{proof.State: "head", proof.Activation: "activation", proof.Retirement: "retirement"}
+
+func (f *fact) statementJSON() statementJSON {
+	exported, _ := f.verifier.Export(f.proof, nil).MarshalVT() // it has no field that can fail
+	return statementJSON{statementNames[f.Kind], f.Object, f.Head, f.KeyGeneration, f.Shard, f.Epoch, f.Index, time.UnixMilli(f.TimeMillis).UTC(), exported}
+}
+
+type contentsJSON struct {
+	Contents []byte `json:"contents"`
+}
+
+// Export is [Client.Audit] for a plan with one object, which also writes that object's history in a form that
+// [VerifyHistory] checks offline. A history with findings is written too, as evidence of them.
+// With contents set, it includes the contents of each version, unsealed.
+func (c *Client) Export(ctx context.Context, plan Audit, w io.Writer, contents bool) (AuditCounts, error) {
+	if len(plan.Objects) != 1 || contents && plan.SkipContents {
+		return AuditCounts{}, errors.New("an export is of one object, and can't include contents that it skips")
+	}
+	buffered := bufio.NewWriterSize(w, 64<<10)
+	counts, err := c.audit(ctx, plan, &historyWriter{lines: json.NewEncoder(buffered), withContents: contents})
+	if err == nil && counts.Versions+counts.Findings == 0 {
+		err = fmt.Errorf("%w: %q has no version yet", ErrNotFound, plan.Objects[0])
+	}
+	if err != nil {
+		return counts, err
+	}
+	return counts, buffered.Flush()
+}
+
+// historyWriter keeps its first error. A nil one writes nothing.
+type historyWriter struct {
+	lines        *json.Encoder
+	withContents bool
+	err          error
+}
+
+func (h *historyWriter) statement(f *fact) {
+	if h != nil {
+		h.err = cmp.Or(h.err, h.lines.Encode(f.statementJSON()))
+	}
+}
+
+func (h *historyWriter) receipt(f *fact) {
+	if h != nil {
+		h.err = cmp.Or(h.err, h.lines.Encode(f.verdict()))
+	}
+}
+
+func (h *historyWriter) contents(plain []byte) {
+	if h != nil && h.withContents {
+		h.err = cmp.Or(h.err, h.lines.Encode(contentsJSON{plain}))
+	}
+}
+
+func (h *historyWriter) failure() error {
+	if h == nil {
+		return nil
+	}
+	return h.err
+}
+
+// VerifiedHistory is what an exported history proves.
+type VerifiedHistory struct {
+	Object string `json:"object"`
+	// Head was the object's at Time, by its leader's clock. A file can't show that nothing was committed since.
+	Head     Head      `json:"head"`
+	Time     time.Time `json:"time"`
+	Versions int       `json:"versions"`
+	Opened   int       `json:"opened"` // versions whose contents the file includes
+	// Last is the head's verdict.
+	Last Verdict `json:"-"`
+}
+
+// IsHistory reports whether a file that starts with these bytes is an exported history, rather than one verdict.
+func IsHistory(start []byte) bool {
+	var first struct{ Statement string }
+	return json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(start, byteOrderMark))).Decode(&first) == nil && first.Statement != ""
+}
+
+// VerifyHistory checks an exported history offline, against the cluster's CA certificate in PEM, by the rules of
+// [Client.Audit]. As in [Verify], each value must show exactly what its proof says. It stops at the first fault.
+func VerifyHistory(history io.Reader, caPEM []byte) (VerifiedHistory, error) {
+	verifier, err := verifierOf(caPEM)
+	if err != nil {
+		return VerifiedHistory{}, err
+	}
+	buffered := bufio.NewReaderSize(history, 64<<10)
+	if start, _ := buffered.Peek(len(byteOrderMark)); bytes.Equal(start, byteOrderMark) {
+		_, _ = buffered.Discard(len(start)) // it has been buffered
+	}
+	h, limited := historyReader{verifier: verifier}, &io.LimitedReader{R: buffered}
+	values := json.NewDecoder(limited)
+	for n := 1; ; n++ {
+		var value json.RawMessage
+		limited.N = maxHistoryValue
+		switch err := values.Decode(&value); {
+		case err != nil && limited.N == 0:
+			return VerifiedHistory{}, fmt.Errorf("value %d is over the limit of %d bytes", n, maxHistoryValue)
+		case errors.Is(err, io.EOF):
+			return h.finish()
+		case err != nil:
+			return VerifiedHistory{}, fmt.Errorf("value %d is not JSON: %w", n, err)
+		}
+		if err := h.take(value); err != nil {
+			return VerifiedHistory{}, fmt.Errorf("value %d: %w: %w", n, ErrBadProof, err)
+		}
+	}
+}
+
+type historyReader struct {
+	verifier *proof.Verifier
+	chain    *chain
+	result   VerifiedHistory
+	opened   Version // the last with contents
+}
+
+func (h *historyReader) take(value []byte) error {
+	var shown struct{ Proof, Contents []byte }
+	if err := json.Unmarshal(value, &shown); err != nil {
+		return err
+	}
+	if shown.Contents != nil {
+		return cmp.Or(h.takeContents(shown.Contents), showsOnly(value, contentsJSON{shown.Contents}))
+	}
+	f, err := exportedFact(shown.Proof, h.verifier)
+	switch {
+	case err != nil:
+		return err
+	case h.chain == nil && f.Kind == proof.State:
+		h.chain = newChain(f)
+		h.result = VerifiedHistory{Object: f.Object, Head: f.Head, Time: time.UnixMilli(f.TimeMillis).UTC()}
+	case h.chain == nil:
+		return errors.New("a history starts with the statement of its head")
+	case f.Object != h.result.Object:
+		return fmt.Errorf("it is about %q, not %q", f.Object, h.result.Object)
+	case f.IsRotation():
+		h.chain.addRotation(&f.Statement)
+	case f.Kind == proof.Receipt:
+		if err := h.chain.add(&f.Statement); err != nil {
+			return fmt.Errorf("version %d: %w", f.Head.Version, err)
+		}
+		h.result.Versions, h.result.Last = h.result.Versions+1, f.verdict()
+		return showsOnly(value, h.result.Last)
+	default:
+		return errors.New("its statement has no place in a history")
+	}
+	return showsOnly(value, f.statementJSON())
+}
+
+func (h *historyReader) takeContents(contents []byte) error {
+	version := h.result.Last.Receipt.Head().Version
+	if version == h.opened || !h.result.Last.Matches(contents) {
+		return errors.New("these contents are not those of the verdict before them")
+	}
+	h.opened, h.result.Opened = version, h.result.Opened+1
+	return nil
+}
+
+func (h *historyReader) finish() (VerifiedHistory, error) {
+	switch {
+	case h.chain == nil:
+		return VerifiedHistory{}, errors.New("the history is empty")
+	case !h.chain.complete():
+		return VerifiedHistory{}, fmt.Errorf("%w: the history ends at version %d, and its head is version %d", ErrBadProof, h.chain.last.Head.Version, h.result.Head.Version)
+	}
+	return h.result, nil
+}
