@@ -80,7 +80,8 @@ func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (
 		Result string `json:"result"`
 		ledgerlock.AuditCounts
 	}{result, n}
-	text := fmt.Sprintf("%s: %d objects, %d versions (%d with their contents), %d findings", result, n.Objects, n.Versions, n.Opened, n.Findings)
+	text := fmt.Sprintf("%s: %s, %s (%d with their contents), %s",
+		result, plural(n.Objects, "object"), plural(n.Versions, "version"), n.Opened, plural(n.Findings, "finding"))
 	if err = cmp.Or(err, unprinted, c.print(c.cmd, summary, text)); err == nil && n.Findings > 0 {
 		return exitError
 	}

@@ -57,3 +57,10 @@ func (b *progressBar) clear() {
 		fmt.Fprint(b.out, "\r\x1b[K")
 	}
 }
+
+func plural(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

@@ -178,11 +178,11 @@ func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish f
 
 func (r *rolloutFlags) conclude(c *conversation, id ledgerlock.ID, n ledgerlock.RolloutCounts, named map[ledgerlock.Outcome][]ledgerlock.Verdict) error {
 	outcome := n.Outcome()
-	text := fmt.Sprintf("%s: %d objects under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
-		outcome, n.Objects, quote(r.prefix), id, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
+	text := fmt.Sprintf("%s: %s under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
+		outcome, plural(n.Objects, "object"), quote(r.prefix), id, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
 	if r.dryRun && outcome != ledgerlock.Reused {
-		text = fmt.Sprintf("dry run: %d objects under %s, ID %s: %d to commit, %d committed earlier, %d closed",
-			n.Objects, quote(r.prefix), id, n.Unknown, n.Committed, n.Closed)
+		text = fmt.Sprintf("dry run: %s under %s, ID %s: %d to commit, %d committed earlier, %d closed",
+			plural(n.Objects, "object"), quote(r.prefix), id, n.Unknown, n.Committed, n.Closed)
 	}
 	err := c.print(c.cmd, struct {
 		Outcome ledgerlock.Outcome `json:"outcome"`
