@@ -30,7 +30,8 @@ type Audit struct {
 type AuditCounts struct {
 	Objects  int `json:"objects"` // whose check has ended
 	Versions int `json:"versions"`
-	Opened   int `json:"opened"` // versions whose contents were checked too
+	Opened   int `json:"opened"`  // versions whose contents were checked too
+	Dropped  int `json:"dropped"` // further versions, which a shard has signed that its retention dropped
 	Findings int `json:"findings"`
 }
 
@@ -97,6 +98,14 @@ func (a *auditor) object(ctx context.Context, k *call) error {
 			c = newChain(p.state)
 			a.out.statement(p.state)
 		}
+		if p.horizon != nil {
+			dropped, err := c.skip(&p.horizon.Statement)
+			if err != nil { // the head itself has been replaced and dropped since the first page
+				return err
+			}
+			a.out.statement(p.horizon)
+			a.tally(AuditCounts{Dropped: dropped}, nil)
+		}
 		a.page(k, c, p)
 		if err := a.out.failure(); err != nil {
 			return err
@@ -139,7 +148,7 @@ func (a *auditor) tally(more AuditCounts, findings []Finding) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := &a.counts
-	c.Objects, c.Versions, c.Opened, c.Findings = c.Objects+more.Objects, c.Versions+more.Versions, c.Opened+more.Opened, c.Findings+len(findings)
+	*c = AuditCounts{c.Objects + more.Objects, c.Versions + more.Versions, c.Opened + more.Opened, c.Dropped + more.Dropped, c.Findings + len(findings)}
 	for i := 0; i < len(findings) && a.plan.Each != nil; i++ {
 		a.plan.Each(findings[i])
 	}

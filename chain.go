@@ -36,6 +36,16 @@ func (c *chain) addRotation(s *proof.Statement) bool {
 	return !known
 }
 
+// skip takes a horizon, and returns how many versions it excuses.
+func (c *chain) skip(horizon *proof.Statement) (dropped int, err error) {
+	if horizon.Head.Version <= c.last.Head.Version || horizon.Head.Version >= c.state.Head.Version {
+		return 0, fmt.Errorf("a retention has dropped the history up to version %d, which is not between version %d and the head, %d",
+			horizon.Head.Version, c.last.Head.Version, c.state.Head.Version)
+	}
+	dropped, c.last.Head = int(horizon.Head.Version-c.last.Head.Version), horizon.Head
+	return dropped, nil
+}
+
 // add takes the next receipt, and says what is wrong with it. The chain goes on from there either way.
 func (c *chain) add(r *proof.Statement) error {
 	err := cmp.Or(c.checkLink(r), c.checkGeneration(r))

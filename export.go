@@ -16,6 +16,7 @@ import (
 
 // An exported history is JSON, a value a line: the statement of the head, and then each version's verdict, oldest first.
 // The rotations of a key generation come before its first verdict. A verdict may be followed by its contents.
+// A horizon stands in for versions that a retention has dropped.
 
 // maxHistoryValue is well above the largest value, which is contents in base64.
 const maxHistoryValue = 2 * MaxContents
@@ -33,7 +34,9 @@ type statementJSON struct {
 	Proof         []byte        `json:"proof"`
 }
 
-var statementNames = map[proof.Kind]string{proof.State: "head", proof.Activation: "activation", proof.Retirement: "retirement"}
+var statementNames = map[proof.Kind]string{
+	proof.State: "head", proof.Horizon: "horizon", proof.Activation: "activation", proof.Retirement: "retirement",
+}
 
 func (f *fact) statementJSON() statementJSON {
 	exported, _ := f.verifier.Export(f.proof, nil).MarshalVT() // it has no field that can fail
@@ -101,7 +104,8 @@ type VerifiedHistory struct {
 	Head     Head      `json:"head"`
 	Time     time.Time `json:"time"`
 	Versions int       `json:"versions"`
-	Opened   int       `json:"opened"` // versions whose contents the file includes
+	Opened   int       `json:"opened"`  // versions whose contents the file includes
+	Dropped  int       `json:"dropped"` // further versions, which a retention had dropped
 	// Last is the head's verdict.
 	Last Verdict `json:"-"`
 }
@@ -170,6 +174,11 @@ func (h *historyReader) take(value []byte) error {
 		return fmt.Errorf("it is about %q, not %q", f.Object, h.result.Object)
 	case f.IsRotation():
 		h.chain.addRotation(&f.Statement)
+	case f.Kind == proof.Horizon:
+		dropped, err := h.chain.skip(&f.Statement)
+		if h.result.Dropped += dropped; err != nil {
+			return err
+		}
 	case f.Kind == proof.Receipt:
 		if err := h.chain.add(&f.Statement); err != nil {
 			return fmt.Errorf("version %d: %w", f.Head.Version, err)

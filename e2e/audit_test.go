@@ -30,7 +30,7 @@ func TestAuditFindsNothingAfterRotationsUnderLoad(t *testing.T) {
 	c.each(c.Nodes(), c.Kill)
 	c.each(c.Nodes(), c.restart)
 	c.admin().run(ok, "audit", "--json").says(fmt.Sprintf(
-		`{"result":"sound","objects":%d,"versions":%d,"opened":%[2]d,"findings":0}`, len(load.writers), versions))
+		`{"result":"sound","objects":%d,"versions":%d,"opened":%[2]d,"dropped":0,"findings":0}`, len(load.writers), versions))
 	c.admin().run(ok, "audit", "--skip-contents").says(fmt.Sprintf("%d versions (0 with their contents)", versions))
 	c.admin().run(failed, "audit", "no such").says("no object starts with")
 }
@@ -52,6 +52,7 @@ func TestExportedHistoryVerifiesOfflineUntilItIsChanged(t *testing.T) {
 	}
 	other, full, lines := export("other"), export("config", "--with-contents"), export("config")
 	sh.run(failed, "audit", "missing", "--export", path).says("no version yet") // and leaves the file alone
+	sh.run(failed, "audit", "config", "--export", t.TempDir()).says("not a plain file")
 	c.each(c.Machines(), c.Kill)
 
 	ca := c.Path("ca.pem")

@@ -159,8 +159,8 @@ func TestRolloutRefusesBadInputAndSendsNothing(t *testing.T) {
 	sh.run(failed, rollout("--verdicts", t.TempDir())...).says("nothing was sent")
 	sh.run(failed, list("site/0000\n\nsite/000\n")...).says("line 3", "does not exist")
 	sh.run(failed, list("Name\nsite/0000\n", "--create")...).says("line 1", "does not start with")
-	sh.run(failed, list("site/0000\rsite/0001\r", "--create")...).says("line 1", "one name a line")
-	sh.run(failed, list("\xff\xfes\x00i\x00")...).says("line 1", "UTF-8")
+	sh.run(failed, list("site/0000\tsite/0001\n", "--create")...).says("line 1", "one name a line")
+	sh.run(failed, list("site/caf\xe9")...).says("line 1", "UTF-8")
 	sh.run(failed, list("\r\n")...).says("names no object")
 
 	profile := filepath.Join(t.TempDir(), "operator.toml")

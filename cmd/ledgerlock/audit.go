@@ -80,16 +80,27 @@ func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (
 		Result string `json:"result"`
 		ledgerlock.AuditCounts
 	}{result, n}
-	text := fmt.Sprintf("%s: %s, %s (%d with their contents), %s",
-		result, plural(n.Objects, "object"), plural(n.Versions, "version"), n.Opened, plural(n.Findings, "finding"))
+	text := fmt.Sprintf("%s: %s, %s, %s",
+		result, plural(n.Objects, "object"), versionsChecked(n.Versions, n.Opened, n.Dropped), plural(n.Findings, "finding"))
 	if err = cmp.Or(err, unprinted, c.print(c.cmd, summary, text)); err == nil && n.Findings > 0 {
 		return exitError
 	}
 	return err
 }
 
+func versionsChecked(versions, opened, dropped int) string {
+	text := fmt.Sprintf("%s (%d with their contents)", plural(versions, "version"), opened)
+	if dropped > 0 {
+		text += fmt.Sprintf(", %d more dropped by the retention", dropped)
+	}
+	return text
+}
+
 // replaceFile leaves what is at path alone unless write succeeds.
 func replaceFile(path string, write func(*os.File) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file", quote(path))
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
 	if err != nil {
 		return err

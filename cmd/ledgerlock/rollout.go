@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
@@ -78,7 +79,7 @@ sent no commit. A dry run exits 0, or 5.`,
 			}
 		}
 		return f.converse(cmd, func(c *conversation) error {
-			if plan.Objects, err = r.choose(c, string(list)); err != nil {
+			if plan.Objects, err = r.choose(c, string(profile.Text(list))); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
 			return r.run(c, plan)
@@ -112,7 +113,7 @@ func (r *rolloutFlags) choose(c *conversation, list string) (chosen []string, er
 	case r.objects == "":
 		return existing, nil
 	}
-	for i, line := range strings.Split(strings.TrimPrefix(list, "\ufeff"), "\n") {
+	for i, line := range strings.Split(list, "\n") {
 		name := strings.TrimSpace(line)
 		_, exists := slices.BinarySearch(existing, name)
 		switch err = proof.CheckObject(name); {

@@ -65,8 +65,8 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 		if history.Object == "" {
 			return f.conclude(cmd, v)
 		}
-		return f.print(cmd, history, fmt.Sprintf("sound: %q, %s (%d with their contents), up to version %d, which was its head at %s",
-			history.Object, plural(history.Versions, "version"), history.Opened, history.Head.Version, history.Time.Format(time.RFC3339)))
+		return f.print(cmd, history, fmt.Sprintf("sound: %q, %s, up to version %d, which was its head at %s",
+			history.Object, versionsChecked(history.Versions, history.Opened, history.Dropped), history.Head.Version, history.Time.Format(time.RFC3339)))
 	}
 	return cmd
 }

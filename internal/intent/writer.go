@@ -278,7 +278,11 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 // write appends records that the state already has, or rewrites the log from the state.
 func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	l, now := &d.log, d.rt.Elapsed()
-	if l.edition == 0 || l.torn || l.failed || l.end > garbageFactor*int64(d.state.size())+garbageSlack {
+	tolerated := garbageFactor * int64(d.state.size())
+	if d.closed { // the next process has to read it all before its first call
+		tolerated = int64(d.state.size()) * 3 / 2
+	}
+	if l.edition == 0 || l.torn || l.failed || l.end > tolerated+garbageSlack {
 		edition := host.Random() | 1
 		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()+4096), Format, d.cluster, edition), now)
 		err = d.unlocked(func() error { return l.rewrite(whole, edition) })

@@ -2,7 +2,11 @@ package scenario
 
 import (
 	"context"
+	"encoding/pem"
+	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,7 +120,7 @@ func TestAuditOfCommitsThatRaceRotations(t *testing.T) {
 		writers = append(writers, begin(k, func(ctx context.Context) (v ledgerlock.Verdict, err error) {
 			for !stop {
 				if v, err = k.Put(ctx, name, nil); v.Outcome != ledgerlock.Committed {
-					return v, fmt.Errorf("%s", v)
+					return v, errors.Join(err, errors.New(v.String()))
 				}
 				committed++
 			}
@@ -133,4 +137,25 @@ func TestAuditOfCommitsThatRaceRotations(t *testing.T) {
 	c.a.restore(c.empty()) // so its record of the rotations comes from a transfer
 	c.awaitLeader(c.a)
 	c.audits(committed, objects...)
+}
+
+func TestRetentionIsToldFromAHistoryThatWasCut(t *testing.T) {
+	c := newCluster(t, retaining)
+	old := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object}, Contents: []byte("v1")}
+	must.Equal(t, must.Get(c.newClient().rollout(old).wait()).Committed, 1)
+	c.fill(2, 5)
+	c.RunFor(4 * keepHistory)
+	c.rotate(false)
+	c.fill(6, 6)
+	must.Equal(t, must.Get(c.newClient().rollout(old).wait()).Unknown, 1) // too old to tell, and not repeated
+
+	k, file := c.newClient(), new(strings.Builder)
+	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.AuditCounts, error) {
+		return k.Export(ctx, ledgerlock.Audit{Objects: []string{object}}, file, false)
+	}), ledgerlock.AuditCounts{Objects: 1, Versions: 2, Opened: 2, Dropped: 4})
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.issuer.CA.Certificate.Raw})
+	must.Equal(t, must.Get(ledgerlock.VerifyHistory(strings.NewReader(file.String()), ca)).Dropped, 4)
+	cut := regexp.MustCompile(`.*"horizon".*`).ReplaceAllString(file.String(), "")
+	_, err := ledgerlock.VerifyHistory(strings.NewReader(cut), ca)
+	must.Fail(t, err, "where version 1 should")
 }
