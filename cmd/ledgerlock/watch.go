@@ -11,7 +11,9 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-func followCommands() []*cobra.Command { return []*cobra.Command{listCommand(), watchCommand(), agentCommand()} }
+func followCommands() []*cobra.Command {
+	return []*cobra.Command{listCommand(), watchCommand(), agentCommand()}
+}
 
 func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -29,15 +29,14 @@ type Gate struct {
 // the log. That is nil for a request that changes nothing: it only waits for a new entry.
 // An error is never a verdict.
 func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
+	if request.GetCommit() != nil {
+		return l.admitCommit(request, gate)
+	}
 	logged := &pb.Request{Object: request.Object, Call: request.Call}
 	if request.Seen != nil {
 		logged.Seen = proof.HeadOf(request.Seen).Message()
 	}
 	switch call := request.Call.(type) {
-	case *pb.Request_Commit:
-		t, err := l.admitCommit(request.Object, call.Commit, gate)
-		logged.Call = &pb.Request_Commit{Commit: t}
-		return logged, err
 	case *pb.Request_Resolve:
 		return logged, l.checkID(request.Object, call.Resolve.GetId(), gate)
 	case *pb.Request_Open:
@@ -65,28 +64,48 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 // plaintexts are scratch space for opening contents, which are only checked.
 var plaintexts = sync.Pool{New: func() any { return new([]byte) }}
 
+// admission is a commit as it enters the log, in one allocation.
+type admission struct {
+	request           pb.Request
+	seen              pb.Head
+	commit            pb.Request_Commit
+	transaction       pb.Transaction
+	wraps             [2]*pb.Wrap
+	dropped           [2]pb.Wrap
+	hashes            [2]proof.Hash
+	seenHash, binding proof.Hash
+}
+
 // admitCommit checks that the wrap for the active generation opens the contents, and keeps that wrap alone.
-func (l *Ledger) admitCommit(object string, t *pb.Transaction, gate *Gate) (*pb.Transaction, error) {
+func (l *Ledger) admitCommit(request *pb.Request, gate *Gate) (*pb.Request, error) {
+	object, t := request.Object, request.GetCommit()
 	if err := checkShape(t); err != nil {
 		return nil, err
 	}
 	if err := l.checkID(object, t.Id, gate); err != nil {
 		return nil, err
 	}
-	s := l.state.Load()
-	active, binding := s.generation(), proof.Binding(gate.Cluster, object, t)
-	admitted := &pb.Transaction{
+	s, a := l.state.Load(), new(admission)
+	active, admitted := s.generation(), &a.transaction
+	*admitted = pb.Transaction{
 		Id: t.Id, Attempt: t.Attempt, Digest: t.Digest, Change: t.Change, Expected: t.Expected,
-		Writer: t.Writer, Replaces: t.Replaces, Binding: binding[:], Wraps: make([]*pb.Wrap, len(t.Wraps)),
+		Writer: t.Writer, Replaces: t.Replaces, Wraps: a.wraps[:len(t.Wraps)], Ciphertext: t.Ciphertext,
 	}
 	for i, w := range t.Wraps {
-		if admitted.Wraps[i] = w; proof.KeyGeneration(w.Generation) != active {
-			hash := proof.WrapHash(w)
-			admitted.Wraps[i] = &pb.Wrap{Generation: w.Generation, Hash: hash[:]}
+		if a.wraps[i] = w; proof.KeyGeneration(w.Generation) != active {
+			a.hashes[i] = proof.WrapHash(w)
+			a.dropped[i].Generation, a.dropped[i].Hash, a.wraps[i] = w.Generation, a.hashes[i][:], &a.dropped[i]
 		}
 	}
+	a.binding = proof.Binding(gate.Cluster, object, admitted)
+	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
+	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {
+		a.seenHash = seen.Hash
+		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen
+	}
 	if retired(t, active) {
-		return admitted, nil // it can't commit, but its ID may have a verdict
+		admitted.Ciphertext = nil
+		return &a.request, nil // it can't commit, but its ID may have a verdict
 	}
 	if seal.WrapFor(t, active) == nil {
 		return nil, ErrAhead
@@ -94,8 +113,8 @@ func (l *Ledger) admitCommit(object string, t *pb.Transaction, gate *Gate) (*pb.
 	scratch := plaintexts.Get().(*[]byte)
 	defer plaintexts.Put(scratch)
 	opened, err := seal.Open((*scratch)[:0], t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
-	*scratch, admitted.Ciphertext = opened, t.Ciphertext
-	return admitted, err
+	*scratch = opened
+	return &a.request, err
 }
 
 func checkShape(t *pb.Transaction) error {

@@ -61,6 +61,7 @@ type Position struct {
 	Index      uint64
 	TimeMillis int64
 	Place      wal.Place // on this node's disk
+	Checksum   uint32    // of the request there
 }
 
 // Result is the answer to a request.

@@ -60,7 +60,7 @@ func (d decision) commit(t *pb.Transaction, encoded []byte) error {
 		s.Head.Version++
 		s.Head.Hash = s.Link()
 		d.Object.Head, d.Object.Fence, d.Committed = s.Head, s.Fence, true
-		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place})
+		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place, Checksum: d.at.Checksum})
 	}
 	if t.Attempt > 0 {
 		s.Kind = proof.Refusal

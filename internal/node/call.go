@@ -21,6 +21,24 @@ type call struct {
 	reply  *pb.Reply   // while it waits to be signed
 }
 
+// arrival makes a call of a frame. Waiting for one takes no memory.
+type arrival struct{ *call }
+
+func (a *arrival) UnmarshalVTUnsafe(frame []byte) (err error) {
+	const shortestCommit = 200
+	if len(frame) < shortestCommit {
+		a.call = &call{request: new(pb.Request)}
+		return a.request.UnmarshalVTUnsafe(frame)
+	}
+	both := new(struct {
+		call
+		decoder pb.RequestDecoder
+	})
+	a.call = &both.call
+	a.request, err = both.decoder.Decode(frame)
+	return err
+}
+
 // caller takes the answers to calls. It never waits.
 type caller interface {
 	answer(*call, *pb.Reply)

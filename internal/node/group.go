@@ -129,7 +129,13 @@ func (g *group) readFailed(c *call, err error) {
 // replyTo makes the reply for a result, with its statement still to be signed.
 func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Reply {
 	n, request := g.node, c.request
-	reply := &pb.Reply{Status: result.Status, Detail: result.Detail, KeyGeneration: uint64(l.Generation())}
+	all := new(struct { // in one allocation
+		reply  pb.Reply
+		proof  pb.Proof
+		proofs [1]*pb.Proof
+	})
+	reply := &all.reply
+	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
 	if request.GetInstallKeys() != nil {
 		_, reply.LastOwned = l.Range()
 	}
@@ -140,7 +146,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 		return reply
 	}
 	if result.Statement.Kind != 0 {
-		reply.Proofs = []*pb.Proof{{Statement: result.Statement.Encode(n.gate.Cluster)}}
+		all.proof.Statement, all.proofs[0], reply.Proofs = result.Statement.Encode(n.gate.Cluster), &all.proof, all.proofs[:]
 	}
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()

@@ -21,6 +21,8 @@ type machine struct {
 	decoder pb.RequestDecoder
 	result  ledger.Result
 	toSign  []*call
+	names   [][]byte
+	touched byte
 }
 
 func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
@@ -45,6 +47,7 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
+	m.warm(requests)
 	for err == nil && (len(requests) > 0 || len(calls) > 0) {
 		var c *call
 		if len(calls) > 0 {
@@ -71,12 +74,27 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	return err
 }
 
+// warm brings what an entry's requests will read into the processor's cache. Done together, the waits for memory overlap.
+func (m *machine) warm(requests []store.Request) {
+	const header, line = 320, 64
+	for _, r := range requests {
+		for at := 0; at < min(len(r.Data), header); at += line {
+			m.touched += r.Data[at] + r.Data[len(r.Data)-1]
+		}
+	}
+	m.names = m.names[:0]
+	for _, r := range requests {
+		m.names = append(m.names, pb.ObjectIn(r.Data))
+	}
+	m.store.Warm(m.names)
+}
+
 func (m *machine) applyLogged(logged store.Request, at ledger.Position, c *call) error {
 	request, err := m.decoder.Decode(logged.Data)
 	if err != nil {
 		return fmt.Errorf("entry %d is malformed: %w", at.Index, err)
 	}
-	at.Place = logged.Place
+	at.Place, at.Checksum = logged.Place, logged.Checksum
 	return m.apply(request, logged.Data, at, c)
 }
 

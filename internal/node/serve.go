@@ -87,13 +87,12 @@ func (c *client) serve() error {
 	n.clients.Add(1)
 	defer n.clients.Add(-1)
 	defer n.watches.unwatchAll(c)
-	for {
-		request := new(pb.Request)
-		if err := c.conn.Receive(request, wire.MaxRequest); err != nil {
+	for next := new(arrival); ; *next = (arrival{}) {
+		if err := c.conn.Receive(next, wire.MaxRequest); err != nil {
 			return err
 		}
-		call := &call{request: request, from: c}
-		if c.who.Role != pki.Node {
+		call, request := next.call, next.request
+		if call.from = c; c.who.Role != pki.Node {
 			call.deadline = n.Runtime.Elapsed() + n.patience()
 		}
 		if status, err := permit(c.who, request); err != nil {

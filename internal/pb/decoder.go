@@ -1,5 +1,7 @@
 package pb
 
+import "google.golang.org/protobuf/encoding/protowire"
+
 // RequestDecoder decodes requests one after another, and allocates nothing for the usual commit.
 // The zero value is ready.
 type RequestDecoder struct {
@@ -13,7 +15,7 @@ type RequestDecoder struct {
 }
 
 // Decode returns a request that points into data, and is valid until the next call.
-// A head or writer that is absent comes out as a zero one, and a request with no call as a commit.
+// A head or writer that is absent comes out as a zero one.
 func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
 	*d = RequestDecoder{}
 	d.wrapList = [...]*Wrap{&d.wraps[0], &d.wraps[1]}
@@ -21,5 +23,19 @@ func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
 	t.Expected, t.Writer, t.Wraps = &d.expected, &d.writer, d.wrapList[:0]
 	d.commit.Commit = t
 	d.request.Seen, d.request.Call = &d.seen, &d.commit
-	return &d.request, d.request.UnmarshalVTUnsafe(data)
+	err := d.request.UnmarshalVTUnsafe(data)
+	if d.request.Call == &d.commit && t.Id == nil {
+		d.request.Call = nil
+	}
+	return &d.request, err
+}
+
+// ObjectIn returns the object of an encoded request that has no tag, or nil.
+func ObjectIn(request []byte) []byte {
+	const objectField = 2
+	if field, _, n := protowire.ConsumeTag(request); field == objectField {
+		name, _ := protowire.ConsumeBytes(request[n:])
+		return name
+	}
+	return nil
 }

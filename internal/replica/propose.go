@@ -26,8 +26,8 @@ type Machine interface {
 	Apply(*Entry) error
 }
 
-// Entry is a committed entry. Its data is the proposer's serial number, the time, and then each
-// request with its size; the numbers are unsigned varints.
+// Entry is a committed entry. Its data is the proposer's serial number, the time, a sized list with each
+// request's size and checksum (4 bytes each), and then the requests; the other numbers are unsigned varints.
 type Entry struct {
 	Index      uint64
 	TimeMillis int64
@@ -123,19 +123,54 @@ func (m *member) uncommitted() int {
 	return len(m.proposals) - int(m.raft.BasicStatus().GetCommit()-m.applied.Load())
 }
 
+// listed is the size of a request's item in its entry's list.
+const listed = 8
+
 func (m *member) encode(calls []Call) ([]byte, error) {
+	list := 0
+	for _, c := range calls {
+		if request, _ := c.Logged(); request != nil {
+			list += listed
+		}
+	}
 	data := binary.AppendUvarint(binary.AppendUvarint(m.encoded[:0], m.serial), uint64(m.Runtime.Now().UnixMilli()))
+	data = binary.AppendUvarint(data, uint64(list))
+	item := len(data)
+	data = append(data, make([]byte, list)...)
 	for _, c := range calls {
 		if request, size := c.Logged(); request != nil {
-			data = slices.Grow(binary.AppendUvarint(data, uint64(size)), size)
-			data = data[:len(data)+size]
+			data = slices.Grow(data, size)[:len(data)+size]
 			if _, err := request.MarshalToSizedBufferVT(data[len(data)-size:]); err != nil {
 				return nil, err
 			}
+			binary.BigEndian.PutUint32(data[item:], uint32(size))
+			binary.BigEndian.PutUint32(data[item+4:], store.Checksum(data[len(data)-size:]))
+			item += listed
 		}
 	}
 	m.encoded = data
 	return data, nil
+}
+
+// decode reads an entry whose data lies at a place, and returns its serial number.
+func (e *Entry) decode(index uint64, data []byte, place wal.Place) (serial uint64, err error) {
+	in := wal.NewCursor(data)
+	serial = in.Number()
+	*e = Entry{Index: index, TimeMillis: int64(in.Number()), Requests: e.Requests[:0]}
+	list := in.Sized()
+	at := len(data) - len(in.Rest())
+	for ; len(list) >= listed; list = list[listed:] {
+		end := at + int(binary.BigEndian.Uint32(list))
+		if end > len(data) {
+			break
+		}
+		e.Requests = append(e.Requests, store.Request{Data: data[at:end:end], Place: place.Plus(at), Checksum: binary.BigEndian.Uint32(list[4:])})
+		at = end
+	}
+	if !in.OK() || len(list) > 0 || at != len(data) {
+		return 0, fmt.Errorf("entry %d is malformed", index)
+	}
+	return serial, nil
 }
 
 // dropCalls gives up all calls. Their senders try again, which is safe for every request.
@@ -161,15 +196,9 @@ func (m *member) apply(e *raftpb.Entry) error {
 	place := m.places[e.GetIndex()]
 	delete(m.places, e.GetIndex())
 	if len(e.Data) > 0 { // a new leader's first entry is empty
-		in := wal.NewCursor(e.Data)
-		serial := in.Number()
-		m.entry = Entry{Index: e.GetIndex(), TimeMillis: int64(in.Number()), Requests: m.entry.Requests[:0]}
-		for in.More() {
-			data := in.Sized()
-			m.entry.Requests = append(m.entry.Requests, store.Request{Data: data, Place: place.Plus(len(e.Data) - len(in.Rest()) - len(data))})
-		}
-		if !in.OK() {
-			return fmt.Errorf("entry %d is malformed", e.GetIndex())
+		serial, err := m.entry.decode(e.GetIndex(), e.Data, place)
+		if err != nil {
+			return err
 		}
 		if len(m.proposals) > 0 && m.proposals[0].term == e.GetTerm() && m.proposals[0].serial == serial {
 			m.entry.Calls = m.proposals[0].calls

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -29,22 +28,20 @@ func (roots RootKeys) Current() RootKeys { return roots }
 
 // MasterKey is a generation's key, from which each object's key derives.
 // The one of generation 0 never rotates, and gives the objects' secrets.
-type MasterKey struct {
-	macs sync.Pool // of HMACs under this key, which cost more to set up than to use
-}
+type MasterKey struct{ macs *macs }
 
 // NewWrapped makes a generation's key at random, and returns it wrapped.
 func (roots RootKeys) NewWrapped(generation proof.KeyGeneration) []byte {
 	var k key
 	rand.Read(k[:])
-	return encrypt(roots[0], k[:], masterLabel(generation))
+	return encrypt(newNonce(), roots[0], k[:], masterLabel(generation))
 }
 
 // Unwrap opens what NewWrapped made, under any of the root keys.
 func (roots RootKeys) Unwrap(generation proof.KeyGeneration, wrapped []byte) (*MasterKey, error) {
 	for _, root := range roots {
 		if k, err := decrypt(nil, root, wrapped, masterLabel(generation)); err == nil && len(k) == KeySize {
-			return &MasterKey{sync.Pool{New: func() any { return newMAC(key(k)) }}}, nil
+			return &MasterKey{newMACs(k)}, nil
 		}
 	}
 	return nil, fmt.Errorf("none of this node's root keys unwraps key generation %d", generation)
@@ -56,17 +53,10 @@ func masterLabel(generation proof.KeyGeneration) []byte {
 
 // ObjectKey derives an object's key.
 func (m *MasterKey) ObjectKey(object string) ObjectKey {
-	return m.derive("ledgerlock/1/object-key\x00", object)
+	return m.macs.of([]byte("ledgerlock/1/object-key\x00"), nil, object)
 }
 
 // ObjectSecret derives an object's secret.
 func (m *MasterKey) ObjectSecret(object string) ObjectSecret {
-	return m.derive("ledgerlock/1/object-secret\x00", object)
-}
-
-func (m *MasterKey) derive(domain, object string) key {
-	h := m.macs.Get().(*mac)
-	defer m.macs.Put(h)
-	h.Reset()
-	return h.of(domain, nil, object)
+	return m.macs.of([]byte("ledgerlock/1/object-secret\x00"), nil, object)
 }

@@ -11,6 +11,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"slices"
+	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -36,9 +38,11 @@ type ObjectSecret key
 // Salt hides the contents of one transaction behind their digest.
 type Salt key
 
-// Salt returns the salt for an ID.
+var salts = newMACs([]byte("ledgerlock/1/salt"))
+
+// Salt returns the salt for an ID. It is HKDF-Extract (RFC 5869), whose HMAC has a fixed key and so is set up only once.
 func (s ObjectSecret) Salt(object string, id proof.ID) Salt {
-	return newMAC(s).of("ledgerlock/1/salt\x00", id[:], object)
+	return salts.of(s[:], id[:], object)
 }
 
 // Digest stands for contents.
@@ -80,15 +84,28 @@ func KeysOf(m *pb.Keys) (Keys, error) {
 // Seal fills in the digest, ciphertext and wraps of a transaction that has its ID. The contents are
 // encrypted once, under a random data key, which is wrapped for the active and the next generation.
 func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte) {
-	var dataKey key
-	rand.Read(dataKey[:])
-	digest := k.Secret.Salt(object, proof.ID(t.Id)).Digest(contents)
-	wrap := func(generation proof.KeyGeneration, under ObjectKey) *pb.Wrap {
-		return &pb.Wrap{Generation: uint64(generation), DataKey: encrypt(under, dataKey[:], label(t, object, generation))}
+	const nonce, wrapped = chacha20poly1305.NonceSize, KeySize + Overhead
+	var all struct { // in one allocation
+		digest  proof.Hash
+		dataKey key
+		sealed  [2][wrapped]byte
+		wraps   [2]pb.Wrap
+		list    [2]*pb.Wrap
+		label   [shortLabel]byte
 	}
-	t.Digest = digest[:]
-	t.Ciphertext = encrypt(dataKey, contents, label(t, object, 0))
-	t.Wraps = []*pb.Wrap{wrap(k.Active, k.ActiveKey), wrap(k.Next, k.NextKey)}
+	var random [KeySize + 3*nonce]byte
+	rand.Read(random[:])
+	all.dataKey, all.digest = key(random[3*nonce:]), k.Secret.Salt(object, proof.ID(t.Id)).Digest(contents)
+	wrap := func(i int, generation proof.KeyGeneration, under ObjectKey) {
+		sealed := append(all.sealed[i][:0], random[i*nonce:][:nonce]...)
+		all.wraps[i].Generation, all.list[i] = uint64(generation), &all.wraps[i]
+		all.wraps[i].DataKey = encrypt(sealed, under, all.dataKey[:], label(all.label[:0], t, object, generation))
+	}
+	wrap(0, k.Active, k.ActiveKey)
+	wrap(1, k.Next, k.NextKey)
+	sealed := append(make([]byte, 0, len(contents)+Overhead), random[2*nonce:][:nonce]...)
+	t.Digest, t.Wraps, t.Ciphertext = all.digest[:], all.list[:], encrypt(sealed, all.dataKey, contents, label(all.label[:0], t, object, 0))
+	clear(all.dataKey[:])
 }
 
 // WrapFor returns the transaction's wrap for a generation, or nil.
@@ -103,11 +120,15 @@ func WrapFor(t *pb.Transaction, generation proof.KeyGeneration) *pb.Wrap {
 
 // Open appends a transaction's contents to dst, if the generation's wrap opens them and they have the digest.
 func Open(dst []byte, t *pb.Transaction, object string, generation proof.KeyGeneration, under ObjectKey, secret ObjectSecret) ([]byte, error) {
-	dataKey, err := decrypt(nil, under, WrapFor(t, generation).GetDataKey(), label(t, object, generation))
+	// The room after the contents holds the data key and the label.
+	dst = slices.Grow(dst, len(t.GetCiphertext())+KeySize+shortLabel)
+	room := dst[len(dst)+len(t.GetCiphertext()) : cap(dst)]
+	dataKey, err := decrypt(room[:0:KeySize], under, WrapFor(t, generation).GetDataKey(), label(room[KeySize:KeySize], t, object, generation))
+	defer clear(dataKey)
 	if err != nil || len(dataKey) != KeySize || len(t.Id) != len(proof.ID{}) {
 		return nil, errors.New("the key wrap does not open")
 	}
-	opened, err := decrypt(dst, key(dataKey), t.Ciphertext, label(t, object, 0))
+	opened, err := decrypt(dst, key(dataKey), t.Ciphertext, label(room[KeySize:KeySize], t, object, 0))
 	if err != nil {
 		return nil, errors.New("the sealed contents do not open")
 	}
@@ -117,15 +138,22 @@ func Open(dst []byte, t *pb.Transaction, object string, generation proof.KeyGene
 	return opened, nil
 }
 
-// label is the additional data that ties a ciphertext to its place. The contents have generation 0.
-func label(t *pb.Transaction, object string, generation proof.KeyGeneration) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, 24+len(object)), uint64(generation))
-	return append(append(b, t.GetId()...), object...)
+// shortLabel holds the label of most objects.
+const shortLabel = 96
+
+// label appends the additional data that ties a ciphertext to its place. The contents have generation 0.
+func label(b []byte, t *pb.Transaction, object string, generation proof.KeyGeneration) []byte {
+	return append(append(binary.BigEndian.AppendUint64(b, uint64(generation)), t.GetId()...), object...)
 }
 
-func encrypt(k key, plaintext, label []byte) []byte {
-	nonce := make([]byte, chacha20poly1305.NonceSize, len(plaintext)+Overhead)
+func newNonce() []byte {
+	nonce := make([]byte, chacha20poly1305.NonceSize)
 	rand.Read(nonce)
+	return nonce
+}
+
+// encrypt appends the ciphertext to its nonce.
+func encrypt(nonce []byte, k key, plaintext, label []byte) []byte {
 	return aead(k).Seal(nonce, nonce, plaintext, label)
 }
 
@@ -145,16 +173,23 @@ func aead(k key) cipher.AEAD {
 	return c
 }
 
-// mac is HMAC-SHA-256 under one key.
+// macs are HMAC-SHA-256 under one key. One costs more to set up than to use, so they are reused.
+type macs struct{ pool sync.Pool }
+
 type mac struct {
 	hash.Hash
-	scratch [96]byte
+	scratch [128]byte
 }
 
-func newMAC(k key) *mac { return &mac{Hash: hmac.New(sha256.New, k[:])} }
+func newMACs(k []byte) *macs {
+	return &macs{sync.Pool{New: func() any { return &mac{Hash: hmac.New(sha256.New, k)} }}}
+}
 
-// of authenticates a domain, a field of fixed length, and an object's name.
-func (h *mac) of(domain string, fixed []byte, object string) key {
-	h.Write(append(append(append(h.scratch[:0], domain...), fixed...), object...))
+// of authenticates two fields of fixed length, and an object's name.
+func (m *macs) of(first, second []byte, object string) key {
+	h := m.pool.Get().(*mac)
+	defer m.pool.Put(h)
+	h.Reset()
+	h.Write(append(append(append(h.scratch[:0], first...), second...), object...))
 	return key(h.Sum(h.scratch[:0]))
 }

@@ -16,9 +16,13 @@ import (
 
 // Request is a request as it stands in the log.
 type Request struct {
-	Data  []byte
-	Place wal.Place // zero if not known
+	Data     []byte
+	Place    wal.Place // zero if not known
+	Checksum uint32    // of Data, if Place is known
 }
+
+// Checksum is what a request's bytes are checked against when they are read back from the log.
+func Checksum(request []byte) uint32 { return crc32.Checksum(request, castagnoli) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -83,7 +87,7 @@ func (ps *pointers) read(log *wal.Pins, want func(position) bool, visit func(pos
 	}
 	for _, p := range wanted {
 		request := data[p.offset-start:][:p.size:p.size]
-		if crc32.Checksum(request, castagnoli) != p.checksum {
+		if Checksum(request) != p.checksum {
 			return corrupt("contents in segment " + ps.segment.String() + " have a wrong checksum")
 		}
 		visit(p.position, request)
@@ -141,7 +145,7 @@ func (s *Store) writeContents(b *pebble.Batch, chunk []record, scratch *pointers
 		case request.Data == nil:
 		case len(scratch.list) > 0 || s.pinned(request.Place.Segment, r.position):
 			scratch.segment = request.Place.Segment
-			scratch.list = append(scratch.list, pointer{r.position, int(request.Place.Offset), len(request.Data), crc32.Checksum(request.Data, castagnoli)})
+			scratch.list = append(scratch.list, pointer{r.position, int(request.Place.Offset), len(request.Data), request.Checksum})
 		default:
 			for j := i; j < len(chunk); j++ {
 				if data := chunk[j].request.Data; data != nil {

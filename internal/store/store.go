@@ -37,6 +37,7 @@ type Store struct {
 	stored  Point    // the last entry that is durable in Pebble
 	next    position // of the next record
 	objects map[string]*cached
+	touched uint64 // keeps the compiler from leaving out what Warm reads
 	active  *table
 	frozen  *table // being written by a checkpoint, or nil
 	spare   *table // an empty one to reuse, or nil
@@ -132,6 +133,17 @@ func (s *Store) Object(name string) (Object, error) {
 		return Object{}, err
 	}
 	return o.Object, nil
+}
+
+// Warm brings the objects that are in memory into the processor's cache.
+func (s *Store) Warm(names [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range names {
+		if o := s.objects[string(name)]; o != nil {
+			s.touched += uint64(o.Head.Version) + o.Fence.Nonce + o.modified
+		}
+	}
 }
 
 // change returns an object that the current entry is about to change.

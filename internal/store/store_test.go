@@ -141,7 +141,7 @@ func (r *rig) apply(through uint64) {
 			case proof.State:
 				must.Do(r.SetFence(s.Object, s.Fence))
 			case proof.Receipt:
-				must.Do(r.Record(&s.Statement, store.Request{Data: []byte(s.request), Place: logged.Places[i]}))
+				must.Do(r.Record(&s.Statement, store.Request{Data: []byte(s.request), Place: logged.Places[i], Checksum: store.Checksum([]byte(s.request))}))
 			default:
 				must.Do(r.Record(&s.Statement, store.Request{}))
 			}
