@@ -93,7 +93,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer disk.Close()
 	stores := store.Config{
-		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore,
+		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
 		Elapsed: c.Runtime.Elapsed,
 	}
 	defer stores.Cache.Unref()

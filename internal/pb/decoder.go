@@ -14,6 +14,9 @@ type RequestDecoder struct {
 	wrapList       [2]*Wrap
 }
 
+// untouched is the size of a transaction with only the empty head and writer that Decode gives it.
+const untouched = 4
+
 // Decode returns a request that points into data, and is valid until the next call.
 // A head or writer that is absent comes out as a zero one.
 func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
@@ -24,7 +27,7 @@ func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
 	d.commit.Commit = t
 	d.request.Seen, d.request.Call = &d.seen, &d.commit
 	err := d.request.UnmarshalVTUnsafe(data)
-	if d.request.Call == &d.commit && t.Id == nil {
+	if d.request.Call == &d.commit && t.Id == nil && t.SizeVT() == untouched {
 		d.request.Call = nil
 	}
 	return &d.request, err

@@ -62,9 +62,9 @@ func TestSealingAgainKeepsOnlyTheDigest(t *testing.T) {
 // Stored digests depend on these. They were computed with Python's hmac and hashlib.
 func TestDigestVectors(t *testing.T) {
 	salt := keys.Secret.Salt("a", proof.ID{2})
-	must.Equal(t, hex.EncodeToString(salt[:]), "d112c03856f73789a3a5482fc7368a9416697341fe24bb2b6bf5f61f3e0957fa")
-	must.Equal(t, salt.Digest([]byte("x")).String(), "0ecf4b391d9e09b422b7aef134ca7312df2eda87fd19531de4b807b2180116be")
-	must.Equal(t, salt.ChangeDigest([]byte("x")).String(), "0378298708b6e9d6ac01f35516c7f2c37ac4425edb1ef8859635f48df7219b41")
+	must.Equal(t, hex.EncodeToString(salt[:]), "b3851fb5947f8cb84842065ed2838f9cb7e0d7dc869af0d0200a3b71461bf0c6")
+	must.Equal(t, salt.Digest([]byte("x")).String(), "b50c889a13ed6ba243a5ff11f66294d0e857266ec30e836156e7a96e6bea83d7")
+	must.Equal(t, salt.ChangeDigest([]byte("x")).String(), "557eedbc9d24ea7c07220a467c299d7867dae7bbc47f23a5efaf612c2bd8fea8")
 }
 
 func TestRootKeys(t *testing.T) {

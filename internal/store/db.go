@@ -48,6 +48,7 @@ type Config struct {
 	Tune    func(*pebble.Options) // may be nil
 	Logger  *slog.Logger
 	Log     *wal.Pins
+	Bulk    int                  // bytes of records above which a checkpoint gives them a file of their own
 	Elapsed func() time.Duration // the monotonic clock
 }
 
@@ -55,6 +56,9 @@ type Config struct {
 type db struct {
 	mu     sync.RWMutex // held for reading by every use of pebble
 	pebble *pebble.DB   // nil once closed
+
+	options *pebble.Options
+	dir     string
 
 	snapshots sync.Map // the open ones, as keys
 
@@ -92,6 +96,8 @@ func openDB(c Config) (*db, error) {
 	}
 	// Only from these statistics does Pebble know that a few small deletions would free much space.
 	options.DisableTableStats = options.DisableAutomaticCompactions
+	options.EnsureDefaults()
+	d.options, d.dir = options, c.Dir
 	var err error
 	if d.pebble, err = pebble.Open(c.Dir, options); err == nil {
 		if err = checkSequence(d.pebble); err != nil {

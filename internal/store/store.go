@@ -24,6 +24,7 @@ const maxCached = 1 << 20
 // Store is an open store.
 type Store struct {
 	db        *db
+	bulk      int
 	log       *wal.Pins
 	seed      seed
 	elapsed   func() time.Duration
@@ -58,7 +59,7 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, elapsed: c.Elapsed}
+	s := &Store{db: d, log: c.Log, bulk: c.Bulk, elapsed: c.Elapsed}
 	if err = d.use(s.loadSeed); err == nil {
 		err = s.load()
 	}
@@ -234,7 +235,7 @@ func (s *Store) Checkpoint() (write func() error) {
 	s.active, s.frozen, s.spare = s.spare, t, nil
 	s.active.after = t.through.Index
 	return func() error {
-		if err := s.db.write(t.sizeHint(), true, func(_ *pebble.DB, b *pebble.Batch) error { s.writeTable(b, t); return nil }); err != nil {
+		if err := s.save(t); err != nil {
 			return err
 		}
 		s.retire(t)

@@ -90,9 +90,46 @@ func (t *table) reset() {
 	*t = table{records: t.records[:0], encoded: t.encoded[:0], index: t.index, changed: t.changed[:0], states: t.states[:0], values: t.values}
 }
 
-func (t *table) sizeHint() int { return len(t.encoded) + 32*len(t.records) + 128*len(t.states) }
+// chunks yields the records of each row, with that row.
+func (t *table) chunks(yield func([]record, []byte) bool) {
+	for rest := t.records; len(rest) > 0; {
+		n, end := 0, len(t.encoded)
+		for n < len(rest) && rest[n].chunk() == rest[0].chunk() {
+			n++
+		}
+		if n < len(rest) {
+			end = rest[n].start
+		}
+		if !yield(rest[:n], t.encoded[rest[0].start:end]) {
+			return
+		}
+		rest = rest[n:]
+	}
+}
 
-// writeTable puts a frozen table's rows in a batch. Batch.Set fails only on an indexed batch.
+func (t *table) writeRecords(set func(key, row []byte)) {
+	for chunk, row := range t.chunks {
+		set(chunk[0].chunk().key(recordsRow), row)
+	}
+}
+
+// save makes a frozen table durable. Its records may go ahead of the rest, since look-ups pass over those beyond the store's index.
+func (s *Store) save(t *table) error {
+	sizeHint, bulk := 32*len(t.records)+128*len(t.states), len(t.encoded) > s.bulk
+	if !bulk {
+		sizeHint += len(t.encoded)
+	} else if err := s.db.ingest(t.writeRecords); err != nil {
+		return err
+	}
+	return s.db.write(sizeHint, true, func(_ *pebble.DB, b *pebble.Batch) error {
+		if s.writeTable(b, t); !bulk {
+			t.writeRecords(func(key, row []byte) { _ = b.Set(key, row, nil) })
+		}
+		return nil
+	})
+}
+
+// writeTable puts all of a frozen table but its records in a batch. Batch.Set fails only on an indexed batch.
 func (s *Store) writeTable(b *pebble.Batch, t *table) {
 	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
 	s.writeMark(b, t.through.Index)
@@ -105,17 +142,8 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) {
 	t.writeTo(b)
 	var scratch pointers
 	touched := max(len(s.pins)-1, 0)
-	for rest := t.records; len(rest) > 0; {
-		n, end := 0, len(t.encoded)
-		for n < len(rest) && rest[n].chunk() == rest[0].chunk() {
-			n++
-		}
-		if n < len(rest) {
-			end = rest[n].start
-		}
-		_ = b.Set(rest[0].chunk().key(recordsRow), t.encoded[rest[0].start:end], nil)
-		s.writeContents(b, rest[:n], &scratch)
-		rest = rest[n:]
+	for chunk := range t.chunks {
+		s.writeContents(b, chunk, &scratch)
 	}
 	for _, p := range s.pins[touched:] {
 		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)

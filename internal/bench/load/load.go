@@ -7,6 +7,8 @@ package load
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	crand "crypto/rand"
 	"math/rand/v2"
 	"sync"
@@ -42,15 +44,16 @@ type Job struct {
 
 // Scratch belongs to one goroutine.
 type Scratch struct {
-	random *rand.ChaCha8
+	random cipher.Stream
 	buffer []byte
 }
 
 // NewScratch seeds a Scratch.
 func NewScratch() *Scratch {
-	var seed [32]byte
-	crand.Read(seed[:])
-	return &Scratch{random: rand.NewChaCha8(seed)}
+	var key [aes.BlockSize]byte
+	crand.Read(key[:])
+	block, _ := aes.NewCipher(key[:]) // only the key's length can be wrong
+	return &Scratch{random: cipher.NewCTR(block, key[:])}
 }
 
 // Contents returns fresh incompressible bytes, which are valid until the next call.
@@ -62,7 +65,7 @@ func (s *Scratch) Contents(size int) []byte {
 			s.buffer = b
 		}
 	}
-	_, _ = s.random.Read(b[:size]) // never fails
+	s.random.XORKeyStream(b[:size], b[:size]) // quicker than math/rand
 	return b[:size]
 }
 

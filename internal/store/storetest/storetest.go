@@ -13,5 +13,5 @@ import (
 
 // Config is that of a store with no log to point into, so it copies all contents.
 func Config(fs vfs.FS) store.Config {
-	return store.Config{FS: fs, Dir: "shard", Logger: slog.New(slog.DiscardHandler), Log: new(wal.Log).Pins(0), Elapsed: host.Real.Elapsed}
+	return store.Config{FS: fs, Dir: "shard", Bulk: 1 << 10, Logger: slog.New(slog.DiscardHandler), Log: new(wal.Log).Pins(0), Elapsed: host.Real.Elapsed}
 }
