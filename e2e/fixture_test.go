@@ -1,0 +1,189 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+)
+
+// A fixture is all that a small cluster and one client of some release had on their disks, with what they knew.
+// Every later release must open it whole. So a released fixture is never replaced, and this file only gains checks.
+// Its keys protect nothing, and its certificates expired when it was made.
+const fixtures = "testdata/fixtures"
+
+// What a fixture holds, beside the machines' folders.
+const (
+	fixtureFacts   = "facts.json"
+	fixtureProfile = "appliance.toml"
+	fixtureState   = "appliance-state"
+)
+
+// facts are what a fixture's cluster had answered.
+type facts struct {
+	Objects       map[string][]change // each object's history
+	Closed        []change
+	KeyGeneration ledgerlock.KeyGeneration
+	// The appliance's state directory has an intent for each of these.
+	ReplyLost, NeverArrived change
+	Missed                  change // another writer's, which the appliance has not heard of
+	Outbox                  []byte // a prepared request that was never submitted
+}
+
+type change struct {
+	Object   string
+	ID       ledgerlock.ID
+	Contents []byte
+	Verdict  json.RawMessage `json:",omitempty"` // with its proof
+}
+
+func TestFixtures(t *testing.T) {
+	t.Parallel()
+	for _, archive := range must(filepath.Glob(filepath.Join(fixtures, "*.tar.gz"))) {
+		t.Run(filepath.Base(archive), func(t *testing.T) { openFixture(t, archive) })
+	}
+}
+
+// fixturePort is the first of the ports that every fixture's machines have. It is below those that other tests draw.
+const fixturePort = 7461
+
+// holdFixturePorts takes turns with other runs of the tests on this machine, by a UDP socket that serves as a lock.
+func holdFixturePorts(t *testing.T) {
+	for t.Context().Err() == nil {
+		if hold, err := net.ListenPacket("udp", deploy.PortsFrom(fixturePort, 1)[0]); err == nil {
+			t.Cleanup(func() { _ = hold.Close() })
+			return
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func launch(t *testing.T, dir string) cluster {
+	t.Helper()
+	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	t.Cleanup(func() { check(t, c.Close()) })
+	check(t, c.WaitHealthy(patient(t)))
+	return c
+}
+
+func tar(t *testing.T, args ...string) {
+	t.Helper()
+	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
+		t.Fatalf("tar %v: %v: %s", args, err, out)
+	}
+}
+
+func openFixture(t *testing.T, archive string) {
+	holdFixturePorts(t)
+	dir := t.TempDir()
+	tar(t, "-xzf", archive, "-C", dir)
+	var known facts
+	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
+	// As the operator of a cluster that has stood still for years would.
+	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "renew", dir)
+	c := launch(t, dir)
+
+	// A node that could not read its disk would copy its peers', and hide it.
+	for _, name := range c.Machines() {
+		if line := regexp.MustCompile(`.*(adopted a log|damaged|wiped|level=ERROR).*`).FindString(c.Log(name)); line != "" {
+			t.Errorf("%s did not open its own disk: %s", name, line)
+		}
+	}
+	if active := must(c.client().Status(patient(t))).Keys.Active; active != known.KeyGeneration {
+		t.Errorf("key generation %d is active, and it was %d", active, known.KeyGeneration)
+	}
+	for _, down := range c.Nodes() { // so that more than one replica of each shard answers
+		check(t, c.Stop(down))
+		known.checkAll(c)
+		check(t, c.Restart(down))
+		check(t, c.WaitHealthy(patient(t)))
+	}
+	known.checkAppliance(c)
+
+	c.admin().run(ok, "keys", "rotate")
+	for object := range known.Objects {
+		head := must(c.client().Head(patient(t), object))
+		if v := must(c.client().Commit(patient(t), object, head, []byte("new"))); v.Receipt == nil || v.Receipt.Previous != head.Hash {
+			t.Errorf("%q does not go on: %s", object, v)
+		}
+	}
+}
+
+// same requires the verdict that the fixture's release gave, whose proof must still verify.
+func (want change) same(c cluster, what string, got ledgerlock.Verdict) {
+	c.t.Helper()
+	old := must(ledgerlock.Verify(want.Verdict, read(c.Path(deploy.CAFile))))
+	if got.Outcome != old.Outcome || got.ID != old.ID || !reflect.DeepEqual(got.Receipt, old.Receipt) || !reflect.DeepEqual(got.Closure, old.Closure) {
+		c.t.Errorf("%s gives %s, and it was %s", what, must(json.Marshal(got)), want.Verdict)
+	}
+}
+
+// checkAll asks for every version and every verdict, and repeats every change.
+func (f *facts) checkAll(c cluster) {
+	client, ctx, all := c.client(), patient(c.t), slices.Clone(f.Closed)
+	for object, history := range f.Objects {
+		all = append(all, history...)
+		versions := 0
+		for v, err := range client.History(ctx, object, 1) {
+			if check(c.t, err); versions == len(history) {
+				c.t.Fatalf("%q has gained a version: %s", object, v)
+			}
+			history[versions].same(c, "the history", v)
+			if value := must(client.GetVersion(ctx, object, v.Receipt.Version)); !bytes.Equal(value.Contents, history[versions].Contents) {
+				c.t.Errorf("version %d of %q has other contents", v.Receipt.Version, object)
+			}
+			versions++
+		}
+		if versions != len(history) {
+			c.t.Errorf("%q has %d of its %d versions", object, versions, len(history))
+		}
+	}
+	for _, want := range all {
+		want.same(c, "a look-up", must(client.Lookup(ctx, want.Object, want.ID)))
+		want.same(c, "a retry", must(client.Put(ctx, want.Object, want.Contents, ledgerlock.WithID(want.ID))))
+		if must(ledgerlock.Verify(want.Verdict, read(c.Path(deploy.CAFile)))).Receipt == nil {
+			continue
+		}
+		if v := must(client.Put(ctx, want.Object, []byte("other contents"), ledgerlock.WithID(want.ID))); v.Outcome != ledgerlock.Reused {
+			c.t.Errorf("other contents under an old ID gave %s", v)
+		}
+	}
+}
+
+// checkAppliance has the old state directory find out what became of its intents, and what it missed.
+func (f *facts) checkAppliance(c cluster) {
+	t, ctx := c.t, patient(c.t)
+	appliance := newClient(t, must(ledgerlock.LoadProfile(c.Path(fixtureProfile))), ledgerlock.WithStateDir(c.Path(fixtureState)))
+	for outcome, intent := range map[ledgerlock.Outcome]change{ledgerlock.Committed: f.ReplyLost, ledgerlock.Closed: f.NeverArrived} {
+		if settled := must(appliance.Open(ctx, intent.Object)).Settled(); len(settled) != 1 || settled[0].ID != intent.ID || settled[0].Outcome != outcome {
+			t.Errorf("the intent %s should be %s, and the session settled %v", intent.ID, outcome, settled)
+		}
+	}
+	var missed []ledgerlock.ID
+	for v, err := range must(appliance.Open(ctx, f.Missed.Object)).Missed(ctx) {
+		check(t, err)
+		missed = append(missed, v.ID)
+	}
+	if !slices.Equal(missed, []ledgerlock.ID{f.Missed.ID}) {
+		t.Errorf("the appliance missed only %s, and was told of %v", f.Missed.ID, missed)
+	}
+	request := new(ledgerlock.Request)
+	check(t, request.UnmarshalBinary(f.Outbox))
+	if v := must(appliance.Submit(ctx, request)); v.Outcome != ledgerlock.Committed {
+		t.Errorf("the saved request, whose fence and keys still hold, gave %s", v)
+	}
+}

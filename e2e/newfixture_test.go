@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+)
+
+var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+fixtures+", under this `release`")
+
+// TestNewFixture makes a fixture from this code, and opens it. Only one that is kept takes the time to reach the stores.
+func TestNewFixture(t *testing.T) {
+	t.Parallel()
+	archive := filepath.Join(t.TempDir(), "new.tar.gz")
+	if *newFixture != "" {
+		archive = filepath.Join(fixtures, *newFixture+".tar.gz")
+		check(t, os.MkdirAll(fixtures, 0o755))
+	}
+	if t.Run("make", func(t *testing.T) { makeFixture(t, archive) }) {
+		t.Run("open", func(t *testing.T) { openFixture(t, archive) })
+	}
+}
+
+// author writes a fixture's history, and notes the answers.
+type author struct {
+	cluster
+	facts
+	writer *ledgerlock.Client
+}
+
+func makeFixture(t *testing.T, archive string) {
+	holdFixturePorts(t)
+	dir := t.TempDir()
+	newShell(t, "").run(ok, "init", "--dir", dir, "--shards", "2", "--base-port", fmt.Sprint(fixturePort))
+	a := &author{cluster: launch(t, dir), facts: facts{Objects: map[string][]change{}}}
+	a.writer = a.client()
+	a.admin().run(ok, "enroll", "appliance", "--write", "site/", "--out", a.Path(fixtureProfile))
+
+	// Contents lie in three places: in the stores, in segments that the stores point to, and in the log alone.
+	a.round("stored")
+	a.awaitCheckpoint()
+	a.admin().run(ok, "keys", "rotate")
+	if *newFixture != "" {
+		a.each(a.Nodes(), a.Stop) // a start begins a segment
+		a.each(a.Nodes(), a.restart)
+		check(t, a.WaitHealthy(patient(t)))
+		a.fillSegment()
+	}
+	a.round("pointed to")
+	a.awaitCheckpoint()
+	a.admin().run(ok, "keys", "rotate", "--emergency")
+	a.round("logged")
+	a.appliance()
+	a.KeyGeneration = must(a.writer.Status(patient(t))).Keys.Active
+
+	eventually(t, "every replica has all of its shard's log", func() bool {
+		status := must(a.writer.Status(patient(t)))
+		return status.Healthy() && !slices.ContainsFunc(status.Shards, func(s ledgerlock.ShardStatus) bool {
+			return slices.ContainsFunc(s.Replicas, func(r ledgerlock.ReplicaStatus) bool { return r.Last != s.Replicas[0].Last })
+		})
+	})
+	a.each(a.Machines(), a.Kill)
+	a.admin().run(ok, "renew", dir, "--valid-for", "1s")
+	check(t, os.WriteFile(a.Path(fixtureFacts), must(json.Marshal(a.facts)), 0o600))
+	for _, name := range a.Machines() {
+		check(t, os.Remove(a.LogPath(name)))
+	}
+	tar(t, "-czf", archive, "--owner=0", "--group=0", "--numeric-owner", "-C", dir, ".")
+}
+
+func (a *author) awaitCheckpoint() {
+	if *newFixture != "" {
+		time.Sleep(25 * time.Second) // a replica begins one within 20
+	}
+}
+
+// fillSegment puts 10 MiB in the log that the archive can compress, so that the segment is worth keeping.
+func (a *author) fillSegment() {
+	object, id := strings.Repeat("x", 512), must(a.writer.NewID(patient(a.t)))
+	var resolving errgroup.Group
+	resolving.SetLimit(2000)
+	for range 20_000 {
+		resolving.Go(func() error { _, err := a.writer.Resolve(a.t.Context(), object, id); return err })
+	}
+	check(a.t, resolving.Wait())
+}
+
+// note records a verdict, which must have the outcome.
+func (a *author) note(outcome ledgerlock.Outcome, contents []byte, v ledgerlock.Verdict) change {
+	a.t.Helper()
+	c := change{v.Object, v.ID, contents, must(json.Marshal(v))}
+	switch {
+	case v.Outcome != outcome:
+		a.t.Fatalf("want %s: %s", outcome, v)
+	case outcome == ledgerlock.Committed:
+		a.Objects[v.Object] = append(a.Objects[v.Object], c)
+	default:
+		a.Closed = append(a.Closed, c)
+	}
+	return c
+}
+
+func (a *author) put(by *ledgerlock.Client, object string, contents []byte) change {
+	a.t.Helper()
+	return a.note(ledgerlock.Committed, contents, must(by.Put(patient(a.t), object, contents)))
+}
+
+// round gives each of a few objects some versions, and an ID that was closed for each reason that needs no rotation.
+func (a *author) round(name string) {
+	ctx, text := patient(a.t), []byte(name)
+	for _, object := range []string{"site/1/config", "site/2/config", "site/3/config", "größe/<b>\t'名前'", strings.Repeat("n", 512)} {
+		a.put(a.writer, object, []byte{})
+		a.put(a.writer, object, []byte(strings.Repeat(name+"\x00\xff\n", 20)))
+		session := must(a.writer.Open(ctx, object))
+		late := must(session.Prepare(ctx, session.Head(), text))
+		a.note(ledgerlock.Closed, text, must(session.Commit(ctx, ledgerlock.Head{}, text)))
+		a.put(a.writer, object, text)
+		a.note(ledgerlock.Closed, text, must(a.writer.Submit(ctx, late)))
+		a.note(ledgerlock.Closed, text, must(a.writer.Resolve(ctx, object, must(a.writer.NewID(ctx)))))
+	}
+}
+
+// appliance leaves a state directory that was saved with two requests in flight.
+func (a *author) appliance() {
+	t, ctx, state := a.t, patient(a.t), a.t.TempDir()
+	client := newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state))
+	a.put(client, "site/missed", []byte("its own"))
+	a.Missed = a.put(a.writer, "site/missed", []byte("an operator's"))
+	session := must(client.Open(ctx, "site/outbox"))
+	a.Outbox = must(must(session.Prepare(ctx, session.Head(), []byte("saved"))).MarshalBinary())
+
+	a.ReplyLost, a.NeverArrived = change{Object: "site/lost"}, change{Object: "site/never"}
+	intents := []*change{&a.ReplyLost, &a.NeverArrived}
+	for _, c := range intents {
+		a.put(client, c.Object, []byte("before"))
+		c.ID, c.Contents = must(client.NewID(ctx)), []byte("in flight")
+	}
+	a.each(a.Nodes(), a.Pause)
+	for _, c := range intents {
+		eventually(t, "an intent is saved", func() bool {
+			brief, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+			defer cancel()
+			_, err := client.Put(brief, c.Object, c.Contents, ledgerlock.WithID(c.ID))
+			return err == nil
+		})
+	}
+	check(t, client.Close())
+	check(t, local.CopyDir(state, a.Path(fixtureState)))
+	a.each(a.Nodes(), a.Kill)
+	a.each(a.Nodes(), a.restart)
+	check(t, a.WaitHealthy(ctx))
+
+	client = newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state))
+	lost := a.ReplyLost
+	a.note(ledgerlock.Committed, lost.Contents, must(client.Put(ctx, lost.Object, lost.Contents, ledgerlock.WithID(lost.ID))))
+}
