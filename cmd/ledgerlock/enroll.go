@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 )
 
@@ -14,7 +18,8 @@ func enrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "enroll {NAME | --list FILE} [--write PREFIX]... [--read PREFIX]... --out PATH",
 		Short: "Write a client's profile, or a whole fleet's",
-		Long: `Write the profile of a new client. It needs the admin's profile, and no running cluster.
+		Long: `Write the profile of a new client. It needs the admin's profile.
+It needs a running cluster only for a name that has been revoked.
 With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
 A prefix is plain text: fleet/a1 also covers fleet/a10, so end it with a separator.
@@ -31,6 +36,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().StringArrayVar(&e.Read, "read", nil, "it may read the objects under this `prefix`")
 	cmd.Flags().StringVar(&e.Request, "request", "", "certify the key in the certificate request in this `file`")
 	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
+	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "with --request: a revoked client's request is for a new key")
+	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsOneRequired("write", "read")
@@ -50,6 +57,14 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 		if err != nil {
 			return err
 		}
+		if _, err := e.Admin.Issuer(); err != nil {
+			return err
+		}
+		if !*offline {
+			if e.Revocations, err = f.revocations(cmd, e.Admin.Addresses); err != nil {
+				return fmt.Errorf("cannot learn which names have been revoked (--offline does without): %w", err)
+			}
+		}
 		e.Expires = lifetime.end()
 		secrecy := map[bool]string{true: "a private key", false: "no private key"}[e.Request == ""]
 		if list.path == "" {
@@ -68,6 +83,32 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 			fmt.Sprintf("Wrote %d profiles to %s in %s, and kept %d that were there. Each holds %s.", written, quote(*out), took, kept, secrecy))
 	}
 	return cmd
+}
+
+// revocations returns none if no node is running, as before a cluster's first start.
+func (f *clientFlags) revocations(cmd *cobra.Command, addresses []string) (all ledgerlock.Revocations, err error) {
+	if !anyListens(cmd.Context(), addresses) {
+		note(cmd, "no node answers, so a name that has ever been revoked stays shut out")
+		return nil, nil
+	}
+	err = f.converse(cmd, func(c *conversation) error {
+		all, err = c.Revocations(c.ctx)
+		return err
+	})
+	return all, err
+}
+
+func anyListens(ctx context.Context, addresses []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	answers := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			answers <- err == nil && conn.Close() == nil
+		}()
+	}
+	return slices.ContainsFunc(addresses, func(string) bool { return <-answers })
 }
 
 const defaultKeyFile = "key.pem"

@@ -15,9 +15,11 @@ func keysCommand() *cobra.Command {
 		Use:   "keys",
 		Short: "Rotate the keys, or show their state",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return usageErrorf("keys needs a command: rotate or status") },
+		RunE: func(*cobra.Command, []string) error {
+			return usageErrorf("keys needs a command: rotate, status or root")
+		},
 	}
-	cmd.AddCommand(keysRotateCommand(), keysStatusCommand())
+	cmd.AddCommand(keysRotateCommand(), keysStatusCommand(), rootKeysCommand())
 	return cmd
 }
 

@@ -17,7 +17,7 @@ import (
 type Scheduler struct {
 	Runtime host.Runtime
 	Map     *pb.ClusterMap // as init made it, for a control group that has none yet
-	Roots   seal.RootKeys
+	Roots   seal.Roots
 	// Leading returns the applied state if this node leads the control group, and otherwise nil.
 	Leading func() *pb.ControlState
 	// Send routes a request to its group's leader. It calls done once, from any task.
@@ -62,12 +62,12 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	// What counts is the range that each shard had when it took them: it may have split just before.
 	var covered uint64 // every hash below this one is
-	everywhere := false
+	everywhere, revision := false, state.Keyring.GetRevision()
 	for _, shard := range state.Map.Shards[1:] {
 		s.mu.Lock()
 		installed := s.installed[shard.Id]
 		s.mu.Unlock()
-		if installed.GetKeyGeneration() < active {
+		if installed.GetKeyGeneration() < active || installed.GetRevision() < revision {
 			s.ask(shard.Id, func() *pb.Request {
 				return &pb.Request{Shard: shard.Id, Call: &pb.Request_InstallKeys{InstallKeys: state.Keyring}}
 			})
@@ -75,8 +75,8 @@ func (s *Scheduler) step(state *pb.ControlState) {
 			covered, everywhere = max(covered, installed.LastOwned+1), everywhere || installed.LastOwned == math.MaxUint64
 		}
 	}
-	if everywhere && state.RetiredBelow < active {
-		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active}) })
+	if everywhere && (state.RetiredBelow < active || state.InstalledRevision < revision) {
+		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
 	}
 }
 

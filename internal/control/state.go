@@ -28,8 +28,9 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	if err != nil || !Changes(call) {
 		return state, err
 	}
+	keyring, version := state.Keyring, state.Map.GetVersion()
 	// A rotation names the generation that it follows, so a number is never given to two keys.
-	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() {
+	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() && sameRoot(keyring, r.To) {
 		state.Keyring, state.RotatedMs = r.To.CloneVT(), timeMillis
 	}
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
@@ -38,6 +39,7 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	if call.Change != nil && state.Map != nil {
 		state.Map, refusal = Changed(state.Map, call.Change)
 	}
+	revise(state, call, keyring, version)
 	data, err := state.MarshalVT()
 	s.SetValue(stateName, data)
 	if refusal != nil {
@@ -48,12 +50,13 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 
 // Changes reports whether a call needs to be in the log.
 func Changes(call *pb.ControlCall) bool {
-	return call.GetRotate() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0
+	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0
 }
 
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation
 // becomes the active one, except in an emergency, which skips it.
-func Rotation(from *pb.Keyring, roots seal.RootKeys, emergency bool) *pb.ControlCall {
+func Rotation(from *pb.Keyring, all seal.Roots, emergency bool) *pb.ControlCall {
+	roots := rootFor(from, all.Current())
 	to := &pb.Keyring{Secret: from.GetSecret(), Active: from.GetNext(), ActiveKey: from.GetNextKey()}
 	if from == nil {
 		to.Secret = roots.NewWrapped(0)

@@ -40,8 +40,10 @@ type Enrolment struct {
 	Admin       *profile.Profile
 	Read, Write []string
 	Expires     time.Time // zero means the default
-	// Revocations is the version of the cluster's revocations. With 0, a name that was ever revoked stays shut out.
-	Revocations uint64
+	// Revocations are the cluster's. Without them, a name that was ever revoked stays shut out.
+	Revocations map[string]uint64
+	// Readmit vouches that the request of a revoked client is for a new key.
+	Readmit bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
 	Request, KeyFile string
@@ -57,7 +59,7 @@ func checkName(name string) error {
 func fill(pattern, name string) string { return strings.ReplaceAll(pattern, NamePlace, name) }
 
 func (e *Enrolment) identity(name string) (pki.Identity, error) {
-	id := pki.Identity{Role: pki.Client, Name: name, Enrolled: e.Revocations, Expires: e.Expires}
+	id := pki.Identity{Role: pki.Client, Name: name, Enrolled: e.Revocations[name], Expires: e.Expires}
 	for _, prefix := range e.Read {
 		id.Read = append(id.Read, fill(prefix, name))
 	}
@@ -115,7 +117,18 @@ func (e *Enrolment) Save(name, path string) error {
 	if _, err := earlierProfile(path, p); err != nil {
 		return err
 	}
+	if err := e.checkReadmission(name); err != nil {
+		return err
+	}
 	return writeFile(path, p.Marshal())
+}
+
+// checkReadmission keeps an old request, for a key that may be stolen, from undoing a revocation.
+func (e *Enrolment) checkReadmission(name string) error {
+	if e.Revocations[name] != 0 && e.Request != "" && !e.Readmit {
+		return fmt.Errorf("%q has been revoked: make sure that its request is for a new key, and then add --readmit", name)
+	}
+	return nil
 }
 
 // earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.

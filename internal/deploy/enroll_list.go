@@ -22,7 +22,8 @@ type Progress struct {
 }
 
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
-// It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
+// It keeps the profiles that an earlier run wrote on the same terms, unless they are revoked,
+// so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
 	if err := e.checkApart(names); err != nil {
 		return err
@@ -36,8 +37,8 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		switch old, err := earlierProfile(path, p); {
 		case err != nil:
 			return nil, err
-		case old == nil:
-			return []newFile{{path, p.Marshal()}}, nil
+		case old == nil, old.Credentials.Identity.Enrolled < e.Revocations[names[i]]:
+			return []newFile{{path, p.Marshal()}}, e.checkReadmission(names[i])
 		case !sameTerms(old, p):
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}

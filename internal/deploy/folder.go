@@ -47,9 +47,10 @@ type folder struct {
 	listen      string
 	credentials *pki.Credentials
 	// Nodes only:
-	signer     *pki.Credentials
-	clusterMap *pb.ClusterMap
-	rootKeys   seal.RootKeys
+	signer      *pki.Credentials
+	clusterMap  *pb.ClusterMap
+	rootKeys    seal.RootKeys
+	formerRoots seal.RootKeys // that were in the folder earlier in this run
 }
 
 func (f *folder) write(path string) error {
@@ -67,7 +68,7 @@ func (f *folder) write(path string) error {
 		files[signerPrefix+certificateFile] = profile.CertificatePEM(f.signer.Certificate)
 		files[signerPrefix+keyFile] = profile.KeyPEM(f.signer.Key)
 		for _, key := range f.rootKeys {
-			files[rootKeysFile] = fmt.Appendf(files[rootKeysFile], "%x\n", key[:])
+			files[rootKeysFile] = fmt.Appendf(files[rootKeysFile], "%s\n", key.Line())
 		}
 		if files[mapFile], err = (protojson.MarshalOptions{Multiline: true, UseProtoNames: true}).Marshal(f.clusterMap); err != nil {
 			return err

@@ -3,17 +3,12 @@ package deploy
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
 // Certificates returns the files that hold the certificates at some paths. Each path is such a file,
@@ -101,44 +96,3 @@ func Renew(ctx context.Context, admin *profile.Profile, files []string, expires 
 		return []newFile{{path, p.Marshal()}}, nil
 	})
 }
-
-const rereadEvery = time.Second
-
-// follow keeps a running machine's certificates and root keys equal to those in its folder, until ctx ends.
-// Files that can't be used change nothing, so a copy that is half done does no harm.
-func (f *folder) follow(ctx context.Context, path string, log *slog.Logger) seal.Roots {
-	var latest atomic.Pointer[folder]
-	latest.Store(f)
-	f.credentials.Renewed = func() *pki.Credentials { return latest.Load().credentials }
-	if f.signer != nil {
-		f.signer.Renewed = func() *pki.Credentials { return latest.Load().signer }
-	}
-	go func() {
-		for trouble := ""; host.Sleep(ctx, host.Real, rereadEvery); {
-			now := new(folder)
-			err := now.readSecrets(path, f.credentials.CA)
-			if err == nil && !now.credentials.SameHolder(f.credentials) {
-				err = fmt.Errorf("%s belongs to %s", certificateFile, now.credentials.Identity)
-			}
-			if err != nil {
-				if err.Error() != trouble {
-					log.Error("carrying on with the certificates and root keys in memory, but the next start would fail", "error", err)
-				}
-				trouble = err.Error()
-			} else if trouble = ""; !now.sameSecrets(latest.Load()) {
-				latest.Store(now)
-				log.Info("took new certificates or root keys from the folder", "expires", now.credentials.Identity.Expires, "root_keys", len(now.rootKeys))
-			}
-		}
-	}()
-	return latestRoots{&latest}
-}
-
-func (f *folder) sameSecrets(other *folder) bool {
-	return f.credentials.Certificate.Equal(other.credentials.Certificate) && slices.Equal(f.rootKeys, other.rootKeys) &&
-		(f.signer == nil || f.signer.Certificate.Equal(other.signer.Certificate))
-}
-
-type latestRoots struct{ folder *atomic.Pointer[folder] }
-
-func (r latestRoots) Current() seal.RootKeys { return r.folder.Load().rootKeys }

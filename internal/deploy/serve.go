@@ -67,7 +67,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 		return fmt.Errorf("%s does not list %s", filepath.Join(path, mapFile), self)
 	}
 	config := node.Config{
-		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: roots.Current(),
+		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, DataDir, storeDir),
 	}

@@ -19,13 +19,13 @@ func (l *Ledger) Generation() proof.KeyGeneration { return l.state.Load().genera
 func (l *Ledger) use(shard *pb.ShardState) (err error) {
 	s := &state{ShardState: shard}
 	if k := shard.Keyring; k != nil {
-		if s.secret, err = l.roots.Unwrap(0, k.Secret); err != nil {
+		if s.secret, err = l.roots.Current().Unwrap(0, k.Secret); err != nil {
 			return err
 		}
-		if s.active, err = l.roots.Unwrap(proof.KeyGeneration(k.Active), k.ActiveKey); err != nil {
+		if s.active, err = l.roots.Current().Unwrap(proof.KeyGeneration(k.Active), k.ActiveKey); err != nil {
 			return err
 		}
-		if s.next, err = l.roots.Unwrap(proof.KeyGeneration(k.Next), k.NextKey); err != nil {
+		if s.next, err = l.roots.Current().Unwrap(proof.KeyGeneration(k.Next), k.NextKey); err != nil {
 			return err
 		}
 	}
@@ -39,12 +39,11 @@ func keyName(generation proof.KeyGeneration) string { return fmt.Sprintf("key/%d
 func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	generation := proof.KeyGeneration(keyring.Active)
 	if generation <= s.generation() {
-		return nil
+		return l.revise(s, keyring)
 	}
 	shard := s.CloneVT()
-	shard.Keyring = keyring.CloneVT()
-	if s.Keyring != nil {
-		shard.Keyring.Secret = s.Keyring.Secret
+	if err := l.adopt(shard, keyring); err != nil {
+		return err
 	}
 	l.recordRotation(s, generation, at)
 	l.store.SetValue(keyName(generation), shard.Keyring.ActiveKey)
@@ -76,7 +75,7 @@ func (l *Ledger) objectKey(object string, generation proof.KeyGeneration) (seal.
 	if wrapped == nil {
 		return seal.ObjectKey{}, fmt.Errorf("%w: key generation %d is missing", store.ErrCorrupt, generation)
 	}
-	key, err := l.roots.Unwrap(generation, wrapped)
+	key, err := l.roots.Current().Unwrap(generation, wrapped)
 	if err != nil {
 		return seal.ObjectKey{}, err
 	}

@@ -19,7 +19,7 @@ import (
 type Ledger struct {
 	shard uint32
 	store *store.Store
-	roots seal.RootKeys
+	roots seal.Roots
 	state atomic.Pointer[state]
 }
 
@@ -32,7 +32,7 @@ type state struct {
 const stateName = "shard"
 
 // Open reads a shard's state from its store. An empty store gives a new shard.
-func Open(info *pb.ShardInfo, s *store.Store, roots seal.RootKeys) (*Ledger, error) {
+func Open(info *pb.ShardInfo, s *store.Store, roots seal.Roots) (*Ledger, error) {
 	l := &Ledger{shard: info.Id, store: s, roots: roots}
 	stored, err := s.Value(stateName)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 func (n *node) status() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID, Connections: uint32(n.clients.Load()), Figures: n.describeFigures()}
 	status.MapVersion = n.log.MapVersion()
+	status.Identity = n.describeIdentity()
 	status.CpuUs, status.MemoryBytes = n.usage()
 	n.anchors.Describe(status)
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
@@ -70,6 +71,7 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	status := &pb.ClusterStatus{
 		Map: layout.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
 	}
+	status.Keyring = describeKeyring(state)
 	for i, reply := range nodes {
 		unknown := &pb.NodeStatus{Id: layout.peers[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), errSilent.Error())}
 		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))

@@ -31,6 +31,7 @@ type group struct {
 	replica   atomic.Pointer[replica.Replica]
 	ledger    atomic.Pointer[ledger.Ledger]
 	control   atomic.Pointer[pb.ControlState]
+	rooting   atomic.Pointer[rooting]
 	keyed     atomic.Int64 // when the shard last heard from the control group
 	figures   groupFigures
 	reporting atomic.Bool  // to the control group
@@ -63,6 +64,7 @@ func (g *group) submit(c *call) {
 	switch {
 	case r == nil: // it has just been deleted
 		c.Drop()
+	case g.unvouched(c):
 	case c.request.GetPrepare() != nil:
 		g.prepare(c)
 	case c.request.GetList() != nil:
@@ -138,6 +140,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
 	if request.GetInstallKeys() != nil {
 		_, reply.LastOwned = l.Range()
+		reply.Revision = l.Installed().GetRevision()
 	}
 	if result.Status == pb.Reply_TOO_OLD || request.KeyGeneration != reply.KeyGeneration {
 		reply.EarliestMs = l.Earliest()

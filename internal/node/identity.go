@@ -3,6 +3,7 @@ package node
 import (
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -21,4 +22,16 @@ func (n *node) signer() *pki.Credentials {
 		n.knownSigner.Store(current)
 	}
 	return current
+}
+
+func (n *node) describeIdentity() *pb.NodeIdentity {
+	status := &pb.NodeIdentity{SignerExpiresMs: n.Signer.Current().Identity.Expires.UnixMilli()}
+	for _, owner := range n.conns.Owners() {
+		who := &owner.(*client).who
+		if at := who.Expires.UnixMilli(); who.Role != pki.Node && at > 0 && (status.ClientExpiresMs == 0 || at < status.ClientExpiresMs) {
+			status.ClientExpiresMs, status.Client = at, who.Name
+		}
+	}
+	n.describeRoots(status)
+	return status
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
@@ -31,7 +32,7 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 		state, err := control.Load(s)
 		g.control.Store(state)
 		g.node.learn(state.Map)
-		return m, err
+		return m, cmp.Or(err, m.noteRoots(0))
 	}
 	var err error
 	if m.ledger, err = ledger.Open(g.Info(), s, g.node.RootKeys); err != nil {
@@ -40,7 +41,7 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 	g.retained.Store(int64(g.node.Runtime.Elapsed()))
 	g.ledger.Store(m.ledger)
 	g.keyed.Store(int64(g.node.Runtime.Elapsed()))
-	return m, nil
+	return m, m.noteRoots(0)
 }
 
 // Apply implements replica.Machine.
@@ -107,6 +108,9 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 			return err
 		}
 		m.control.Store(state)
+		if err := m.noteRoots(at.Index); err != nil {
+			return err
+		}
 		n.learn(state.Map)
 		n.scheduler.Wake.Notify()
 		if c != nil {
@@ -124,6 +128,9 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		m.board.committed(request.Object)
 	}
 	if request.GetInstallKeys() != nil {
+		if err := m.noteRoots(at.Index); err != nil {
+			return err
+		}
 		m.keyed.Store(int64(n.Runtime.Elapsed()))
 		n.noteGeneration(uint64(m.ledger.Generation()))
 	}

@@ -37,7 +37,7 @@ type Config struct {
 	ID                  uint32
 	Map                 *pb.ClusterMap // as it was when the node was made
 	Credentials, Signer *pki.Credentials
-	RootKeys            seal.RootKeys
+	RootKeys            seal.Roots
 
 	Runtime  host.Runtime
 	Network  wire.Network
@@ -113,6 +113,7 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.sign)
 	n.tasks.Go(n.retain)
 	n.tasks.Go(n.announceRotations)
+	n.tasks.Go(n.dismissRevoked)
 	n.start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()

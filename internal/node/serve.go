@@ -21,6 +21,8 @@ const (
 	maxUnread = 8 << 20
 	// maxEnvelope bounds all of a request but its contents. The largest is evidence, at about half of this.
 	maxEnvelope = 4 << 10
+	// maxChange bounds an admin's change of the map, such as a few thousand revocations.
+	maxChange = 128 << 10
 	// maxAddresses is the number of other nodes that a client is told of.
 	maxAddresses = 8
 )
@@ -77,6 +79,7 @@ type client struct {
 	told atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
 
 	watches map[uint64]*watcher // by tag; guarded by the node's watches
+	checked uint64              // what its requests are vouched for with
 
 	mu      sync.Mutex // keeps a certificate ahead of the replies that need it
 	signers []uint64   // whose certificates it has been sent
@@ -99,7 +102,7 @@ func (c *client) serve() error {
 			call.fail(status, "%v", err)
 		} else if err := checkSize(request, c.conn.Received()); err != nil {
 			call.fail(pb.Reply_INVALID, "%v", err)
-		} else {
+		} else if c.vouch(call) {
 			n.dispatch(call)
 		}
 		if c.conn.Backlog() > maxUnread {
@@ -123,7 +126,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
 		allowed, act = who.CanRead(request.Object), "read"
-	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap:
+	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
 		*pb.Request_Retain, *pb.Request_Follow:
@@ -149,6 +152,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.
 func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
+	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetControl() != nil):
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
 	case request.GetFollow() != nil: // only nodes send it
@@ -180,6 +184,8 @@ func (n *node) dispatch(c *call) {
 		n.route(c)
 	case *pb.Request_RotateKeys:
 		n.rotateKeys(c, request.RotateKeys)
+	case *pb.Request_UseRoot:
+		n.useRoot(c, request.UseRoot)
 	case *pb.Request_ChangeMap:
 		n.changeMap(request.ChangeMap, c.answer)
 	default:

@@ -364,6 +364,8 @@ type Request struct {
 	// The active generation of the keys that the client holds for this object, or 0.
 	// If the shard's differs, the reply brings keys.
 	KeyGeneration uint64 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// Set by the node that a client speaks to: one above the version of the map whose revocations it has checked.
+	Checked uint64 `protobuf:"varint,70,opt,name=checked,proto3" json:"checked,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -381,6 +383,7 @@ type Request struct {
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
 	//	*Request_ChangeMap
+	//	*Request_UseRoot
 	//	*Request_NodeStatus
 	//	*Request_InstallKeys
 	//	*Request_Control
@@ -453,6 +456,13 @@ func (x *Request) GetSeen() *Head {
 func (x *Request) GetKeyGeneration() uint64 {
 	if x != nil {
 		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *Request) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
 	}
 	return 0
 }
@@ -599,6 +609,15 @@ func (x *Request) GetChangeMap() *MapChange {
 	return nil
 }
 
+func (x *Request) GetUseRoot() *UseRoot {
+	if x != nil {
+		if x, ok := x.Call.(*Request_UseRoot); ok {
+			return x.UseRoot
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
@@ -718,6 +737,10 @@ type Request_ChangeMap struct {
 	ChangeMap *MapChange `protobuf:"bytes,50,opt,name=change_map,json=changeMap,proto3,oneof"` // answered with a control state that has only the map
 }
 
+type Request_UseRoot struct {
+	UseRoot *UseRoot `protobuf:"bytes,71,opt,name=use_root,json=useRoot,proto3,oneof"`
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
@@ -772,6 +795,8 @@ func (*Request_ClusterStatus) isRequest_Call() {}
 func (*Request_RotateKeys) isRequest_Call() {}
 
 func (*Request_ChangeMap) isRequest_Call() {}
+
+func (*Request_UseRoot) isRequest_Call() {}
 
 func (*Request_NodeStatus) isRequest_Call() {}
 
@@ -1396,6 +1421,7 @@ type Reply struct {
 	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	Revision      uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	LastOwned     uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1555,6 +1581,13 @@ func (x *Reply) GetControl() *ControlState {
 		return x.Control
 	}
 	return nil
+}
+
+func (x *Reply) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 func (x *Reply) GetLastOwned() uint64 {
@@ -1908,7 +1941,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\"\xa9\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xa9\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -1932,13 +1965,14 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xac\t\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf8\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12$\n" +
 	"\x04seen\x18\x04 \x01(\v2\x10.ledgerlock.HeadR\x04seen\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12&\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
+	"\achecked\x18F \x01(\x04R\achecked\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +
@@ -1956,7 +1990,8 @@ const file_client_proto_rawDesc = "" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
 	"rotateKeys\x126\n" +
 	"\n" +
-	"change_map\x182 \x01(\v2\x15.ledgerlock.MapChangeH\x00R\tchangeMap\x12=\n" +
+	"change_map\x182 \x01(\v2\x15.ledgerlock.MapChangeH\x00R\tchangeMap\x120\n" +
+	"\buse_root\x18G \x01(\v2\x13.ledgerlock.UseRootH\x00R\auseRoot\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
 	"nodeStatus\x128\n" +
 	"\finstall_keys\x18\x1f \x01(\v2\x13.ledgerlock.KeyringH\x00R\vinstallKeys\x123\n" +
@@ -2006,7 +2041,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\x9b\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xb7\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2028,7 +2063,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
-	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1d\n" +
+	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
+	"\brevision\x18F \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
 	"\x06Status\x12\x06\n" +
@@ -2118,15 +2154,16 @@ var file_client_proto_goTypes = []any{
 	(*ClusterStatusCall)(nil), // 25: ledgerlock.ClusterStatusCall
 	(*RotateKeys)(nil),        // 26: ledgerlock.RotateKeys
 	(*MapChange)(nil),         // 27: ledgerlock.MapChange
-	(*NodeStatusCall)(nil),    // 28: ledgerlock.NodeStatusCall
-	(*Keyring)(nil),           // 29: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 30: ledgerlock.ControlCall
-	(*Retention)(nil),         // 31: ledgerlock.Retention
-	(*Listing)(nil),           // 32: ledgerlock.Listing
-	(*Followed)(nil),          // 33: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 34: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 35: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 36: ledgerlock.ControlState
+	(*UseRoot)(nil),           // 28: ledgerlock.UseRoot
+	(*NodeStatusCall)(nil),    // 29: ledgerlock.NodeStatusCall
+	(*Keyring)(nil),           // 30: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 31: ledgerlock.ControlCall
+	(*Retention)(nil),         // 32: ledgerlock.Retention
+	(*Listing)(nil),           // 33: ledgerlock.Listing
+	(*Followed)(nil),          // 34: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 35: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 36: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 37: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2146,36 +2183,37 @@ var file_client_proto_depIdxs = []int32{
 	25, // 14: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
 	26, // 15: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
 	27, // 16: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	28, // 17: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	29, // 18: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	30, // 19: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	7,  // 20: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	8,  // 21: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	31, // 22: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	3,  // 23: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 24: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 25: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	11, // 26: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 27: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 28: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 29: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	17, // 30: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 31: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 32: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	18, // 33: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	19, // 34: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	20, // 35: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	32, // 36: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	33, // 37: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	34, // 38: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	35, // 39: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	36, // 40: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	10, // 41: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 17: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	29, // 18: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	30, // 19: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	31, // 20: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	7,  // 21: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	8,  // 22: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	32, // 23: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	3,  // 24: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	4,  // 25: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	4,  // 26: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	11, // 27: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	4,  // 28: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	4,  // 29: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 30: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	17, // 31: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	3,  // 32: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	4,  // 33: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	18, // 34: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	19, // 35: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	20, // 36: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	33, // 37: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	34, // 38: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	35, // 39: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	36, // 40: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	37, // 41: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	10, // 42: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2186,6 +2224,7 @@ func file_client_proto_init() {
 	file_cluster_proto_init()
 	file_storage_proto_init()
 	file_watch_proto_init()
+	file_identity_proto_init()
 	file_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
@@ -2202,6 +2241,7 @@ func file_client_proto_init() {
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),
 		(*Request_ChangeMap)(nil),
+		(*Request_UseRoot)(nil),
 		(*Request_NodeStatus)(nil),
 		(*Request_InstallKeys)(nil),
 		(*Request_Control)(nil),

@@ -845,6 +845,9 @@ type Keyring struct {
 	ActiveKey     []byte                 `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
 	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	NextKey       []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	Revision      uint64                 `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                             // rises with each revocation, and each change of the root key
+	RootRevision  uint64                 `protobuf:"varint,71,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"` // the last that changed the root key
+	Revocations   uint64                 `protobuf:"varint,72,opt,name=revocations,proto3" json:"revocations,omitempty"`                       // the version of the map that has the last revocation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,15 +917,37 @@ func (x *Keyring) GetNextKey() []byte {
 	return nil
 }
 
+func (x *Keyring) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Keyring) GetRootRevision() uint64 {
+	if x != nil {
+		return x.RootRevision
+	}
+	return 0
+}
+
+func (x *Keyring) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
+}
+
 type ControlState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyring       *Keyring               `protobuf:"bytes,1,opt,name=keyring,proto3" json:"keyring,omitempty"`
-	RotatedMs     int64                  `protobuf:"varint,2,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`          // when the active generation was made active
-	RetiredBelow  uint64                 `protobuf:"varint,3,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"` // every shard has moved past the generations below this one
-	Map           *ClusterMap            `protobuf:"bytes,50,opt,name=map,proto3" json:"map,omitempty"`
-	Refusal       string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the call's change of the map was refused; never stored
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Keyring           *Keyring               `protobuf:"bytes,1,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	RotatedMs         int64                  `protobuf:"varint,2,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`          // when the active generation was made active
+	RetiredBelow      uint64                 `protobuf:"varint,3,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"` // every shard has moved past the generations below this one
+	Map               *ClusterMap            `protobuf:"bytes,50,opt,name=map,proto3" json:"map,omitempty"`
+	Refusal           string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why the call's change of the map was refused; never stored
+	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // of the keyring, on every shard
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -990,15 +1015,24 @@ func (x *ControlState) GetRefusal() string {
 	return ""
 }
 
+func (x *ControlState) GetInstalledRevision() uint64 {
+	if x != nil {
+		return x.InstalledRevision
+	}
+	return 0
+}
+
 // ControlCall reads the control group's state, after making the change if one is given.
 type ControlCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rotate        *ControlCall_Rotate    `protobuf:"bytes,1,opt,name=rotate,proto3" json:"rotate,omitempty"`
-	RetireBelow   uint64                 `protobuf:"varint,2,opt,name=retire_below,json=retireBelow,proto3" json:"retire_below,omitempty"`
-	Change        *MapChange             `protobuf:"bytes,50,opt,name=change,proto3" json:"change,omitempty"`
-	FirstMap      *ClusterMap            `protobuf:"bytes,51,opt,name=first_map,json=firstMap,proto3" json:"first_map,omitempty"` // takes effect only if there is none
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Rotate            *ControlCall_Rotate    `protobuf:"bytes,1,opt,name=rotate,proto3" json:"rotate,omitempty"`
+	RetireBelow       uint64                 `protobuf:"varint,2,opt,name=retire_below,json=retireBelow,proto3" json:"retire_below,omitempty"`
+	Change            *MapChange             `protobuf:"bytes,50,opt,name=change,proto3" json:"change,omitempty"`
+	FirstMap          *ClusterMap            `protobuf:"bytes,51,opt,name=first_map,json=firstMap,proto3" json:"first_map,omitempty"`                             // takes effect only if there is none
+	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // comes with retire_below
+	Rewrapped         *Keyring               `protobuf:"bytes,71,opt,name=rewrapped,proto3" json:"rewrapped,omitempty"`                                           // under another root key; takes effect only on its own generation and revision
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControlCall) Reset() {
@@ -1055,6 +1089,20 @@ func (x *ControlCall) GetChange() *MapChange {
 func (x *ControlCall) GetFirstMap() *ClusterMap {
 	if x != nil {
 		return x.FirstMap
+	}
+	return nil
+}
+
+func (x *ControlCall) GetInstalledRevision() uint64 {
+	if x != nil {
+		return x.InstalledRevision
+	}
+	return 0
+}
+
+func (x *ControlCall) GetRewrapped() *Keyring {
+	if x != nil {
+		return x.Rewrapped
 	}
 	return nil
 }
@@ -1191,9 +1239,10 @@ type ClusterStatus struct {
 	Nodes  []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`   // in the map's order
 	Shards []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"` // in the map's order
 	// From the control group; all 0 if it doesn't answer.
-	KeyGeneration uint64 `protobuf:"varint,4,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
-	RetiredBelow  uint64 `protobuf:"varint,5,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
-	RotatedMs     int64  `protobuf:"varint,6,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
+	KeyGeneration uint64         `protobuf:"varint,4,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	RetiredBelow  uint64         `protobuf:"varint,5,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
+	RotatedMs     int64          `protobuf:"varint,6,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
+	Keyring       *KeyringStatus `protobuf:"bytes,70,opt,name=keyring,proto3" json:"keyring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1317,13 @@ func (x *ClusterStatus) GetRotatedMs() int64 {
 		return x.RotatedMs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetKeyring() *KeyringStatus {
+	if x != nil {
+		return x.Keyring
+	}
+	return nil
 }
 
 type ShardStatus struct {
@@ -1357,6 +1413,7 @@ type NodeStatus struct {
 	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                   // used by the process so far
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
 	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`   // the newest that it has anchored
+	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1453,6 +1510,13 @@ func (x *NodeStatus) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIdentity() *NodeIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetFigures() *NodeFigures {
@@ -1739,7 +1803,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\"\xe8\x02\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\x0eidentity.proto\"\xe8\x02\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -1816,26 +1880,32 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x120\n" +
 	"\x14history_retention_ms\x18< \x01(\x03R\x12historyRetentionMs\x12-\n" +
 	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
-	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\"\x87\x01\n" +
+	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\"\xea\x01\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
 	"\n" +
 	"active_key\x18\x03 \x01(\fR\tactiveKey\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\fR\anextKey\"\xc5\x01\n" +
+	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1a\n" +
+	"\brevision\x18F \x01(\x04R\brevision\x12#\n" +
+	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
+	"\vrevocations\x18H \x01(\x04R\vrevocations\"\xf4\x01\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\x02 \x01(\x03R\trotatedMs\x12#\n" +
 	"\rretired_below\x18\x03 \x01(\x04R\fretiredBelow\x12(\n" +
 	"\x03map\x182 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x18\n" +
-	"\arefusal\x183 \x01(\tR\arefusal\"\x8f\x02\n" +
+	"\arefusal\x183 \x01(\tR\arefusal\x12-\n" +
+	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\"\xf1\x02\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
 	"\x06change\x182 \x01(\v2\x15.ledgerlock.MapChangeR\x06change\x123\n" +
-	"\tfirst_map\x183 \x01(\v2\x16.ledgerlock.ClusterMapR\bfirstMap\x1aA\n" +
+	"\tfirst_map\x183 \x01(\v2\x16.ledgerlock.ClusterMapR\bfirstMap\x12-\n" +
+	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x121\n" +
+	"\trewrapped\x18G \x01(\v2\x13.ledgerlock.KeyringR\trewrapped\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02to\">\n" +
@@ -1844,7 +1914,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
 	"\temergency\x18\x02 \x01(\bR\temergency\"\x13\n" +
 	"\x11ClusterStatusCall\"\x10\n" +
-	"\x0eNodeStatusCall\"\x83\x02\n" +
+	"\x0eNodeStatusCall\"\xb8\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.ledgerlock.NodeStatusR\x05nodes\x12/\n" +
@@ -1852,13 +1922,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12#\n" +
 	"\rretired_below\x18\x05 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
-	"rotated_ms\x18\x06 \x01(\x03R\trotatedMs\"\x90\x01\n" +
+	"rotated_ms\x18\x06 \x01(\x03R\trotatedMs\x123\n" +
+	"\akeyring\x18F \x01(\v2\x19.ledgerlock.KeyringStatusR\akeyring\"\x90\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xf3\x02\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xa9\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1870,7 +1941,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
 	"\vmap_version\x182 \x01(\x04R\n" +
-	"mapVersion\x121\n" +
+	"mapVersion\x124\n" +
+	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1924,9 +1996,11 @@ var file_cluster_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),      // 20: ledgerlock.ReplicaStatus
 	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
 	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
-	(*NodeFigures)(nil),        // 23: ledgerlock.NodeFigures
-	(*StoreStatus)(nil),        // 24: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 25: ledgerlock.ReplicaFigures
+	(*KeyringStatus)(nil),      // 23: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 24: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 25: ledgerlock.NodeFigures
+	(*StoreStatus)(nil),        // 26: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 27: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -1950,20 +2024,23 @@ var file_cluster_proto_depIdxs = []int32{
 	22, // 18: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
 	7,  // 19: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
 	0,  // 20: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	0,  // 21: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	18, // 22: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	17, // 23: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	19, // 24: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	20, // 25: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	23, // 26: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	24, // 27: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	25, // 28: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 29: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	10, // 21: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	0,  // 22: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	18, // 23: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	17, // 24: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	23, // 25: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	19, // 26: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	20, // 27: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	24, // 28: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	25, // 29: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	26, // 30: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	27, // 31: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 32: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1973,6 +2050,7 @@ func file_cluster_proto_init() {
 	}
 	file_storage_proto_init()
 	file_figures_proto_init()
+	file_identity_proto_init()
 	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

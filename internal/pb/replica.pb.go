@@ -34,6 +34,7 @@ type ShardState struct {
 	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"` // set, for good, by evidence of a rollback
 	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
+	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +121,13 @@ func (x *ShardState) GetHeir() uint32 {
 func (x *ShardState) GetRetention() *Retention {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *ShardState) GetRewrap() *Rewrap {
+	if x != nil {
+		return x.Rewrap
 	}
 	return nil
 }
@@ -653,7 +661,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\"\xf0\x01\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\x9c\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -663,7 +671,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05floor\x18\x05 \x01(\fR\x05floor\x12\x14\n" +
 	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x12\n" +
 	"\x04heir\x182 \x01(\rR\x04heir\x123\n" +
-	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\"\x87\x01\n" +
+	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
+	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\"\x87\x01\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -732,24 +741,26 @@ var file_replica_proto_goTypes = []any{
 	(*Transfer_Entry)(nil),  // 7: ledgerlock.Transfer.Entry
 	(*Keyring)(nil),         // 8: ledgerlock.Keyring
 	(*Retention)(nil),       // 9: ledgerlock.Retention
-	(*Value)(nil),           // 10: ledgerlock.Value
-	(*Promise)(nil),         // 11: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 12: ledgerlock.ShardInfo
+	(*Rewrap)(nil),          // 10: ledgerlock.Rewrap
+	(*Value)(nil),           // 11: ledgerlock.Value
+	(*Promise)(nil),         // 12: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 13: ledgerlock.ShardInfo
 }
 var file_replica_proto_depIdxs = []int32{
 	8,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
 	9,  // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	10, // 2: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	11, // 3: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	12, // 4: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	4,  // 5: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	6,  // 6: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	7,  // 7: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	11, // 3: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	12, // 4: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	13, // 5: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	4,  // 6: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	6,  // 7: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	7,  // 8: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -760,6 +771,7 @@ func file_replica_proto_init() {
 	file_anchor_proto_init()
 	file_cluster_proto_init()
 	file_storage_proto_init()
+	file_identity_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

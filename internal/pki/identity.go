@@ -31,8 +31,8 @@ type Identity struct {
 	Name string
 	// Read and Write are the object prefixes of a client. Writing includes reading.
 	Read, Write []string
-	// Enrolled is the version of the cluster's revocations when a client was enrolled.
-	// Only later revocations concern it. A renewal keeps it.
+	// Enrolled is the number of the last revocation of a client's name before it was enrolled, or 0.
+	// Only later ones concern it. A renewal keeps it.
 	Enrolled uint64
 	// Expires is when machines stop accepting connections from the holder.
 	Expires time.Time

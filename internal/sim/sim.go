@@ -55,6 +55,7 @@ func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s := newSim(t, seed, out)
 	s.begin()
 	s.startFaults()
+	s.startOfficer()
 	s.RunFor(s.storm)
 	return s.finish()
 }

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
+)
+
+func rootKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "root",
+		Short: "Change the root key, which wraps all other keys",
+		Long: `Change the root key, while the cluster serves:
+
+  1. ledgerlock keys root new > new.key
+  2. Append new.key to the file root-keys in every node's folder.
+  3. ledgerlock keys root use ID
+  4. Remove the old key's line from every root-keys. Keep it with the backups that were made under it.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return usageErrorf("keys root needs a command: new, use or status")
+		},
+	}
+	cmd.AddCommand(rootNewCommand(), rootUseCommand(), rootStatusCommand())
+	return cmd
+}
+
+func rootNewCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "new", Short: "Print a new root key, as a line for the file root-keys", Args: arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			key := seal.NewRootKey()
+			note(cmd, "the new root key's ID is %s", key.ID())
+			// The line end before it keeps it apart from a last line that has none.
+			return printLine(cmd, "\n%s", key.Line())
+		},
+	}
+}
+
+func rootUseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "use ID",
+		Short: "Wrap all keys under a root key that every node has, and wait until none needs another",
+		Args:  arguments("ID"),
+	}
+	f := addClientFlags(cmd)
+	f.timeout, cmd.Flag("timeout").DefValue = 2*time.Minute, "2m" // it waits for every replica's next checkpoint
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id := strings.ToLower(args[0])
+		if len(id) != len(seal.RootKey{}.ID()) { // it may be the key itself, so it is not shown
+			return usageErrorf("that is not a root key's ID: see ledgerlock keys root status")
+		}
+		return f.converse(cmd, func(c *conversation) error {
+			status, err := c.RootKeys(c.ctx)
+			if err != nil {
+				return err
+			}
+			for _, n := range status.Nodes {
+				if status.InUse != id && !slices.Contains(n.Keys, id) {
+					note(cmd, "waiting for %s to have the root key %s", n.Name, id)
+				}
+			}
+			note(cmd, "once every node has the key, this takes about half a minute")
+			if err := c.UseRootKey(c.ctx, id); err != nil {
+				return err
+			}
+			return f.print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
+		})
+	}
+	return cmd
+}
+
+func rootStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show each node's root keys, and which are needed", Args: arguments()}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.converse(cmd, func(c *conversation) error {
+			status, err := c.RootKeys(c.ctx)
+			if err != nil {
+				return err
+			}
+			return f.print(cmd, status, describeRootKeys(status))
+		})
+	}
+	return cmd
+}
+
+func describeRootKeys(s *ledgerlock.RootKeyStatus) string {
+	var nodes table
+	nodes.row("NODE", "ROOT KEYS", "STATE")
+	for _, n := range s.Nodes {
+		nodes.row(n.Name, cmp.Or(strings.Join(n.Keys, " "), "-"), cmp.Or(n.Problem, "ok"))
+	}
+	return fmt.Sprintf("%s\n%s", &nodes, describeRoot(s.InUse, s.Settled))
+}
+
+func describeRoot(id string, settled bool) string {
+	if settled {
+		return fmt.Sprintf("Root key %s is in use, and no node needs any other.", id)
+	}
+	return fmt.Sprintf("Root key %s is in use. Keep the older ones for now.", id)
+}

@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+)
+
+func TestRevokeUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, load, sh := c.admin(), c.startLoad(), newShell(t, filepath.Join(t.TempDir(), "a1.toml"))
+	enroll := func() { admin.run(ok, "enroll", "a1", "--write", "a1/", "--out", sh.profile) }
+	enroll()
+	stolen := must(ledgerlock.ParseProfile(read(sh.profile)))
+	var open []*ledgerlock.Client
+	for _, address := range stolen.Addresses {
+		open = append(open, newClient(t, &ledgerlock.Profile{Credentials: stolen.Credentials, Addresses: []string{address}}))
+		must(open[len(open)-1].Put(patient(t), "a1/config", nil))
+	}
+	shutOut := func() {
+		t.Helper()
+		for _, client := range open {
+			if head, err := client.Head(patient(t), "a1/config"); !errors.Is(err, ledgerlock.ErrDenied) {
+				t.Fatalf("a revoked client got %v, %v", head, err)
+			}
+		}
+		load.progress()
+	}
+	saved := must(c.SaveData("node-2"))
+	var list strings.Builder
+	for i := range 5000 {
+		fmt.Fprintf(&list, "a%d\r\n", i)
+	}
+	admin.with(list.String()).run(ok, "revoke", "--list", "-").says("Revoked 5000 clients")
+	shutOut()
+	sh.with("x").run(failed, "commit", "a1/config", "-").says(`client "a1" has been revoked`)
+	sh.run(failed, "revoke", "a2").says("may not administer")
+	admin.run(ok, "revocations").says("  a4999\n")
+
+	check(t, c.Kill("node-2"))
+	check(t, c.RestoreData("node-2", saved))
+	c.each([]string{"node-2", "node-3"}, c.restart)
+	shutOut()
+
+	admin.renew("90d", sh.profile)
+	sh.run(failed, "get", "a1/config").says("has been revoked")
+	enroll()
+	sh.with("x").run(ok, "commit", "a1/config", "-", "--expect", "3")
+	shutOut()
+	admin.run(ok, "revoke", "a1")
+	sh.run(failed, "get", "a1/config").says("has been revoked")
+	load.finish(0)
+}
+
+func TestOldRequestDoesNotUndoARevocation(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, dir := c.admin(), t.TempDir()
+	request := file(t, []byte(admin.run(ok, "request", "a1", "--key-file", filepath.Join(dir, "key.pem")).stdout.String()))
+	enroll := []string{"enroll", "a1", "--request", request, "--write", "a1/", "--out", filepath.Join(dir, "a1.toml")}
+	admin.run(ok, "revoke", "a1")
+	admin.run(failed, enroll...).says("has been revoked", "--readmit")
+	admin.run(ok, append(enroll, "--offline")...)
+	newShell(t, filepath.Join(dir, "a1.toml")).run(failed, "get", "a1/config").says("has been revoked")
+	c.requested("a1", "--readmit").with("x").run(ok, "commit", "a1/config", "-")
+}

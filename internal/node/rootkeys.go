@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/store"
+)
+
+// rooting is which root keys a replica needs. A restart replays its log from its last checkpoint,
+// so it needs an old key until a checkpoint has passed the last entry that did.
+type rooting struct {
+	store    *store.Store
+	needs    []string // as of the last entry applied
+	revision uint64   // the last change of the root key that it has completed,
+	index    uint64   // and the entry at which it did
+}
+
+// noteRoots follows an entry that may have changed the keys. A replica that lacks a root key halts here.
+func (m *machine) noteRoots(index uint64) error {
+	r := rooting{store: m.store}
+	keyring := m.group.control.Load().GetKeyring()
+	if m.ledger != nil {
+		keyring, r.needs = m.ledger.Installed(), m.ledger.Roots()
+	} else if keyring != nil {
+		r.needs = []string{control.Root(keyring)}
+	}
+	r.revision, r.index = keyring.GetRootRevision(), index
+	if old := m.rooting.Load(); old != nil && index != 0 && old.revision == r.revision {
+		r.index = old.index
+	}
+	m.rooting.Store(&r)
+	if err := m.node.RootKeys.Current().Require(r.needs...); err != nil {
+		return fmt.Errorf("none of this node's root keys unwraps its keys: %w", err)
+	}
+	return nil
+}
+
+func (n *node) describeRoots(status *pb.NodeIdentity) {
+	for _, root := range n.RootKeys.Saved() {
+		status.RootKeys = append(status.RootKeys, root.ID())
+	}
+	status.RootRevision = math.MaxUint64
+	for _, g := range n.groups() {
+		if !g.hosted() {
+			continue
+		}
+		r := g.rooting.Load()
+		if r == nil || r.store.Stored().Index < r.index {
+			status.RootRevision = 0
+		}
+		if r == nil {
+			continue
+		}
+		status.RootRevision = min(status.RootRevision, r.revision)
+		for _, id := range r.needs {
+			if !slices.Contains(status.RootKeys, id) && !slices.Contains(status.MissingRootKeys, id) {
+				status.MissingRootKeys = append(status.MissingRootKeys, id)
+			}
+		}
+	}
+}
+
+func describeKeyring(state *pb.ControlState) *pb.KeyringStatus {
+	k := state.GetKeyring()
+	if k == nil {
+		return nil
+	}
+	return &pb.KeyringStatus{Revision: k.Revision, InstalledRevision: state.InstalledRevision, Root: control.Root(k), RootRevision: k.RootRevision}
+}
+
+// useRoot has the control group change the root key. The admin has checked that every node has it.
+func (n *node) useRoot(c *call, use *pb.UseRoot) {
+	finish := func(reply *pb.Reply) {
+		c.answer(&pb.Reply{Status: reply.Status, Detail: reply.Detail, RetryAfterMs: reply.RetryAfterMs})
+	}
+	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
+		keyring := reply.Control.GetKeyring()
+		if keyring == nil || keyring.Revision != use.GetRevision() {
+			finish(reply)
+		} else if change, err := control.RootChange(keyring, n.RootKeys.Current(), use.GetRoot()); err != nil {
+			c.fail(pb.Reply_INVALID, "%v", err)
+		} else {
+			n.ask(control.Request(change), finish)
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package scenario
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
+)
+
+var oldRoot, newRoot = seal.RootKey{1}, seal.RootKey{2}
+
+func (c *cluster) giveRoots(nodes []*server, roots ...seal.RootKey) {
+	each(nodes, func(s *server) { s.roots = roots; s.losePower() })
+	each(nodes, func(s *server) { must.Equal(c.t, s.joins(), true) })
+}
+
+func (c *cluster) useRoot(root seal.RootKey) (err error) {
+	k, done := c.officer(), false
+	k.process.Go(func() {
+		ctx, cancel := k.process.WithTimeout(time.Minute)
+		defer cancel()
+		err, done = k.UseRootKey(ctx, root.ID()), true
+	})
+	c.RunUntil(time.Hour, func() bool { return done })
+	return err
+}
+
+func TestOldRootKeyCanGoOnceTheChangeHasReturned(t *testing.T) {
+	c := newCluster(t)
+	for version := 1; version <= 3; version++ {
+		c.fill(version, version)
+		c.rotate(false)
+	}
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	must.Do(c.useRoot(newRoot))
+	c.giveRoots(c.nodes, newRoot)
+	c.rotate(false)
+	c.fill(4, 4)
+	c.holds(4)
+
+	c.a.restore(c.empty()) // it gets all that it needs under the new key
+	c.leadsWith(c.a, 4)
+}
+
+func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {
+	c := newCluster(t)
+	c.giveRoots(c.nodes[:2], oldRoot, newRoot)
+	must.Fail(t, c.useRoot(newRoot), "c does not report the root key "+newRoot.ID())
+	k := c.officer()
+	must.Equal(t, get(k, func(ctx context.Context) (*ledgerlock.RootKeyStatus, error) { return k.RootKeys(ctx) }).InUse, oldRoot.ID())
+	c.rotate(false)
+	must.Equal(t, c.c.joins(), true)
+}
+
+func TestNodeWithoutTheNewRootKeyHaltsAndNamesIt(t *testing.T) {
+	c := newCluster(t, withGateway)
+	c.fill(1, 1)
+	c.giveRoots(c.nodes[:4], oldRoot, newRoot)
+	c.nodes[4].roots = seal.RootKeys{newRoot}
+	c.nodes[4].restart()
+	must.Do(c.useRoot(newRoot))
+	for _, s := range []*server{c.b, c.nodes[3]} { // a shard's replica, and the control group's
+		s.roots = seal.RootKeys{oldRoot}
+		s.restart()
+		c.RunFor(patience)
+		must.Fail(t, s.err, "it needs the root key "+newRoot.ID())
+	}
+	c.fill(2, 2)
+	c.giveRoots([]*server{c.b}, newRoot)
+	c.holds(2)
+}

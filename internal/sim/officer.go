@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+)
+
+// guest is one enrolment of a client that is revoked during the storm.
+type guest struct {
+	pki.Identity
+	revoking, revoked bool // an admin has asked for that, and has been told that it is done
+}
+
+// startOfficer, in one run of three, revokes and enrolls clients and changes the root key through the storm.
+func (s *sim) startOfficer() {
+	if !s.Chance(0.33) {
+		return
+	}
+	s.roots = append(s.roots, seal.NewRootKey(), seal.NewRootKey())
+	s.startAsAdmin("officer", func(c *caller) {
+		var last *guest
+		for host.Sleep(c.process.Context(), c.process, s.elections(0.5, 4)) && !s.calm {
+			c.within(s.elections(2, 15), func(ctx context.Context) {
+				switch {
+				case s.Chance(0.3):
+					s.note("root changes asked for", "error", c.library.UseRootKey(ctx, pick(s, s.roots...).ID()))
+				case last == nil || last.revoked:
+					if numbers, err := c.library.Revocations(ctx); err == nil {
+						last = s.startGuest(numbers["guest"])
+					}
+				default:
+					last.revoking = true
+					if last.revoked = c.library.Revoke(ctx, "guest") == nil; last.revoked {
+						s.note("revocations in force")
+					}
+				}
+			})
+		}
+	})
+}
+
+// startGuest starts a client that keeps reading. No call that starts after its revocation may be served,
+// and none may be denied before.
+func (s *sim) startGuest(enrolled uint64) *guest {
+	g := &guest{Identity: pki.Identity{Role: pki.Client, Name: "guest", Read: []string{objectPrefix}, Enrolled: enrolled}}
+	s.NewMachine(fmt.Sprint("guest-", enrolled)).Start(g.Identity, func(p *machine.Process) {
+		for !s.recovered { // each client finds a node of its own
+			c := s.newCaller(p, s.issue(g.Identity), s.NewDisk("guest"))
+			for i := 0; i < 4 && host.Sleep(p.Context(), p, s.elections(0.1, 1.5)); i++ {
+				c.within(s.elections(1, 4), func(ctx context.Context) {
+					revoked := g.revoked
+					switch _, err := c.library.Head(ctx, pick(s, s.names...)); {
+					case revoked && err == nil:
+						s.failf("%s was served after its revocation", p.Machine.Name)
+					case errors.Is(err, ledgerlock.ErrDenied) && !g.revoking:
+						s.failf("%s was denied, and nobody has revoked it: %w", p.Machine.Name, err)
+					case revoked:
+						s.note("calls of revoked clients", "error", err)
+					}
+				})
+			}
+			_ = c.library.Close() // it fails only to write hints
+		}
+	})
+	return g
+}
+
+// giveUpRoots, in some of the officer's runs, ends on one root key. The nodes must then restart, and read
+// every version, without the others.
+func (s *sim) giveUpRoots(c *caller) bool {
+	if len(s.roots) == 1 || !s.Chance(0.25) {
+		return true
+	}
+	root := pick(s, s.roots...)
+	var err error
+	c.within(3*progressBound, func(ctx context.Context) { err = c.library.UseRootKey(ctx, root.ID()) })
+	if err == nil {
+		s.note("root keys given up")
+		s.roots = seal.RootKeys{root}
+		for _, p := range s.programs(pki.Node) {
+			s.kill(p)
+			s.start(p)
+		}
+	}
+	for _, object := range s.names {
+		c.within(2*progressBound, func(ctx context.Context) {
+			for v := ledgerlock.Version(1); err == nil && v <= s.heads[object].Version; v++ {
+				if _, err = c.library.GetVersion(ctx, object, v); errors.Is(err, ledgerlock.ErrDropped) && (s.retention != 0 || s.keepHistory != 0) {
+					err = nil
+				}
+			}
+		})
+	}
+	if err != nil {
+		s.failf("giving up the old root keys: %w", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,103 @@
+package ledgerlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// Revocations maps the names that have ever been revoked to the number of their last revocation.
+// The number is the authority's time in Unix seconds, unless that would not have raised it.
+type Revocations map[string]uint64
+
+// Revocations lists the revoked names, with those that have been enrolled again since. It needs an admin's profile.
+func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
+	m, err := c.changeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return nil, err
+	}
+	all := Revocations{}
+	for _, v := range m.ValuesUnder(pb.RevokedPrefix) {
+		name := strings.TrimPrefix(v.Name, pb.RevokedPrefix)
+		all[name] = m.Revoked(name)
+	}
+	return all, nil
+}
+
+// Revoke shuts out every certificate that has been enrolled under these clients' names. Once it has returned,
+// no shard takes a new request from them, through any node. It decides nothing about the requests that they
+// have made already. After an error it may be in force in part, and can be repeated. It needs an admin's profile.
+func (c *Client) Revoke(ctx context.Context, names ...string) error {
+	m, err := c.changeMap(ctx, new(pb.MapChange))
+	for len(names) > 0 && err == nil {
+		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
+		now, _ := c.pool.Now()
+		change := &pb.MapChange{IfVersion: new(m.Version)}
+		for size := 0; len(change.Values) < len(names) && size < revokeAtOnce; {
+			v := m.Revocation(names[len(change.Values)], now.Unix())
+			change.Values, size = append(change.Values, v), size+v.SizeVT()+4
+		}
+		var after *pb.ClusterMap
+		if after, err = c.changeMap(ctx, change); err == nil {
+			names = names[len(change.Values):]
+		} else if after, _ = c.changeMap(ctx, new(pb.MapChange)); after.GetVersion() > m.Version {
+			err = nil // another change got in first, or the first copy of this one
+		}
+		m = after
+	}
+	if err != nil {
+		return err
+	}
+	var goal *pb.KeyringStatus
+	err = c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
+		if goal == nil {
+			goal = s.Keyring
+		}
+		if goal == nil || s.Keyring.GetInstalledRevision() < goal.Revision {
+			return errors.New("some shard has not committed it")
+		}
+		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool { return n.Problem == "" && n.MapVersion < m.Version }); i >= 0 {
+			return fmt.Errorf("%s has not heard of it", byID(s.Map.Nodes, s.Nodes[i].Id).GetName())
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("the revocation is recorded, and spreads by itself, but %w", err)
+	}
+	return nil
+}
+
+// revokeAtOnce is about the size of one change. Each sends the whole map to every node.
+const revokeAtOnce = 64 << 10
+
+// awaitCluster asks for the cluster's status until lacks has nothing to report.
+func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus) error) (lack error) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		s, err := c.clusterStatus(ctx)
+		if err != nil && lack != nil {
+			return fmt.Errorf("%w: %w", lack, err)
+		} else if err != nil {
+			return err
+		}
+		if lack = lacks(s); lack == nil {
+			return nil
+		}
+		host.Sleep(ctx, c.rt, pause)
+	}
+}
+
+func (c *Client) clusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+	return reply.GetClusterStatus(), err
+}
+
+func (c *Client) changeMap(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
+	return reply.GetControl().GetMap(), err
+}

@@ -1,0 +1,93 @@
+package ledgerlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// RootKeyStatus says which root key the cluster uses. Keys are named by their IDs, which are no secret.
+type RootKeyStatus struct {
+	InUse string `json:"in_use"`
+	// Settled means that no node needs any other key, even to restart.
+	Settled bool           `json:"settled"`
+	Nodes   []NodeRootKeys `json:"nodes"`
+}
+
+// NodeRootKeys are the root keys in one node's folder.
+type NodeRootKeys struct {
+	Name    string   `json:"name"`
+	Keys    []string `json:"keys"`
+	Problem string   `json:"problem,omitempty"` // why it is not settled
+}
+
+var errNoControl = errors.New("the control group does not answer")
+
+// RootKeys describes the root keys. It needs an admin's profile.
+func (c *Client) RootKeys(ctx context.Context) (status *RootKeyStatus, err error) {
+	err = c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
+		if s.Keyring == nil {
+			return errNoControl
+		}
+		status = rootKeyStatus(s)
+		return nil
+	})
+	return status, err
+}
+
+func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
+	status := &RootKeyStatus{InUse: s.Keyring.GetRoot(), Settled: s.Keyring.GetInstalledRevision() >= s.Keyring.GetRootRevision()}
+	for _, info := range s.Map.GetNodes() {
+		n := byID(s.Nodes, info.Id).GetIdentity()
+		node := NodeRootKeys{Name: info.Name, Keys: n.GetRootKeys()}
+		switch {
+		case n == nil:
+			node.Problem = "it does not answer"
+		case len(n.MissingRootKeys) > 0:
+			node.Problem = printable(fmt.Sprintf("its folder lacks the root key %s, so it could not start again", n.MissingRootKeys[0]))
+		case n.RootRevision < s.Keyring.GetRootRevision():
+			node.Problem = "its disk still needs an older root key"
+		}
+		status.Nodes, status.Settled = append(status.Nodes, node), status.Settled && node.Problem == ""
+	}
+	return status
+}
+
+// UseRootKey wraps all the cluster's keys under the root key with an ID, and returns once no node needs any other.
+// It starts only when every node has the key. The cluster then finishes the job by itself, whatever becomes
+// of this call. It needs an admin's profile.
+func (c *Client) UseRootKey(ctx context.Context, id string) error {
+	begun := false
+	err := c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
+		if s.Keyring == nil {
+			return errNoControl
+		}
+		status := rootKeyStatus(s)
+		begun = begun || status.InUse == id
+		for _, n := range status.Nodes {
+			switch {
+			case !begun && !slices.Contains(n.Keys, id):
+				return fmt.Errorf("%s does not report the root key %s", n.Name, id)
+			case begun && n.Problem != "":
+				return fmt.Errorf("%s: %s", n.Name, n.Problem)
+			}
+		}
+		switch {
+		case !begun:
+			_, err := c.administer(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
+			return errors.Join(errors.New("the control group has not confirmed the change"), err)
+		case status.InUse != id:
+			return fmt.Errorf("another admin has changed the root key to %s", status.InUse)
+		case !status.Settled:
+			return errors.New("some shard is still wrapping its keys")
+		}
+		return nil
+	})
+	if err != nil && begun {
+		return fmt.Errorf("the change has begun, and the older root keys must stay: %w", err)
+	}
+	return err
+}
