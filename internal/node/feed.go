@@ -187,7 +187,7 @@ func (f *feed) await(s *subscription) {
 func (f *feed) fetch(k *cohort) {
 	n := f.node
 	f.fetching++
-	f.ask(k.read(), func(reply *pb.Reply) {
+	f.ask(n.forWatchers(k.read()), func(reply *pb.Reply) {
 		if f.fetching--; k.feed != f {
 			return
 		}

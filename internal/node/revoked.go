@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -24,13 +25,23 @@ func (c *client) vouch(call *call) bool {
 	m := c.node.Map()
 	if c.checked != m.Version+1 {
 		if revoked(m, &c.who) {
-			call.fail(pb.Reply_DENIED, "%s has been revoked", c.who)
+			call.answer(c.denial())
 			return false
 		}
 		c.checked = m.Version + 1
 	}
 	call.request.Checked = c.checked
 	return true
+}
+
+func (c *client) denial() *pb.Reply {
+	return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been revoked", c.who)}
+}
+
+// forWatchers vouches for a read that this node makes for its watchers. It checks each when it passes the answer on.
+func (n *node) forWatchers(read *pb.Request) *pb.Request {
+	read.Checked = n.Map().Version + 1
+	return read
 }
 
 // unvouched answers a client's call that a revocation may concern.

@@ -165,7 +165,9 @@ func (k *cohort) news(read *pb.Reply) *pb.Reply {
 func tell(watchers []*watcher, news *pb.Reply) {
 	for _, w := range watchers {
 		reply := &pb.Reply{Status: news.Status, Detail: news.Detail, RetryAfterMs: news.RetryAfterMs}
-		if w.client.backlog() < maxUnread {
+		if revoked(w.client.node.Map(), &w.client.who) {
+			reply = w.client.denial()
+		} else if w.client.backlog() < maxUnread {
 			reply.Proofs, reply.Contents = news.Proofs, news.Contents
 		}
 		w.client.answer(&call{request: &pb.Request{Tag: w.tag}}, reply)

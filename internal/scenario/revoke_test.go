@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -60,6 +61,7 @@ func TestNodeWithAnOldMapServesNoRevokedClient(t *testing.T) {
 		t.Run(past, func(t *testing.T) {
 			c := newCluster(t, withGateway)
 			e := c.nodes[4]
+			c.fill(1, 1)
 			before := e.save()
 			if past != "restored" {
 				e.kill()
@@ -69,7 +71,10 @@ func TestNodeWithAnOldMapServesNoRevokedClient(t *testing.T) {
 			e.restore(before)
 			c.RunFor(patience)
 			must.Equal(t, c.send(adminID, e, readRequest()).wait().Status, pb.Reply_OK) // it does reach the shard
-			for _, request := range []*pb.Request{readRequest(), resolveRequest(c.newID()), {Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}} {
+			for _, request := range []*pb.Request{
+				readRequest(), resolveRequest(c.newID()), {Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}},
+				{Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}}, {Call: &pb.Request_List{List: &pb.List{Prefix: []byte(object), Last: math.MaxUint64}}},
+			} {
 				request.Checked = 1 << 40 // no client can vouch for itself
 				reply := c.send(applianceID, e, request).wait()
 				must.Equal(t, reply.Status, pb.Reply_BUSY)
@@ -137,6 +142,16 @@ func TestRevocationClosesIdleConnections(t *testing.T) {
 	c.RunFor(moment)
 	must.Equal(t, connections() < before, true)
 	c.ends(other.put("v3"), "v3")
+}
+
+func TestRevocationEndsAWatch(t *testing.T) {
+	c := newCluster(t)
+	w := c.newClient().watch(ledgerlock.Head{})
+	c.RunFor(moment)
+	must.Get(c.officer().revoke(applianceID.Name).wait())
+	c.ends(c.newClientOn(c.enrolledAgain(), c.NewDisk("state")).put("v1"), "v1")
+	w.endsWith(ledgerlock.ErrDenied)
+	must.Equal(t, w.story(), "")
 }
 
 func TestLateCopyOfARevocationUndoesNoLaterOne(t *testing.T) {
