@@ -86,32 +86,6 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	return status
 }
 
-// askStatus asks a node about itself, on a connection of its own.
-func (p *peer) askStatus(patience time.Duration) *pb.Reply {
-	n := p.node
-	if p.Id == n.ID {
-		return &pb.Reply{NodeStatus: n.status()}
-	}
-	conn, release, err := p.dial(pb.Hello_REQUESTS)
-	if err != nil {
-		return &pb.Reply{Detail: err.Error()}
-	}
-	answered := n.Runtime.NewSignal()
-	defer answered.Notify()
-	n.Runtime.Go(func() {
-		answered.Wait(n.ctx, patience)
-		release()
-	})
-	conn.Send(&pb.Request{Tag: 1, Call: &pb.Request_NodeStatus{NodeStatus: new(pb.NodeStatusCall)}})
-	reply := new(pb.Reply)
-	if _, err := conn.ReceiveHello(); err != nil || conn.Receive(reply, maxStatus) != nil {
-		return new(pb.Reply)
-	}
-	return reply
-}
-
-const maxStatus = 1 << 20
-
 // rotateKeys has the control group move on from the generation that the admin saw.
 func (n *node) rotateKeys(c *call, rotate *pb.RotateKeys) {
 	ask := func(call *pb.ControlCall, done func(*pb.Reply)) {

@@ -29,6 +29,7 @@ type peer struct {
 	answered  time.Duration   // last, on either link; 0 if never
 
 	tended
+	inquiry inquiry
 }
 
 // link is one connection to a peer.
@@ -99,6 +100,7 @@ func (p *peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*wire.Con
 
 // dismiss ends the links to and from a node that has been removed.
 func (p *peer) dismiss() {
+	p.inquiry.keep(nil)
 	p.mu.Lock()
 	for _, l := range []*link{&p.raft, &p.requests} {
 		if l.conn != nil {

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+const maxStatus = 1 << 20
+
+// inquiry keeps the connection on which a peer was last asked for its status. Without it each status
+// would cost the asking node a handshake with every other, and admins' commands ask many times a second.
+type inquiry struct{ idle atomic.Pointer[statusLink] }
+
+type statusLink struct {
+	conn    *wire.Conn
+	release func()
+	greeted bool
+}
+
+// keep replaces the idle connection. It may be nil.
+func (i *inquiry) keep(l *statusLink) {
+	if old := i.idle.Swap(l); old != nil {
+		old.release()
+	}
+}
+
+// askStatus asks a node about itself, on a connection that no request holds up.
+func (p *peer) askStatus(patience time.Duration) *pb.Reply {
+	n := p.node
+	if p.Id == n.ID {
+		return &pb.Reply{NodeStatus: n.status()}
+	}
+	if l := p.inquiry.idle.Swap(nil); l != nil {
+		// It may have died since, which says nothing about the peer.
+		if reply := p.askOn(l, patience/2); reply.NodeStatus != nil {
+			return reply
+		}
+	}
+	conn, release, err := p.dial(pb.Hello_REQUESTS)
+	if err != nil {
+		return &pb.Reply{Detail: err.Error()}
+	}
+	return p.askOn(&statusLink{conn: conn, release: release}, patience)
+}
+
+// askOn keeps the connection if it brings an answer.
+func (p *peer) askOn(l *statusLink, patience time.Duration) *pb.Reply {
+	_, stop := wire.Watch(p.node.ctx, p.node.Runtime, l.conn, patience)
+	defer stop()
+	l.conn.Send(&pb.Request{Tag: 1, Call: &pb.Request_NodeStatus{NodeStatus: new(pb.NodeStatusCall)}})
+	var err error
+	if !l.greeted {
+		_, err = l.conn.ReceiveHello()
+	}
+	reply := new(pb.Reply)
+	if err != nil || l.conn.Receive(reply, maxStatus) != nil {
+		l.release()
+		return new(pb.Reply)
+	}
+	l.greeted = true
+	p.inquiry.keep(l)
+	return reply
+}
