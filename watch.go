@@ -154,7 +154,7 @@ func (w *watch) next(ctx context.Context) error {
 	if w.rt.Elapsed()-start > 4*contactTimeout {
 		w.failures = 0
 	}
-	switch {
+	switch w.view = w.known.get(); { // other calls may have learned more meanwhile
 	case err != nil:
 		return outage{err}
 	case reply.Status == pb.Reply_UNAVAILABLE || reply.Status == pb.Reply_BUSY:

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -56,6 +57,22 @@ func (all crowds) stop() {
 	for _, c := range all {
 		_ = c.Kill()
 	}
+}
+
+func (all crowds) stall() {
+	for _, c := range all {
+		if *stall > 0 && c.Signal(unix.SIGSTOP) == nil {
+			time.AfterFunc(*stall, func() { _ = c.Signal(unix.SIGCONT) })
+		}
+	}
+}
+
+// narrow keeps the kernel from taking a whole reply off the node's hands, as it would on loopback.
+func narrow(_, _ string, socket syscall.RawConn) (err error) {
+	failure := socket.Control(func(fd uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1400), unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<10))
+	})
+	return errors.Join(failure, err)
 }
 
 func (all crowds) await(version int) (total report, err error) {
@@ -138,7 +155,11 @@ func (t *tally) count(version ledgerlock.Version) int {
 }
 
 func (t *tally) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{KeepAlive: -1}
+	if *stall > 0 {
+		dialer.Control = narrow
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -35,6 +35,7 @@ var (
 	pause      = flag.Duration("pause", time.Second, "after each round has reached everyone")
 	rate       = flag.Int("rate", 5000, "commits a second, within a round")
 	idle       = flag.Duration("idle", 0, "first measure the cost of doing nothing, for so long")
+	stall      = flag.Duration("stall", 0, "give the watchers the buffers of a slow link, and stop them for so long in each round")
 	heartbeat  = flag.Duration("heartbeat", ledgerlock.DefaultHeartbeat, "the watchers'")
 )
 
@@ -92,6 +93,7 @@ func measure(ctx context.Context) error {
 	var latencies, slowest []time.Duration
 	for round := range *rounds {
 		time.Sleep(*pause)
+		all.stall()
 		if err := commitToAll(ctx, admin); err != nil {
 			return err
 		}

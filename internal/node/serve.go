@@ -211,13 +211,18 @@ func (c *client) answer(call *call, reply *pb.Reply) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, p := range reply.Proofs {
+	c.introduce(reply, reply.Proofs)
+	c.conn.Send(reply)
+}
+
+// introduce adds the certificates that proofs need, and that the connection has not carried. The caller holds the lock.
+func (c *client) introduce(reply *pb.Reply, proofs []*pb.Proof) {
+	for _, p := range proofs {
 		if !slices.Contains(c.signers, p.Signer) {
 			c.signers = append(c.signers, p.Signer)
-			reply.Certificates = append(reply.Certificates, n.gate.Verifier.Certificate(p.Signer))
+			reply.Certificates = append(reply.Certificates, c.node.gate.Verifier.Certificate(p.Signer))
 		}
 	}
-	c.conn.Send(reply)
 }
 
 func (n *node) noteGeneration(generation uint64) {

@@ -163,13 +163,20 @@ func (k *cohort) news(read *pb.Reply) *pb.Reply {
 // tell sends watchers one reply. A connection that is behind with its reading gets none of the news,
 // and must come for it.
 func tell(watchers []*watcher, news *pb.Reply) {
+	encoded, _ := news.MarshalVT() // it has no field that can fail
 	for _, w := range watchers {
-		reply := &pb.Reply{Status: news.Status, Detail: news.Detail, RetryAfterMs: news.RetryAfterMs}
-		if revoked(w.client.node.Map(), &w.client.who) {
-			reply = w.client.denial()
-		} else if w.client.backlog() < maxUnread {
-			reply.Proofs, reply.Contents = news.Proofs, news.Contents
+		switch c, reply := w.client, (&pb.Reply{Tag: w.tag}); {
+		case revoked(c.node.Map(), &c.who):
+			reply = c.denial()
+			reply.Tag = w.tag
+			c.conn.Send(reply)
+		case c.backlog() > maxUnread && len(news.Proofs) > 0:
+			c.conn.Send(reply)
+		default:
+			c.mu.Lock()
+			c.introduce(reply, news.Proofs)
+			c.conn.SendShared(reply, encoded)
+			c.mu.Unlock()
 		}
-		w.client.answer(&call{request: &pb.Request{Tag: w.tag}}, reply)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -80,12 +81,19 @@ func (s *sim) tap(out *machine.Pipe) {
 	})
 }
 
-// frames passes on each frame that is written to a pipe. A write always holds whole frames.
+// frames passes on each frame that is written to a pipe.
 func (s *sim) frames(pipe *machine.Pipe, hello func(*pb.Hello), each func([]byte)) {
-	greeted := false
+	greeted, partial := false, []byte(nil)
 	pipe.OnWrite = func(b []byte) {
+		if partial != nil {
+			b, partial = append(partial, b...), nil
+		}
 		for len(b) > 0 && !s.blind {
 			end := 4 + binary.BigEndian.Uint32(b)
+			if int(end) > len(b) { // its tail is shared, and comes in pieces
+				partial = slices.Grow(slices.Clip(b), int(end)-len(b))
+				break
+			}
 			if frame := b[4:end:end]; greeted {
 				each(frame)
 			} else {

@@ -63,6 +63,7 @@ type Conn struct {
 
 	mu       sync.Mutex
 	queued   *[]byte       // nil if nothing waits
+	tails    tails         // of queued
 	inFlight int           // bytes in the write that is under way
 	gap      time.Duration // that the last message allows
 	writing  bool          // a task is running flush
@@ -85,7 +86,9 @@ func (c *Conn) Peer() pki.Identity { return c.stream.Peer() }
 func (c *Conn) Send(m Outgoing) { c.SendAfter(m, 0) }
 
 // SendAfter is Send for a message that can wait for others to share its write, until the last write is this old.
-func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
+func (c *Conn) SendAfter(m Outgoing, gap time.Duration) { c.send(m, nil, gap) }
+
+func (c *Conn) send(m Outgoing, shared []byte, gap time.Duration) {
 	size := m.SizeVT()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,16 +98,18 @@ func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	if c.queued == nil {
 		c.queued = getBuffer()
 	}
-	if len(*c.queued) > maxBacklog {
+	if len(*c.queued)+c.tails.size > maxBacklog {
 		c.closeLocked(errBacklog)
 		return
 	}
-	b := binary.BigEndian.AppendUint32(slices.Grow(*c.queued, 4+size), uint32(size))
+	b := binary.BigEndian.AppendUint32(slices.Grow(*c.queued, 4+size), uint32(size+len(shared)))
 	if _, err := m.MarshalToSizedBufferVT(b[len(b) : len(b)+size]); err != nil {
 		c.closeLocked(err)
 		return
 	}
-	*c.queued = b[:len(b)+size]
+	if *c.queued = b[:len(b)+size]; shared != nil {
+		c.splice(shared)
+	}
 	if c.gap = gap; !c.writing {
 		c.writing = true
 		c.rt.Go(c.flush)
@@ -116,8 +121,8 @@ func (c *Conn) flush() {
 		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
 	}
 	c.gather()
-	for batch := c.nextBatch(); batch != nil; batch = c.nextBatch() {
-		if _, err := c.stream.Write(*batch); err != nil {
+	for batch, tails := c.nextBatch(); batch != nil; batch, tails = c.nextBatch() {
+		if err := c.write(*batch, tails); err != nil {
 			c.CloseWith(err)
 		}
 		putBuffer(batch)
@@ -139,17 +144,17 @@ func (c *Conn) gather() {
 	c.wroteAt = c.rt.Elapsed()
 }
 
-func (c *Conn) nextBatch() (batch *[]byte) {
+func (c *Conn) nextBatch() (batch *[]byte, shared []tail) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch, c.queued, c.inFlight = c.queued, nil, 0
 	if c.writing = batch != nil; c.writing {
-		c.inFlight = len(*batch)
+		c.inFlight, shared, c.tails = len(*batch)+c.tails.size, c.tails.list, tails{}
 	}
 	if c.drained != nil {
 		c.drained.Notify()
 	}
-	return batch
+	return batch, shared
 }
 
 // Backlog is the number of bytes that wait to be sent.
@@ -159,7 +164,7 @@ func (c *Conn) Backlog() int {
 	if c.queued == nil {
 		return c.inFlight
 	}
-	return c.inFlight + len(*c.queued)
+	return c.inFlight + len(*c.queued) + c.tails.size
 }
 
 // Drain waits until the backlog is at most limit. One task at a time may call it.
