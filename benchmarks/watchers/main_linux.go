@@ -36,6 +36,8 @@ var (
 	rate       = flag.Int("rate", 5000, "commits a second, within a round")
 	idle       = flag.Duration("idle", 0, "first measure the cost of doing nothing, for so long")
 	stall      = flag.Duration("stall", 0, "give the watchers the buffers of a slow link, and stop them for so long in each round")
+	burst      = flag.Int("burst", 1, "commits to each object in a round, one after another")
+	kill       = flag.Bool("kill", false, "kill a node just before the first round")
 	heartbeat  = flag.Duration("heartbeat", ledgerlock.DefaultHeartbeat, "the watchers'")
 )
 
@@ -58,6 +60,9 @@ func main() {
 func objectName(i int) string { return fmt.Sprintf("site/%06d/config", i) }
 
 func measure(ctx context.Context) error {
+	if min(*watchers, *objects, *burst, *rate) < 1 {
+		return errors.New("-watchers, -objects, -burst and -rate are at least 1")
+	}
 	processes := (*watchers + perProcess - 1) / perProcess
 	cluster, err := local.Start(ctx, local.Options{Binary: *binaryPath, Nodes: max(3, processes)})
 	if err != nil {
@@ -90,25 +95,39 @@ func measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := timeRounds(ctx, cluster, admin, all); err != nil {
+		return err
+	}
+	for _, name := range cluster.Nodes() {
+		if cluster.Running(name) {
+			fmt.Printf("%s: peak resident memory %d MiB\n", name, peakMemory(cluster.Process(name).PID())>>20)
+		}
+	}
+	return nil
+}
+
+func timeRounds(ctx context.Context, cluster *local.Cluster, admin *ledgerlock.Client, all crowds) (err error) {
 	var latencies, slowest []time.Duration
 	for round := range *rounds {
-		time.Sleep(*pause)
+		if time.Sleep(*pause); *kill && round == 0 {
+			err = cluster.Kill("node-1")
+		}
 		all.stall()
-		if err := commitToAll(ctx, admin); err != nil {
+		for range *burst {
+			err = cmp.Or(err, commitToAll(ctx, admin))
+		}
+		if err != nil {
 			return err
 		}
-		r, err := all.await(round + 2)
+		r, err := all.await(1 + (round+1)**burst)
 		if err != nil {
 			return err
 		}
 		latencies, slowest = append(latencies, r.Latencies...), append(slowest, slices.Max(r.Latencies))
 	}
-	if *rounds > 0 {
+	if len(latencies) > 0 {
 		fmt.Printf("%d deliveries of %d bytes: p50 %s, p99 %s\n", len(latencies), *size, quantile(latencies, 0.5), quantile(latencies, 0.99))
 		fmt.Printf("the last watcher of a round: median %s, worst %s\n", quantile(slowest, 0.5), quantile(slowest, 1))
-	}
-	for _, name := range cluster.Nodes() {
-		fmt.Printf("%s: peak resident memory %d MiB\n", name, peakMemory(cluster.Process(name).PID())>>20)
 	}
 	return nil
 }

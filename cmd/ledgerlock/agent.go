@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,8 +65,6 @@ func (c *conversation) runAgent(config agent.Config) error {
 		// A full log must not stop the configuration.
 		_ = c.print(c.cmd, v, fmt.Sprintf("%s holds version %d, ID %s", quote(v.File), v.Version, v.ID))
 	}
-	// An appliance has more time than memory. Each processor would keep its own buffers and heap.
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(25)
+	agent.SaveMemory()
 	return cmp.Or(agent.Run(c.ctx, config), context.Cause(c.ctx))
 }
