@@ -69,6 +69,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.machine }} has {{ $value | humanizePercentage }} of its disk left, and is running out."
+      - alert: LedgerlockCertificateExpiring
+        expr: ledgerlock_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.machine }} expires in {{ $value | humanizeDuration }}.
       - alert: LedgerlockOpenFiles
         expr: ledgerlock_info * on (job, instance) group_left process_open_fds / on (job, instance) group_left process_max_fds > 0.7
         for: 5m

@@ -19,6 +19,7 @@ tests:
       - {series: 'ledgerlock_key_rotation_time_seconds{machine="node-1"}', values: 0x9 600x9 1200x9}
       - {series: 'ledgerlock_key_generation{machine="node-1"}', values: 1x9 2x9 3x9}
       - {series: 'ledgerlock_key_retired_below{machine="node-1"}', values: 1x10 2x8 3x9}
+      - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 3000000x27}
       - {series: 'ledgerlock_disk_size_bytes{machine="node-1"}', values: 1000x27}
       - {series: 'ledgerlock_disk_free_bytes{machine="node-1"}', values: 900-5x27}
       - {series: 'ledgerlock_commit_duration_seconds_bucket{le="0.05"}', values: 0+995x27}
@@ -102,3 +103,13 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockOpenFiles", machine="full"}'}
           - {value: 1, labels: '{alertname="LedgerlockSlowCommits"}'}
           - {value: 1, labels: '{alertname="LedgerlockOverloaded"}'}
+
+  - name: neglect
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 2000000x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockCertificateExpiring", machine="node-1"}'}
