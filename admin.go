@@ -44,6 +44,10 @@ type NodeStatus struct {
 	DiskBytes     uint64          `json:"disk_bytes"` // of the file system that holds its data directory
 	DiskFreeBytes uint64          `json:"disk_free_bytes"`
 	Latency       []LatencyBucket `json:"latency,omitempty"` // of its clients' commits, since it started
+
+	// Of its connected clients and admins, the one whose certificate expires first.
+	ExpiringClient string    `json:"expiring_client,omitempty"`
+	ClientExpires  time.Time `json:"client_expires_at,omitzero"`
 }
 
 // LatencyBucket counts the commits that took longer than the bucket before allows, and at most UpTo.
@@ -129,6 +133,9 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Release: printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
 	}
+	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
+		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()
+	}
 	for _, b := range f.GetCommit().GetBuckets() {
 		s.Latency = append(s.Latency, LatencyBucket{time.Duration(b.UpToUs) * time.Microsecond, b.Count})
 	}
@@ -168,6 +175,9 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 				replica = ReplicaStatus{
 					Node: replica.Node, Joined: r.Joined, Problem: printable(r.Problem),
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(),
+				}
+				if r.Leader && r.Figures.GetOverdue() && s.Problem == "" {
+					s.Problem = "it refuses commits: its key is long overdue, and it has not heard from the control group"
 				}
 			}
 		}

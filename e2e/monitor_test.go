@@ -140,13 +140,24 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 			t.Errorf("%s has timed no sync", name)
 		}
 	}
+	expiring := filepath.Join(t.TempDir(), "expiring.toml")
+	sh.run(ok, "enroll", "expiring", "--read", "", "--valid-for", "2d", "--out", expiring)
+	must(newClient(t, must(ledgerlock.LoadProfile(expiring))).Head(patient(t), last.Object))
+	sh.run(ok, "status").says(`The certificate of "expiring", which is connected, expires`)
 	sh.run(ok, "keys", "rotate")
 	c.reaches(3*2, "key_retired_below")
 	c.reaches(6*2, "replica_key_generation")
 
 	// The manual lists exactly these metrics, and the alert rules use no others.
-	_, node := c.get("node-1", "/metrics")
-	_, anchor := c.get("anchor-1", "/metrics")
+	must(c.client().Status(patient(t))) // it stays connected
+	var all string
+	for _, name := range c.Machines() {
+		_, body := c.get(name, "/metrics")
+		for _, problem := range must(promlint.New(strings.NewReader(body)).Lint()) {
+			t.Error(problem)
+		}
+		all += body
+	}
 	names := func(pattern, text string) (found []string) {
 		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
 			found = append(found, match[1])
@@ -154,7 +165,7 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 		slices.Sort(found)
 		return slices.Compact(found)
 	}
-	served := names(`# TYPE ledgerlock_(\w+)`, node+anchor)
+	served := names(`# TYPE ledgerlock_(\w+)`, all)
 	if listed := names("(?m)^\\| `([a-z_]+)(\\{.*\\})?` \\|", string(must(os.ReadFile("../docs/monitoring.md")))); !slices.Equal(served, listed) {
 		t.Errorf("served: %v\nin docs/monitoring.md: %v", served, listed)
 	}
@@ -166,9 +177,6 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 	}
 	if alerts, sections := names(`alert: (\w+)`, rules), names(`(?m)^### (Ledgerlock\w+)`, string(must(os.ReadFile("../docs/operations.md")))); !slices.Equal(alerts, sections) {
 		t.Errorf("alerts: %v\nin docs/operations.md: %v", alerts, sections)
-	}
-	for _, problem := range must(promlint.New(strings.NewReader(node)).Lint()) {
-		t.Error(problem)
 	}
 }
 

@@ -74,6 +74,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The certificate of {{ $labels.machine }} expires in {{ $value | humanizeDuration }}.
+      - alert: LedgerlockClientCertificateExpiring
+        expr: min by (cluster_id) (ledgerlock_client_certificate_expiry_time_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of a connected client or admin expires in {{ $value | humanizeDuration }}.
+      - alert: LedgerlockRootKeyMissing
+        expr: ledgerlock_missing_root_keys > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.machine }} runs on a root key that has left its folder. Do not restart it."
+      - alert: LedgerlockKeyringLate
+        expr: max by (cluster_id) (ledgerlock_keyring_installed_revision) < max by (cluster_id) (ledgerlock_keyring_revision offset 1m)
+        for: 4m
+        labels: {severity: warning}
+        annotations:
+          summary: A revocation, or a change of the root key, has not reached some shard.
+      - alert: LedgerlockDiskCorrupting
+        expr: sum by (cluster_id, machine) (ledgerlock_replica_mended_total) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.machine }} has damaged contents, which its peers have mended. Versions: {{ $value }}."
+      - alert: LedgerlockContentsDamaged
+        expr: sum by (cluster_id, machine) (ledgerlock_replica_damaged_versions) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} has damaged contents that no peer could supply. Versions: {{ $value }}."
+      - alert: LedgerlockCollectionLagging
+        expr: count by (cluster_id) (ledgerlock_replica_retention_lag_seconds > ledgerlock_replica_history_retention_seconds and ledgerlock_replica_leader == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some shards keep over twice the history that the retention asks for: {{ $value }}."
       - alert: LedgerlockOpenFiles
         expr: ledgerlock_info * on (job, instance) group_left process_open_fds / on (job, instance) group_left process_max_fds > 0.7
         for: 5m

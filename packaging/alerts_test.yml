@@ -20,6 +20,14 @@ tests:
       - {series: 'ledgerlock_key_generation{machine="node-1"}', values: 1x9 2x9 3x9}
       - {series: 'ledgerlock_key_retired_below{machine="node-1"}', values: 1x10 2x8 3x9}
       - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 3000000x27}
+      - {series: 'ledgerlock_client_certificate_expiry_time_seconds{machine="node-1"}', values: 3000000x27}
+      - {series: 'ledgerlock_missing_root_keys{machine="node-1"}', values: 0x27}
+      - {series: 'ledgerlock_keyring_revision{machine="node-1"}', values: 1+1x27}
+      - {series: 'ledgerlock_keyring_installed_revision{machine="node-1"}', values: 0+1x27}
+      - {series: 'ledgerlock_replica_mended_total{machine="node-1", shard="1"}', values: 0x27}
+      - {series: 'ledgerlock_replica_damaged_versions{machine="node-1", shard="1"}', values: 0x27}
+      - {series: 'ledgerlock_replica_retention_lag_seconds{machine="node-2", shard="1"}', values: 0x27}
+      - {series: 'ledgerlock_replica_history_retention_seconds{machine="node-2", shard="1"}', values: 0x27}
       - {series: 'ledgerlock_disk_size_bytes{machine="node-1"}', values: 1000x27}
       - {series: 'ledgerlock_disk_free_bytes{machine="node-1"}', values: 900-5x27}
       - {series: 'ledgerlock_commit_duration_seconds_bucket{le="0.05"}', values: 0+995x27}
@@ -108,8 +116,23 @@ tests:
     interval: 1m
     input_series:
       - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 2000000x20}
+      - {series: 'ledgerlock_client_certificate_expiry_time_seconds{machine="node-1"}', values: 2000000x20}
+      - {series: 'ledgerlock_missing_root_keys{machine="node-1"}', values: 1x20}
+      - {series: 'ledgerlock_keyring_revision{machine="node-1"}', values: 2x20}
+      - {series: 'ledgerlock_keyring_installed_revision{machine="node-1"}', values: 1x20}
+      - {series: 'ledgerlock_replica_mended_total{machine="node-1", shard="1"}', values: 3x20}
+      - {series: 'ledgerlock_replica_damaged_versions{machine="node-1", shard="1"}', values: 1x20}
+      - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 1x20}
+      - {series: 'ledgerlock_replica_retention_lag_seconds{machine="node-1", shard="1"}', values: 7200x20}
+      - {series: 'ledgerlock_replica_history_retention_seconds{machine="node-1", shard="1"}', values: 3600x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 20m
         exp_samples:
           - {value: 1, labels: '{alertname="LedgerlockCertificateExpiring", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockClientCertificateExpiring"}'}
+          - {value: 1, labels: '{alertname="LedgerlockRootKeyMissing", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockKeyringLate"}'}
+          - {value: 1, labels: '{alertname="LedgerlockDiskCorrupting", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockContentsDamaged", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockCollectionLagging"}'}

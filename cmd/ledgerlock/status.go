@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -71,11 +72,24 @@ func describeStatus(s *ledgerlock.Status) string {
 		if shard.KeyGeneration > 0 {
 			generation = fmt.Sprint(shard.KeyGeneration)
 		}
-		shards.row(local.ShardName(shard), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving))
+		shards.row(local.ShardName(shard), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
+	text += describeExpiries(s.Nodes)
 	if problems := local.Problems(s); len(problems) > 0 {
 		text += "\n\nProblems:\n  " + strings.Join(problems, "\n  ")
+	}
+	return text
+}
+
+// describeExpiries names the clients that the alert on expiring certificates can't.
+func describeExpiries(nodes []ledgerlock.NodeStatus) (text string) {
+	const soon = 30 * 24 * time.Hour
+	for _, n := range nodes {
+		line := fmt.Sprintf("\nThe certificate of %q, which is connected, expires at %s.", n.ExpiringClient, n.ClientExpires.Format(time.RFC3339))
+		if n.ExpiringClient != "" && time.Until(n.ClientExpires) < soon && !strings.Contains(text, line) {
+			text += line
+		}
 	}
 	return text
 }

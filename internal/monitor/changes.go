@@ -48,7 +48,7 @@ func (m *Machine) LogChanges(ctx context.Context, log *slog.Logger) {
 		if view == nil {
 			continue
 		}
-		found := troubles(view.Status())
+		found := troubles(view.Health())
 		for t, problem := range found {
 			if _, old := known[t]; !old {
 				log.Warn(t.begins, slog.Any(t.key, t.value), "problem", problem)

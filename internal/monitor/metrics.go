@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -52,6 +53,10 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	for _, c := range f.Failures {
 		s.with("status", c.Name).counter("failures_total", "Replies to clients that carried no statement.", c.Count)
 	}
+	s.gauge("missing_root_keys", "Root keys that its next start needs, and would not find in its folder.", float64(len(status.Identity.MissingRootKeys)))
+	if first := status.Identity.ClientExpiresMs; first > 0 {
+		s.gauge("client_certificate_expiry_time_seconds", "When the first certificate of its connected clients and admins ends.", float64(first)/1e3)
+	}
 	for _, a := range status.Anchors {
 		s.with("anchor", a.Name).flag("anchor_usable", "Whether the anchor stores this node's writes.", a.Problem == "")
 	}
@@ -77,6 +82,20 @@ func (s scrape) replica(r *pb.ReplicaStatus) {
 	s.gauge("replica_key_generation", "Its active key generation.", float64(f.GetKeyGeneration()))
 	s.flag("replica_key_overdue", "Whether it would refuse commits, for want of news from the control group.", f.GetOverdue())
 	s.flag("replica_halted", "Whether a client's proof has shown that its shard was rolled back.", f.GetHalted())
+	s.store(r.Store)
+}
+
+func (s scrape) store(m *pb.StoreStatus) {
+	s.gauge("replica_epoch", "Rises with each accepted loss.", float64(m.GetEpoch()))
+	s.counter("replica_scrubs_total", "Times that it has checked all of its store.", m.GetScrubs())
+	s.counter("replica_mended_total", "Versions whose contents were damaged here, and came from a peer.", m.GetMended())
+	s.gauge("replica_damaged_versions", "Versions whose contents are damaged here, and that no peer could supply.", float64(m.GetUnmended()))
+	var history, lag int64
+	if r := m.GetRetention(); r.GetHistoryMs() > 0 {
+		history, lag = r.HistoryMs, time.Now().UnixMilli()-r.ClockMs
+	}
+	s.gauge("replica_history_retention_seconds", "How long verdicts stay. 0 is for ever.", float64(history)/1e3)
+	s.gauge("replica_retention_lag_seconds", "How far the clock of that retention is behind this machine's.", float64(lag)/1e3)
 }
 
 // control gives the facts about the whole cluster. Only the control group's members do, so that their
@@ -90,5 +109,7 @@ func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
 		s.gauge("key_generation", "The active key generation.", float64(f.KeyGeneration))
 		s.gauge("key_retired_below", "Every shard has moved past the generations below this one.", float64(f.RetiredBelow))
 		s.gauge("key_rotation_time_seconds", "When the active generation was made active.", float64(f.RotatedMs)/1e3)
+		s.gauge("keyring_revision", "Rises with each revocation, and each change of the root key.", float64(f.KeyringRevision))
+		s.gauge("keyring_installed_revision", "The newest revision that every shard has.", float64(f.InstalledRevision))
 	}
 }

@@ -13,10 +13,17 @@ import (
 
 // status describes this node.
 func (n *node) status() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID, Connections: uint32(n.clients.Load()), Figures: n.describeFigures()}
+	status := n.health()
+	status.Connections, status.Figures = uint32(n.clients.Load()), n.describeFigures()
 	status.MapVersion = n.log.MapVersion()
 	status.Identity = n.describeIdentity()
 	status.CpuUs, status.MemoryBytes = n.usage()
+	return status
+}
+
+// health is the part of the status that says what is wrong. It is cheap however many clients there are.
+func (n *node) health() *pb.NodeStatus {
+	status := &pb.NodeStatus{Id: n.ID}
 	n.anchors.Describe(status)
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))

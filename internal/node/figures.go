@@ -83,6 +83,7 @@ func (g *group) describeFigures() *pb.ReplicaFigures {
 		m.KeyGeneration, m.Overdue, m.Halted = uint64(l.Generation()), g.overdue(), l.Alarm() != ""
 	} else if state := g.control.Load(); state != nil {
 		m.KeyGeneration, m.RetiredBelow, m.RotatedMs = state.Keyring.GetActive(), state.RetiredBelow, state.RotatedMs
+		m.KeyringRevision, m.InstalledRevision = state.Keyring.GetRevision(), state.InstalledRevision
 	}
 	return m
 }
@@ -101,13 +102,16 @@ type View struct{ node *node }
 // Status describes the node and its replicas.
 func (v View) Status() *pb.NodeStatus { return v.node.status() }
 
+// Health is the part of the status that says what is wrong, for those who ask often.
+func (v View) Health() *pb.NodeStatus { return v.node.health() }
+
 // Map is the cluster's layout.
 func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
 // Ready says why clients are better off at another node, if they are. A stale replica is no such reason:
 // the node forwards what it does not lead, and one refusing shard must not take every node out of service.
 func (v View) Ready() error {
-	if problem := v.Status().Problem; problem != "" {
+	if problem := v.Health().Problem; problem != "" {
 		return errors.New(problem)
 	}
 	if v.node.cutOff() {

@@ -261,10 +261,12 @@ type ReplicaFigures struct {
 	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                  // the shard refuses commits until it hears from the control group
 	Halted        bool                   `protobuf:"varint,5,opt,name=halted,proto3" json:"halted,omitempty"`                                    // evidence has shown that the shard was rolled back
 	// The control group's:
-	RetiredBelow  uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
-	RotatedMs     int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetiredBelow      uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
+	RotatedMs         int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
+	KeyringRevision   uint64 `protobuf:"varint,8,opt,name=keyring_revision,json=keyringRevision,proto3" json:"keyring_revision,omitempty"`
+	InstalledRevision uint64 `protobuf:"varint,9,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaFigures) Reset() {
@@ -342,6 +344,20 @@ func (x *ReplicaFigures) GetRetiredBelow() uint64 {
 func (x *ReplicaFigures) GetRotatedMs() int64 {
 	if x != nil {
 		return x.RotatedMs
+	}
+	return 0
+}
+
+func (x *ReplicaFigures) GetKeyringRevision() uint64 {
+	if x != nil {
+		return x.KeyringRevision
+	}
+	return 0
+}
+
+func (x *ReplicaFigures) GetInstalledRevision() uint64 {
+	if x != nil {
+		return x.InstalledRevision
 	}
 	return 0
 }
@@ -426,7 +442,7 @@ const file_figures_proto_rawDesc = "" +
 	"\brefusals\x18\t \x01(\x04R\brefusals\x12\x18\n" +
 	"\arepeats\x18\n" +
 	" \x01(\x04R\arepeats\x12-\n" +
-	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\"\xdd\x01\n" +
+	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\"\xb7\x02\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +
@@ -435,7 +451,9 @@ const file_figures_proto_rawDesc = "" +
 	"\x06halted\x18\x05 \x01(\bR\x06halted\x12#\n" +
 	"\rretired_below\x18\x06 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
-	"rotated_ms\x18\a \x01(\x03R\trotatedMsB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"rotated_ms\x18\a \x01(\x03R\trotatedMs\x12)\n" +
+	"\x10keyring_revision\x18\b \x01(\x04R\x0fkeyringRevision\x12-\n" +
+	"\x12installed_revision\x18\t \x01(\x04R\x11installedRevisionB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_figures_proto_rawDescOnce sync.Once

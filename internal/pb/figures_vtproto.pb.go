@@ -131,6 +131,8 @@ func (m *ReplicaFigures) CloneVT() *ReplicaFigures {
 	r.Halted = m.Halted
 	r.RetiredBelow = m.RetiredBelow
 	r.RotatedMs = m.RotatedMs
+	r.KeyringRevision = m.KeyringRevision
+	r.InstalledRevision = m.InstalledRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -324,6 +326,12 @@ func (this *ReplicaFigures) EqualVT(that *ReplicaFigures) bool {
 		return false
 	}
 	if this.RotatedMs != that.RotatedMs {
+		return false
+	}
+	if this.KeyringRevision != that.KeyringRevision {
+		return false
+	}
+	if this.InstalledRevision != that.InstalledRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -623,6 +631,16 @@ func (m *ReplicaFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InstalledRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InstalledRevision))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.KeyringRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyringRevision))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RotatedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RotatedMs))
 		i--
@@ -802,6 +820,12 @@ func (m *ReplicaFigures) SizeVT() (n int) {
 	}
 	if m.RotatedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RotatedMs))
+	}
+	if m.KeyringRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyringRevision))
+	}
+	if m.InstalledRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InstalledRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1616,6 +1640,44 @@ func (m *ReplicaFigures) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RotatedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyringRevision", wireType)
+			}
+			m.KeyringRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyringRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstalledRevision", wireType)
+			}
+			m.InstalledRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InstalledRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2459,6 +2521,44 @@ func (m *ReplicaFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RotatedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyringRevision", wireType)
+			}
+			m.KeyringRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyringRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstalledRevision", wireType)
+			}
+			m.InstalledRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InstalledRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
