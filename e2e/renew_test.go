@@ -95,8 +95,12 @@ func TestExpiredClientsAndAdminsGetBackIn(t *testing.T) {
 	admin.renew("90d", admin.profile)
 	admin.run(ok, "status")
 
-	sent := file(t, snapshot) // the admin has no key beside it
+	sent := file(t, append(snapshot, "# rack 7\n"...)) // the admin has no key beside it
+	check(t, os.Chmod(sent, 0o640))
 	admin.renew("90d", sent)
+	if mode := must(os.Stat(sent)).Mode(); mode != 0o640 || !bytes.HasSuffix(read(sent), []byte("# rack 7\n")) {
+		t.Errorf("the renewal lost the file's comment, or its mode: %v", mode)
+	}
 	check(t, os.WriteFile(sh.profile, read(sent), 0o600))
 	if v := must(running.Put(patient(t), "a1/config", nil)); v.Outcome != ledgerlock.Committed || v.Receipt.Version != 2 {
 		t.Fatalf("a running client did not take its renewed profile: %v", v)
@@ -107,4 +111,25 @@ func TestExpiredClientsAndAdminsGetBackIn(t *testing.T) {
 	if !bytes.Equal(read(sent), before) {
 		t.Error("a failed renewal changed a file")
 	}
+}
+
+func TestApplianceRestoredToBeforeItsRenewal(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, sh := c.admin(), c.requested("a1")
+	first := file(t, []byte(sh.with("1").run(ok, "commit", "a1/config", "-", "--json").stdout.String()))
+	expired := admin.renew("1s", sh.profile)
+	restored := shell{t: t, profile: filepath.Join(filepath.Dir(sh.profile), "restored.toml"), state: filepath.Join(t.TempDir(), "state")}
+	check(t, os.WriteFile(restored.profile, read(sh.profile), 0o600))
+	check(t, local.CopyDir(sh.state, restored.state))
+	admin.renew("90d", sh.profile)
+	second := sh.with("2").run(ok, "commit", "a1/config", "-", "--json").verdict("committed")
+	time.Sleep(time.Until(expired))
+
+	restored.run(failed, "reconcile", "a1/config").says("expired")
+	check(t, os.WriteFile(restored.profile, read(sh.profile), 0o600))
+	if missed := restored.run(ok, "reconcile", "a1/config", "--json").verdict("committed"); missed.ID != second.ID {
+		t.Errorf("it missed %s, and was told of %s", second.ID, missed.ID)
+	}
+	restored.run(ok, "verify", first, "--ca", c.Path("ca.pem"))
 }

@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -120,7 +118,7 @@ func (e *Enrolment) Save(name, path string) error {
 	if err := e.checkReadmission(name); err != nil {
 		return err
 	}
-	return writeFile(path, p.Marshal())
+	return (&newFile{path: path, data: p.Marshal()}).write()
 }
 
 // checkReadmission keeps an old request, for a key that may be stolen, from undoing a revocation.
@@ -153,15 +151,6 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 	}
 }
 
-// writeFile replaces a file atomically and durably. Only its owner can read it.
-func writeFile(path string, data []byte) error {
-	dir, err := host.OpenDir(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return host.WriteFile(dir, filepath.Base(path), data)
-}
-
 // Request returns a certificate request for the key in a file. It makes the key if the file is missing.
 func Request(name, keyPath string) (request []byte, made bool, err error) {
 	if name, err = ParseName(name); err != nil {
@@ -170,7 +159,7 @@ func Request(name, keyPath string) (request []byte, made bool, err error) {
 	key, err := profile.ParseFile(keyPath, profile.ParseKey)
 	if made = errors.Is(err, fs.ErrNotExist); made {
 		if _, key, err = ed25519.GenerateKey(nil); err == nil {
-			err = writeFile(keyPath, profile.KeyPEM(key))
+			err = (&newFile{path: keyPath, data: profile.KeyPEM(key)}).write()
 		}
 	}
 	if err != nil {

@@ -7,19 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 const profileSuffix = ".toml"
-
-// Progress counts the steps of a long job. It may be read while the job runs.
-type Progress struct {
-	Total, Checked, Written atomic.Int64
-}
 
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, unless they are revoked,
@@ -28,7 +20,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	if err := e.checkApart(names); err != nil {
 		return err
 	}
-	return writeAll(ctx, len(names), progress, func(i int) ([]newFile, error) {
+	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		p, err := e.profile(names[i])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
@@ -38,7 +30,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		case err != nil:
 			return nil, err
 		case old == nil, old.Credentials.Identity.Enrolled < e.Revocations[names[i]]:
-			return []newFile{{path, p.Marshal()}}, e.checkReadmission(names[i])
+			return &newFile{path: path, data: p.Marshal()}, e.checkReadmission(names[i])
 		case !sameTerms(old, p):
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}
@@ -70,44 +62,4 @@ func (e *Enrolment) checkApart(names []string) error {
 		}
 	}
 	return nil
-}
-
-type newFile struct {
-	path string
-	data []byte
-}
-
-// writeAll prepares the files of every item, and writes them only if none has failed.
-func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i int) ([]newFile, error)) error {
-	progress.Total.Store(int64(items))
-	files := make([][]newFile, items)
-	err := inParallel(ctx, items, func(i int) (err error) {
-		files[i], err = prepare(i)
-		progress.Checked.Add(1)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return inParallel(ctx, items, func(i int) error {
-		for _, f := range files[i] {
-			if err := writeFile(f.path, f.data); err != nil {
-				return err
-			}
-		}
-		progress.Written.Add(int64(min(len(files[i]), 1)))
-		return nil
-	})
-}
-
-func inParallel(ctx context.Context, items int, do func(i int) error) error {
-	workers, failed := errgroup.WithContext(ctx)
-	workers.SetLimit(64) // so that the file system can share their syncs
-	for i := 0; i < items && failed.Err() == nil; i++ {
-		workers.Go(func() error { return do(i) })
-	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
 }

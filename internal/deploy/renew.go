@@ -2,12 +2,14 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
@@ -70,29 +72,25 @@ func Renew(ctx context.Context, admin *profile.Profile, files []string, expires 
 	if err != nil {
 		return err
 	}
-	renewPEM := func(text []byte) ([]byte, error) {
-		c, err := parseCredentials(text, issuer.CA, nil)
-		if err == nil {
-			c, err = issuer.Renew(c, time.Now(), expires)
-		}
+	return writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
+		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
+			if filepath.Ext(files[i]) != filepath.Ext(certificateFile) {
+				if _, err := profile.Inspect(files[i]); err != nil {
+					return nil, errors.Unwrap(err)
+				}
+			}
+			return profile.ReplaceCertificate(text, func(der []byte) (*pki.Credentials, error) {
+				old, err := pki.NewCredentials(issuer.CA, der, nil)
+				if err != nil {
+					return nil, err
+				}
+				return issuer.Renew(old, time.Now(), expires)
+			})
+		})
 		if err != nil {
 			return nil, err
 		}
-		return profile.CertificatePEM(c.Certificate), nil
-	}
-	return writeAll(ctx, len(files), progress, func(i int) ([]newFile, error) {
-		path := files[i]
-		if filepath.Ext(path) == filepath.Ext(certificateFile) {
-			data, err := profile.ParseFile(path, renewPEM)
-			return []newFile{{path, data}}, err
-		}
-		p, err := profile.Inspect(path)
-		if err != nil {
-			return nil, err
-		}
-		if p.Credentials, err = issuer.Renew(p.Credentials, time.Now(), expires); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		return []newFile{{path, p.Marshal()}}, nil
+		info, err := os.Stat(files[i])
+		return &newFile{files[i], data, info}, err
 	})
 }

@@ -156,9 +156,5 @@ func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, 
 		return nil, err
 	}
 	id.Expires = expires
-	renewed, err := i.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
-	if err == nil {
-		renewed.Key = old.Key
-	}
-	return renewed, err
+	return i.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
 }

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
@@ -69,6 +71,25 @@ func ParseKey(text []byte) (ed25519.PrivateKey, error) {
 		return nil, errors.New("it is not an Ed25519 key in PKCS #8")
 	}
 	return key, nil
+}
+
+var certificateText = regexp.MustCompile(`-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----`)
+
+// ReplaceCertificate changes the holder's certificate in a profile or a PEM file, and keeps all else, such as comments.
+func ReplaceCertificate(text []byte, replace func(der []byte) (*pki.Credentials, error)) ([]byte, error) {
+	text = Text(text)
+	for _, at := range certificateText.FindAllIndex(text, -1) {
+		der, err := ParseCertificate(text[at[0]:at[1]])
+		if _, notCA := pki.ParseCA(der); err != nil || notCA == nil {
+			continue
+		}
+		c, err := replace(der)
+		if err != nil {
+			return nil, err
+		}
+		return slices.Concat(text[:at[0]], bytes.TrimSpace(CertificatePEM(c.Certificate)), text[at[1]:]), nil
+	}
+	return nil, errors.New("it holds no intact certificate of a client, an admin or a machine")
 }
 
 // RequestPEM makes a certificate request (PKCS #10), which shows that its maker has the key.

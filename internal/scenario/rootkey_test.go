@@ -34,6 +34,7 @@ func TestOldRootKeyCanGoOnceTheChangeHasReturned(t *testing.T) {
 		c.fill(version, version)
 		c.rotate(false)
 	}
+	before := c.a.save()
 	c.giveRoots(c.nodes, oldRoot, newRoot)
 	must.Do(c.useRoot(newRoot))
 	c.giveRoots(c.nodes, newRoot)
@@ -41,8 +42,10 @@ func TestOldRootKeyCanGoOnceTheChangeHasReturned(t *testing.T) {
 	c.fill(4, 4)
 	c.holds(4)
 
-	c.a.restore(c.empty()) // it gets all that it needs under the new key
-	c.leadsWith(c.a, 4)
+	for _, disk := range []data{before, c.empty()} {
+		c.a.restore(disk) // it gets all that it needs under the new key
+		c.leadsWith(c.a, 4)
+	}
 }
 
 func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {

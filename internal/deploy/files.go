@@ -1,0 +1,87 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+)
+
+// Progress counts the steps of a long job. It may be read while the job runs.
+type Progress struct {
+	Total, Checked, Written atomic.Int64
+}
+
+// newFile is a file to be written. Only its owner can read it, unless it is to be like another.
+type newFile struct {
+	path string
+	data []byte
+	like fs.FileInfo // gives the owner and the mode, so that what root renews a service can still read
+}
+
+// write replaces the file atomically and durably.
+func (f *newFile) write() error {
+	dir, err := host.OpenDir(filepath.Dir(f.path))
+	if err != nil {
+		return err
+	}
+	if f.like != nil {
+		dir = imitating{dir, f.like}
+	}
+	return host.WriteFile(dir, filepath.Base(f.path), f.data)
+}
+
+// imitating gives a file an owner and a mode before it takes another's place.
+type imitating struct {
+	host.Dir
+	like fs.FileInfo
+}
+
+func (d imitating) Rename(from, to string) error {
+	path, owner := filepath.Join(d.String(), from), d.like.Sys().(*syscall.Stat_t)
+	if err := errors.Join(os.Chown(path, int(owner.Uid), int(owner.Gid)), os.Chmod(path, d.like.Mode())); err != nil {
+		return errors.Join(err, d.Remove(from))
+	}
+	return d.Dir.Rename(from, to)
+}
+
+// writeAll prepares each item's file, which may be none, and writes them only if none has failed.
+func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i int) (*newFile, error)) error {
+	progress.Total.Store(int64(items))
+	files := make([]*newFile, items)
+	err := inParallel(ctx, items, func(i int) (err error) {
+		files[i], err = prepare(i)
+		progress.Checked.Add(1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, items, func(i int) (err error) {
+		if files[i] != nil {
+			if err = files[i].write(); err == nil {
+				progress.Written.Add(1)
+			}
+		}
+		return err
+	})
+}
+
+func inParallel(ctx context.Context, items int, do func(i int) error) error {
+	workers, failed := errgroup.WithContext(ctx)
+	workers.SetLimit(64) // so that the file system can share their syncs
+	for i := 0; i < items && failed.Err() == nil; i++ {
+		workers.Go(func() error { return do(i) })
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
