@@ -138,6 +138,7 @@ func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Re
 		Runtime: n.Runtime, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled,
 		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
+		Seeds: n.LogDir, Ours: n.ours,
 	}, promise, log)
 }
 

@@ -77,6 +77,7 @@ type node struct {
 	rotated    host.Signal
 	clients    atomic.Int64
 	earliest   atomic.Int64 // the least date for a new ID, in milliseconds
+	seeding    atomic.Bool  // an admin is sending a backup
 	figures    figures
 	identity
 
@@ -112,6 +113,7 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
 	n.tasks.Go(n.retain)
+	n.tasks.Go(n.scrub)
 	n.tasks.Go(n.announceRotations)
 	n.tasks.Go(n.dismissRevoked)
 	n.start(func() error { return c.Listener.Serve(n.accept) })

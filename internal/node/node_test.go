@@ -24,7 +24,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"ping": "srwan", "prepare": "rwan", "read": "rwan", "lookup": "rwan", "evidence": "rwan",
 		"list": "an", "watch": "rwan", "unwatch": "srwan", "follow": "n",
 		"commit": "wan", "open": "wan", "resolve": "wan", "cluster_status": "a", "rotate_keys": "a",
-		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n",
+		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"use_root":   "a",
 		"change_map": "a", "split": "n",
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
-	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -215,9 +214,5 @@ func (n *node) serveTransfer(conn *wire.Conn) error {
 	if r == nil {
 		return nil // not started yet; the asker tries again
 	}
-	err := r.Serve(n.ctx, conn, request)
-	if errors.Is(err, store.ErrCorrupt) {
-		r.Damaged(err)
-	}
-	return err
+	return r.Serve(n.ctx, conn, request)
 }

@@ -89,5 +89,8 @@ func (g *group) describeStore() *pb.StoreStatus {
 	if l := g.ledger.Load(); l != nil {
 		l.Describe(status)
 	}
+	if r := g.replica.Load(); r != nil {
+		r.DescribeStore(status)
+	}
 	return status
 }

@@ -48,8 +48,10 @@ func (n *node) accept(stream wire.Stream) {
 		err = c.serve()
 	case hello.Purpose == pb.Hello_RAFT && from != nil:
 		err = from.receiveRaft(conn)
-	case hello.Purpose == pb.Hello_TRANSFER && from != nil:
+	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || who.Role == pki.Admin):
 		err = n.serveTransfer(conn)
+	case hello.Purpose == pb.Hello_SEED && who.Role == pki.Admin:
+		err = n.receiveSeed(conn)
 	default:
 		err = fmt.Errorf("%w: %s may not open a %s connection to a node", wire.ErrProtocol, who, hello.Purpose)
 	}
@@ -129,7 +131,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
-		*pb.Request_Retain, *pb.Request_Follow:
+		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")

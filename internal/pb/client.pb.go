@@ -31,6 +31,7 @@ const (
 	Hello_RAFT     Hello_Purpose = 1
 	Hello_TRANSFER Hello_Purpose = 2
 	Hello_ANCHOR   Hello_Purpose = 3
+	Hello_SEED     Hello_Purpose = 60 // an admin sends a shard's part of a backup
 	Hello_MAP      Hello_Purpose = 50 // MapNews
 )
 
@@ -41,6 +42,7 @@ var (
 		1:  "RAFT",
 		2:  "TRANSFER",
 		3:  "ANCHOR",
+		60: "SEED",
 		50: "MAP",
 	}
 	Hello_Purpose_value = map[string]int32{
@@ -48,6 +50,7 @@ var (
 		"RAFT":     1,
 		"TRANSFER": 2,
 		"ANCHOR":   3,
+		"SEED":     60,
 		"MAP":      50,
 	}
 )
@@ -89,23 +92,25 @@ const (
 	Reply_UNAVAILABLE Reply_Status = 3 // send it again: here if retry_after_ms is set, and otherwise through another node
 	Reply_INVALID     Reply_Status = 4 // sending the same again won't help
 	Reply_DENIED      Reply_Status = 5
-	Reply_TOO_OLD     Reply_Status = 6 // the ID is below the shard's floor
-	Reply_DIVERGED    Reply_Status = 7 // the chain lacks the seen head: send its proof as evidence
-	Reply_HALTED      Reply_Status = 8 // evidence has shown that the shard was rolled back
+	Reply_TOO_OLD     Reply_Status = 6  // the ID is below the shard's floor
+	Reply_DIVERGED    Reply_Status = 7  // the chain lacks the seen head: send its proof as evidence
+	Reply_HALTED      Reply_Status = 8  // evidence has shown that the shard was rolled back
+	Reply_LOST        Reply_Status = 60 // answers evidence from before an accepted loss, with a statement of that loss
 )
 
 // Enum value maps for Reply_Status.
 var (
 	Reply_Status_name = map[int32]string{
-		0: "OK",
-		1: "NOT_LEADER",
-		2: "BUSY",
-		3: "UNAVAILABLE",
-		4: "INVALID",
-		5: "DENIED",
-		6: "TOO_OLD",
-		7: "DIVERGED",
-		8: "HALTED",
+		0:  "OK",
+		1:  "NOT_LEADER",
+		2:  "BUSY",
+		3:  "UNAVAILABLE",
+		4:  "INVALID",
+		5:  "DENIED",
+		6:  "TOO_OLD",
+		7:  "DIVERGED",
+		8:  "HALTED",
+		60: "LOST",
 	}
 	Reply_Status_value = map[string]int32{
 		"OK":          0,
@@ -117,6 +122,7 @@ var (
 		"TOO_OLD":     6,
 		"DIVERGED":    7,
 		"HALTED":      8,
+		"LOST":        60,
 	}
 )
 
@@ -390,6 +396,7 @@ type Request struct {
 	//	*Request_Probe
 	//	*Request_Split
 	//	*Request_Retain
+	//	*Request_Release
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -672,6 +679,15 @@ func (x *Request) GetRetain() *Retention {
 	return nil
 }
 
+func (x *Request) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -766,6 +782,10 @@ type Request_Retain struct {
 	Retain *Retention `protobuf:"bytes,60,opt,name=retain,proto3,oneof"`
 }
 
+type Request_Release struct {
+	Release *Release `protobuf:"bytes,61,opt,name=release,proto3,oneof"`
+}
+
 func (*Request_Ping) isRequest_Call() {}
 
 func (*Request_Prepare) isRequest_Call() {}
@@ -809,6 +829,8 @@ func (*Request_Probe) isRequest_Call() {}
 func (*Request_Split) isRequest_Call() {}
 
 func (*Request_Retain) isRequest_Call() {}
+
+func (*Request_Release) isRequest_Call() {}
 
 // Ping is answered by the node that receives it.
 type Ping struct {
@@ -1941,7 +1963,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xa9\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xb3\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -1951,13 +1973,14 @@ const file_client_proto_rawDesc = "" +
 	"\x04boot\x18\x05 \x01(\x04R\x04boot\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
-	"earliestMs\"D\n" +
+	"earliestMs\"N\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANCHOR\x10\x03\x12\a\n" +
+	"\x06ANCHOR\x10\x03\x12\b\n" +
+	"\x04SEED\x10<\x12\a\n" +
 	"\x03MAP\x102\"4\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -1965,7 +1988,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf8\t\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa9\n" +
+	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -1998,7 +2022,8 @@ const file_client_proto_rawDesc = "" +
 	"\acontrol\x18  \x01(\v2\x17.ledgerlock.ControlCallH\x00R\acontrol\x12)\n" +
 	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
 	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05split\x12/\n" +
-	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retainB\x06\n" +
+	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retain\x12/\n" +
+	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\areleaseB\x06\n" +
 	"\x04call\"\x06\n" +
 	"\x04Ping\"\a\n" +
 	"\x05Probe\"]\n" +
@@ -2041,7 +2066,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xb7\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xc2\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2066,7 +2091,7 @@ const file_client_proto_rawDesc = "" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"\x85\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2079,7 +2104,8 @@ const file_client_proto_rawDesc = "" +
 	"\aTOO_OLD\x10\x06\x12\f\n" +
 	"\bDIVERGED\x10\a\x12\n" +
 	"\n" +
-	"\x06HALTED\x10\b\"\xfd\x01\n" +
+	"\x06HALTED\x10\b\x12\b\n" +
+	"\x04LOST\x10<\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +
@@ -2159,11 +2185,12 @@ var file_client_proto_goTypes = []any{
 	(*Keyring)(nil),           // 30: ledgerlock.Keyring
 	(*ControlCall)(nil),       // 31: ledgerlock.ControlCall
 	(*Retention)(nil),         // 32: ledgerlock.Retention
-	(*Listing)(nil),           // 33: ledgerlock.Listing
-	(*Followed)(nil),          // 34: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 35: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 36: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 37: ledgerlock.ControlState
+	(*Release)(nil),           // 33: ledgerlock.Release
+	(*Listing)(nil),           // 34: ledgerlock.Listing
+	(*Followed)(nil),          // 35: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 36: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 37: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 38: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2190,30 +2217,31 @@ var file_client_proto_depIdxs = []int32{
 	7,  // 21: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
 	8,  // 22: ledgerlock.Request.split:type_name -> ledgerlock.Split
 	32, // 23: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	3,  // 24: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 25: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 26: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	11, // 27: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 28: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 29: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 30: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	17, // 31: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 32: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 33: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	18, // 34: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	19, // 35: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	20, // 36: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	33, // 37: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	34, // 38: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	35, // 39: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	36, // 40: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	37, // 41: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	10, // 42: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 24: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	3,  // 25: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	4,  // 26: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	4,  // 27: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	11, // 28: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	4,  // 29: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	4,  // 30: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 31: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	17, // 32: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	3,  // 33: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	4,  // 34: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	18, // 35: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	19, // 36: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	20, // 37: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	34, // 38: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	35, // 39: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	36, // 40: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	37, // 41: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	38, // 42: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	10, // 43: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2248,6 +2276,7 @@ func file_client_proto_init() {
 		(*Request_Probe)(nil),
 		(*Request_Split)(nil),
 		(*Request_Retain)(nil),
+		(*Request_Release)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -340,6 +340,7 @@ type ShardInfo struct {
 	Origin        *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`    // absent until the first change
 	Parent        uint32                 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`   // the shard that it was split from, or 0
 	Unborn        bool                   `protobuf:"varint,8,opt,name=unborn,proto3" json:"unborn,omitempty"`   // it has yet to report that it serves, and its parent's range still includes its own
+	Loss          *Loss                  `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`       // that it was made to get over, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *ShardInfo) GetUnborn() bool {
 		return x.Unborn
 	}
 	return false
+}
+
+func (x *ShardInfo) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
 }
 
 // Origin is a shard as it was made, which is where a replica starts that replays the whole log.
@@ -740,6 +748,8 @@ type Settings struct {
 	HistoryRetentionMs  int64                  `protobuf:"varint,60,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`   // how long verdicts and superseded versions stay; 0 is for ever
 	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
 	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
+	FirstEpoch          uint32                 `protobuf:"varint,63,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                             // of a cluster that was restored from a backup; otherwise 0
+	LeastGeneration     uint64                 `protobuf:"varint,64,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`              // key generations below this one may have been used in a past that was lost
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -833,6 +843,20 @@ func (x *Settings) GetRetentionRevision() uint64 {
 func (x *Settings) GetRetentionSetMs() int64 {
 	if x != nil {
 		return x.RetentionSetMs
+	}
+	return 0
+}
+
+func (x *Settings) GetFirstEpoch() uint32 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Settings) GetLeastGeneration() uint64 {
+	if x != nil {
+		return x.LeastGeneration
 	}
 	return 0
 }
@@ -1830,7 +1854,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x10\n" +
-	"\x03set\x18\x04 \x01(\tR\x03set\"\xe9\x01\n" +
+	"\x03set\x18\x04 \x01(\tR\x03set\"\x8f\x02\n" +
 	"\tShardInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
@@ -1839,7 +1863,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12*\n" +
 	"\x06origin\x18\x06 \x01(\v2\x12.ledgerlock.OriginR\x06origin\x12\x16\n" +
 	"\x06parent\x18\a \x01(\rR\x06parent\x12\x16\n" +
-	"\x06unborn\x18\b \x01(\bR\x06unborn\"J\n" +
+	"\x06unborn\x18\b \x01(\bR\x06unborn\x12$\n" +
+	"\x04loss\x18< \x01(\v2\x10.ledgerlock.LossR\x04loss\"J\n" +
 	"\x06Origin\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.ledgerlock.MemberR\amembers\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"j\n" +
@@ -1870,7 +1895,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
-	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x8e\x03\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\"\xda\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -1880,7 +1905,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x120\n" +
 	"\x14history_retention_ms\x18< \x01(\x03R\x12historyRetentionMs\x12-\n" +
 	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
-	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\"\xea\x01\n" +
+	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\x12\x1f\n" +
+	"\vfirst_epoch\x18? \x01(\rR\n" +
+	"firstEpoch\x12)\n" +
+	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\"\xea\x01\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -1996,11 +2024,12 @@ var file_cluster_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),      // 20: ledgerlock.ReplicaStatus
 	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
 	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
-	(*KeyringStatus)(nil),      // 23: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 24: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 25: ledgerlock.NodeFigures
-	(*StoreStatus)(nil),        // 26: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 27: ledgerlock.ReplicaFigures
+	(*Loss)(nil),               // 23: ledgerlock.Loss
+	(*KeyringStatus)(nil),      // 24: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 25: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 26: ledgerlock.NodeFigures
+	(*StoreStatus)(nil),        // 27: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 28: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2011,36 +2040,37 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
 	6,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
 	5,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	6,  // 8: ledgerlock.Origin.members:type_name -> ledgerlock.Member
-	1,  // 9: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	9,  // 10: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
-	2,  // 11: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
-	3,  // 12: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
-	4,  // 13: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	21, // 14: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	0,  // 15: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	10, // 16: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	0,  // 17: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	22, // 18: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	7,  // 19: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	0,  // 20: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	10, // 21: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	0,  // 22: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	18, // 23: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	17, // 24: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	23, // 25: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	19, // 26: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	20, // 27: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	24, // 28: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	25, // 29: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	26, // 30: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	27, // 31: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 32: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	6,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	1,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
+	9,  // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	2,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
+	3,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	4,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	21, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	0,  // 16: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	10, // 17: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	0,  // 18: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	22, // 19: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	7,  // 20: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	0,  // 21: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	10, // 22: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	0,  // 23: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	18, // 24: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	17, // 25: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	24, // 26: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	19, // 27: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	20, // 28: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	25, // 29: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	26, // 30: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	27, // 31: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	28, // 32: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 33: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

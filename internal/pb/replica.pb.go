@@ -35,6 +35,7 @@ type ShardState struct {
 	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
 	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
+	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`    // its epoch is new, and has not been released
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +131,13 @@ func (x *ShardState) GetRewrap() *Rewrap {
 		return x.Rewrap
 	}
 	return nil
+}
+
+func (x *ShardState) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // Members are a group's Raft configuration, as its log and its stores hold it.
@@ -286,7 +294,9 @@ type TransferRequest struct {
 	Unhurried bool                   `protobuf:"varint,50,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // no group is short of a voter meanwhile, so the source's callers come first
 	// Set when the asker is a child that wants its range from its parent's store.
 	Heir          *ShardInfo `protobuf:"bytes,51,opt,name=heir,proto3" json:"heir,omitempty"`
-	Ready         bool       `protobuf:"varint,52,opt,name=ready,proto3" json:"ready,omitempty"` // the heir has nearly all, so the source waits a while for the split
+	Ready         bool       `protobuf:"varint,52,opt,name=ready,proto3" json:"ready,omitempty"`      // the heir has nearly all, so the source waits a while for the split
+	Progress      *Progress  `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // that other sources have made
+	Chunk         uint64     `protobuf:"varint,61,opt,name=chunk,proto3" json:"chunk,omitempty"`      // if set, only the contents of the records' row at this position are wanted, in one frame
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +366,20 @@ func (x *TransferRequest) GetReady() bool {
 	return false
 }
 
+func (x *TransferRequest) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetChunk() uint64 {
+	if x != nil {
+		return x.Chunk
+	}
+	return 0
+}
+
 // Offer describes one cut of a replica's store and log.
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -364,11 +388,13 @@ type Offer struct {
 	LastIndex uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm  uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The terms of the entries that the request names; 0 if the log doesn't hold one at that index.
-	TermAtPromise uint64 `protobuf:"varint,5,opt,name=term_at_promise,json=termAtPromise,proto3" json:"term_at_promise,omitempty"`
-	TermAtApplied uint64 `protobuf:"varint,6,opt,name=term_at_applied,json=termAtApplied,proto3" json:"term_at_applied,omitempty"`
-	StoreIndex    uint64 `protobuf:"varint,7,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"` // the log starts after this entry
-	StoreTerm     uint64 `protobuf:"varint,8,opt,name=store_term,json=storeTerm,proto3" json:"store_term,omitempty"`
-	Bequest       bool   `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"` // the cut is where a child's log starts
+	TermAtPromise uint64   `protobuf:"varint,5,opt,name=term_at_promise,json=termAtPromise,proto3" json:"term_at_promise,omitempty"`
+	TermAtApplied uint64   `protobuf:"varint,6,opt,name=term_at_applied,json=termAtApplied,proto3" json:"term_at_applied,omitempty"`
+	StoreIndex    uint64   `protobuf:"varint,7,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"` // the log starts after this entry
+	StoreTerm     uint64   `protobuf:"varint,8,opt,name=store_term,json=storeTerm,proto3" json:"store_term,omitempty"`
+	Bequest       bool     `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"` // the cut is where a child's log starts
+	Leading       bool     `protobuf:"varint,60,opt,name=leading,proto3" json:"leading,omitempty"` // the source leads its group, so all that it has acknowledged is committed here
+	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`    // the source's own promise, while it finds no log that keeps it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +492,20 @@ func (x *Offer) GetBequest() bool {
 	return false
 }
 
+func (x *Offer) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+func (x *Offer) GetUnkept() *Promise {
+	if x != nil {
+		return x.Unkept
+	}
+	return nil
+}
+
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
 // then the entries after those, then the end.
 type Transfer struct {
@@ -474,6 +514,8 @@ type Transfer struct {
 	Rows          []*Transfer_Row        `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	Entries       []*Transfer_Entry      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	End           bool                   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Progress      *Progress              `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // with rows
+	Damaged       bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +574,20 @@ func (x *Transfer) GetEntries() []*Transfer_Entry {
 func (x *Transfer) GetEnd() bool {
 	if x != nil {
 		return x.End
+	}
+	return false
+}
+
+func (x *Transfer) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Transfer) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -661,7 +717,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\x9c\x02\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xb0\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -672,7 +728,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x12\n" +
 	"\x04heir\x182 \x01(\rR\x04heir\x123\n" +
 	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
-	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\"\x87\x01\n" +
+	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
+	"\x04held\x18= \x01(\bR\x04held\"\x87\x01\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -683,13 +740,15 @@ const file_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
-	"\x05spent\x18\x04 \x01(\bR\x05spent\"\xb9\x01\n" +
+	"\x05spent\x18\x04 \x01(\bR\x05spent\"\x81\x02\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tunhurried\x182 \x01(\bR\tunhurried\x12)\n" +
 	"\x04heir\x183 \x01(\v2\x15.ledgerlock.ShardInfoR\x04heir\x12\x14\n" +
-	"\x05ready\x184 \x01(\bR\x05ready\"\x99\x02\n" +
+	"\x05ready\x184 \x01(\bR\x05ready\x120\n" +
+	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x14\n" +
+	"\x05chunk\x18= \x01(\x04R\x05chunk\"\xe0\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +
@@ -702,12 +761,16 @@ const file_replica_proto_rawDesc = "" +
 	"storeIndex\x12\x1d\n" +
 	"\n" +
 	"store_term\x18\b \x01(\x04R\tstoreTerm\x12\x18\n" +
-	"\abequest\x182 \x01(\bR\abequest\"\xb3\x02\n" +
+	"\abequest\x182 \x01(\bR\abequest\x12\x18\n" +
+	"\aleading\x18< \x01(\bR\aleading\x12+\n" +
+	"\x06unkept\x18= \x01(\v2\x13.ledgerlock.PromiseR\x06unkept\"\xff\x02\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
 	"\aentries\x18\x03 \x03(\v2\x1a.ledgerlock.Transfer.EntryR\aentries\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\bR\x03end\x1a-\n" +
+	"\x03end\x18\x04 \x01(\bR\x03end\x120\n" +
+	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x18\n" +
+	"\adamaged\x18= \x01(\bR\adamaged\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x1aY\n" +
@@ -745,6 +808,7 @@ var file_replica_proto_goTypes = []any{
 	(*Value)(nil),           // 11: ledgerlock.Value
 	(*Promise)(nil),         // 12: ledgerlock.Promise
 	(*ShardInfo)(nil),       // 13: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 14: ledgerlock.Progress
 }
 var file_replica_proto_depIdxs = []int32{
 	8,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
@@ -753,14 +817,17 @@ var file_replica_proto_depIdxs = []int32{
 	11, // 3: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
 	12, // 4: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
 	13, // 5: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	4,  // 6: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	6,  // 7: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	7,  // 8: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 6: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	12, // 7: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	4,  // 8: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	6,  // 9: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	7,  // 10: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	14, // 11: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

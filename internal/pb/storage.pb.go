@@ -211,22 +211,25 @@ func (x *StoreStatus) GetUnmended() uint64 {
 	return 0
 }
 
-// Loss says that a shard continues one whose loss an admin has accepted.
+// Loss says that a shard starts a new epoch, in place of one whose loss an admin has accepted. It never changes.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // the new one
-	// The log that the new epoch starts from ends at this entry. Up to there it is that of this shard.
-	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Term  uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// These are set once the old epoch can never serve again. The shard doesn't serve before.
-	FloorMs       int64  `protobuf:"varint,5,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"`                   // past every ID that the old epoch could have decided
-	KeyGeneration uint64 `protobuf:"varint,6,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the least under which it may serve
-	// Until then: the nodes that held the old replicas, and the version of the map that deleted those.
-	OldNodes      []uint32 `protobuf:"varint,7,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
-	DeletedAt     uint64   `protobuf:"varint,8,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lost  uint32                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"` // the shard that it replaces
+	// Its log starts as a committed prefix of that of this shard, which is the lost one or an ancestor, up to this entry.
+	Shard   uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index   uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Term    uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	First   uint64 `protobuf:"fixed64,6,opt,name=first,proto3" json:"first,omitempty"` // the range that that shard was made with
+	Last    uint64 `protobuf:"fixed64,7,opt,name=last,proto3" json:"last,omitempty"`
+	Earlier *Loss  `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"` // that shard's own, if no checkpoint had passed it
+	// The nodes of the lost shard's replicas, and those among them that may or may not have had a vote.
+	OldNodes        []uint32 `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
+	MovingNodes     []uint32 `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`
+	DeletedAt       uint64   `protobuf:"varint,11,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"` // the version of the map that deleted those replicas
+	LeastGeneration uint64   `protobuf:"varint,12,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
@@ -266,6 +269,13 @@ func (x *Loss) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Loss) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
 func (x *Loss) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
@@ -287,18 +297,25 @@ func (x *Loss) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Loss) GetFloorMs() int64 {
+func (x *Loss) GetFirst() uint64 {
 	if x != nil {
-		return x.FloorMs
+		return x.First
 	}
 	return 0
 }
 
-func (x *Loss) GetKeyGeneration() uint64 {
+func (x *Loss) GetLast() uint64 {
 	if x != nil {
-		return x.KeyGeneration
+		return x.Last
 	}
 	return 0
+}
+
+func (x *Loss) GetEarlier() *Loss {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 func (x *Loss) GetOldNodes() []uint32 {
@@ -308,9 +325,138 @@ func (x *Loss) GetOldNodes() []uint32 {
 	return nil
 }
 
+func (x *Loss) GetMovingNodes() []uint32 {
+	if x != nil {
+		return x.MovingNodes
+	}
+	return nil
+}
+
 func (x *Loss) GetDeletedAt() uint64 {
 	if x != nil {
 		return x.DeletedAt
+	}
+	return 0
+}
+
+func (x *Loss) GetLeastGeneration() uint64 {
+	if x != nil {
+		return x.LeastGeneration
+	}
+	return 0
+}
+
+// Release lets a new epoch serve. It is made once the old one never can again.
+type Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FloorMs       int64                  `protobuf:"varint,2,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"`                   // past every ID that the old epoch could have decided
+	KeyGeneration uint64                 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the least under which the new one may serve
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Release) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Release) GetFloorMs() int64 {
+	if x != nil {
+		return x.FloorMs
+	}
+	return 0
+}
+
+func (x *Release) GetKeyGeneration() uint64 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+// Progress says that a transfer has brought all contents, and all records, before these positions.
+// Another source can go on from there, so a replica can be put together from peers that are all damaged.
+type Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contents      uint64                 `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"`
+	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Progress) GetContents() uint64 {
+	if x != nil {
+		return x.Contents
+	}
+	return 0
+}
+
+func (x *Progress) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
 	}
 	return 0
 }
@@ -327,7 +473,7 @@ type Retention_Mark struct {
 
 func (x *Retention_Mark) Reset() {
 	*x = Retention_Mark{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +485,7 @@ func (x *Retention_Mark) String() string {
 func (*Retention_Mark) ProtoMessage() {}
 
 func (x *Retention_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,17 +550,29 @@ const file_storage_proto_rawDesc = "" +
 	"\x0escrubbed_bytes\x18\x04 \x01(\x04R\rscrubbedBytes\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
-	"\bunmended\x18\a \x01(\x04R\bunmended\"\xda\x01\n" +
+	"\bunmended\x18\a \x01(\x04R\bunmended\"\xd0\x02\n" +
 	"\x04Loss\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
-	"\bfloor_ms\x18\x05 \x01(\x03R\afloorMs\x12%\n" +
-	"\x0ekey_generation\x18\x06 \x01(\x04R\rkeyGeneration\x12\x1b\n" +
-	"\told_nodes\x18\a \x03(\rR\boldNodes\x12\x1d\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\rR\x04lost\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05first\x18\x06 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\a \x01(\x06R\x04last\x12*\n" +
+	"\aearlier\x18\b \x01(\v2\x10.ledgerlock.LossR\aearlier\x12\x1b\n" +
+	"\told_nodes\x18\t \x03(\rR\boldNodes\x12!\n" +
+	"\fmoving_nodes\x18\n" +
+	" \x03(\rR\vmovingNodes\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\b \x01(\x04R\tdeletedAtB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"deleted_at\x18\v \x01(\x04R\tdeletedAt\x12)\n" +
+	"\x10least_generation\x18\f \x01(\x04R\x0fleastGeneration\"a\n" +
+	"\aRelease\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
+	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +
+	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"@\n" +
+	"\bProgress\x12\x1a\n" +
+	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecordsB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -428,21 +586,24 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),      // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
 	(*Loss)(nil),           // 2: ledgerlock.Loss
-	(*Retention_Mark)(nil), // 3: ledgerlock.Retention.Mark
+	(*Release)(nil),        // 3: ledgerlock.Release
+	(*Progress)(nil),       // 4: ledgerlock.Progress
+	(*Retention_Mark)(nil), // 5: ledgerlock.Retention.Mark
 }
 var file_storage_proto_depIdxs = []int32{
-	3, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
+	5, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
 	0, // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -456,7 +617,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,11 @@ type damage struct {
 }
 
 // Damaged reports damage that a reader found in the store. Checksums have kept it out of every answer.
-func (r *Replica) Damaged(err error) { r.put(event{damaged: err}) }
+func (r *Replica) Damaged(err error) {
+	if !r.mendable(err) {
+		r.put(event{damaged: err})
+	}
+}
 
 // openStore opens the store. One that was aside when the node stopped comes first, unless it has been replaced.
 func (r *Replica) openStore() error {

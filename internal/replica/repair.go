@@ -55,8 +55,14 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
 	}
+	r.importing = nil
+	defer r.unkept.Store(nil)
 	for {
+		if adopted, err := r.repairFromSeed(); adopted || err != nil {
+			return err
+		}
 		var missing []string
+		before := r.importing.Progress()
 		for _, node := range r.sources(leader) {
 			var err error
 			if node == self {
@@ -72,6 +78,11 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			}
 			missing = append(missing, fmt.Sprintf("node %d: %v", node, err))
 		}
+		if r.importing.Progress() != before {
+			continue // a peer that broke off may have what follows
+		}
+		r.importing = nil
+		r.unkept.Store(r.promise)
 		problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
 			r.promise.LastIndex, r.promise.LastTerm, strings.Join(missing, "; "))
 		if r.setProblem(problem) {

@@ -54,6 +54,9 @@ type Config struct {
 	Send func(node uint32, m *raftpb.Message)
 	// Dial connects to a node for a transfer. The caller calls release.
 	Dial func(node uint32) (conn *wire.Conn, release func(), err error)
+	// Seeds is where a part of a backup may be put, and Ours says whether one is from this cluster.
+	Seeds host.Dir
+	Ours  func(*pb.Part) bool
 	// Changed is called when Leader changes.
 	Changed func()
 }
@@ -69,8 +72,11 @@ type Replica struct {
 	promise   *pb.Promise
 	diskStamp *pb.Stamp
 	damage
-	copied int                  // bytes, in the last transfer
-	places map[uint64]wal.Place // where the node's log holds the entries that are not applied yet
+	scrubber
+	importing *store.Import              // what peers have sent so far, in this repair; may be nil
+	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
+	copied    int                        // bytes, in the last transfer
+	places    map[uint64]wal.Place       // where the node's log holds the entries that are not applied yet
 
 	inbox   *host.Mailbox[event]
 	calls   *host.Mailbox[Call] // to be proposed; nobody waits on it
@@ -159,7 +165,7 @@ func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
 	r.noteAnchored(w)
 	maps.DeleteFunc(r.places, func(index uint64, _ wal.Place) bool { return index <= stored })
 	r.Log.wal.Stored(r.shard, stored)
-	return errors.Join(r.dropAside(), r.Log.wal.Collect())
+	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect())
 }
 
 func (r *Replica) noteAnchored(w *write) {

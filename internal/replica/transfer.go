@@ -28,7 +28,10 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
-	if request.Unhurried {
+	if request.Chunk != 0 {
+		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
+	}
+	if request.Unhurried || request.Progress != nil {
 		r.flush(ctx)
 	}
 	send := func(frame *pb.Transfer) error {
@@ -38,19 +41,24 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		}
 		return conn.Drain(ctx, 2*transferFrame)
 	}
-	snapshot, err := r.store.Load().Snapshot(request.Applied)
-	if err != nil {
+	s, leading := r.store.Load(), r.Leader() == pb.NodeOf(r.id)
+	snapshot, err := s.Snapshot(request.Applied)
+	if r.note(s, err, false); err != nil {
 		return err
 	}
 	defer snapshot.Close()
+	snapshot.Skip(request.Progress)
 	log, entries := r.offer(snapshot.Point, request)
+	log.Leading, log.Unkept = leading, r.unkept.Load()
 	err = send(&pb.Transfer{Offer: log})
 	if keeps(log, request.Promise) {
 		for err == nil && !snapshot.Done() {
-			var frame pb.Transfer
-			if frame.Rows, err = snapshot.Next(transferFrame); err == nil {
-				err = send(&frame)
+			rows, failure := snapshot.Next(transferFrame)
+			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}
+			if r.note(s, failure, true); failure != nil {
+				return errors.Join(failure, sendLast(conn, frame))
 			}
+			err = send(frame)
 		}
 		entries = entries[min(max(request.Applied, log.StoreIndex)-log.StoreIndex, uint64(len(entries))):]
 		for err == nil && len(entries) > 0 {
@@ -61,72 +69,111 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 			entries, err = entries[len(frame.Entries):], send(&frame)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	return sendLast(conn, &pb.Transfer{End: true})
+}
+
+func sendLast(conn *wire.Conn, frame *pb.Transfer) error {
+	conn.Send(frame)
+	_ = conn.Receive(new(pb.TransferRequest), 0) // the asker closes once it has read everything
+	return nil
+}
+
+// answer is that of a peer that has begun to answer.
+type answer struct {
+	first *pb.Transfer
+	next  func(wire.Incoming) error
+	close func()
+}
+
+// ask sends a peer a request, and reads the first frame of the answer.
+func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequest) (answer, error) {
+	conn, release, err := r.Dial(node)
+	if err != nil {
+		return answer{}, sourceError{err}
+	}
+	progress, stop := r.watch(ctx, conn)
+	s := answer{first: new(pb.Transfer), close: func() { stop(); release() }, next: func(frame wire.Incoming) error {
+		progress(askerPatience)
+		defer progress(sourcePatience) // this replica's own disk may be slow
+		return conn.Receive(frame, wire.MaxFrame)
+	}}
+	conn.Send(request)
+	if _, err = conn.ReceiveHello(); err == nil {
+		err = conn.Receive(s.first, wire.MaxFrame)
+	}
+	if err != nil {
+		s.close()
+		return answer{}, sourceError{err}
+	}
+	return s, nil
+}
+
+// repairFrom adopts a peer's log, if that keeps the promise. It goes on from where earlier peers broke off.
+func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
+	s := r.store.Load()
+	if r.importing == nil {
+		r.importing = s.Import()
+	}
+	stored := s.Stored()
+	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer(), Progress: r.importing.Progress()})
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	log := source.first.Offer
+	if log == nil {
+		return sourceError{wire.ErrProtocol}
+	}
+	if !keeps(log, r.promise) || log.StoreIndex <= stored.Index && log.TermAtApplied != stored.Term {
+		return unfit(log)
+	}
+	entries, err := r.receive(r.importing, log, fmt.Sprint("node ", node), source.next)
 	if err == nil {
-		conn.Send(&pb.Transfer{End: true})
-		_ = conn.Receive(new(pb.TransferRequest), 0) // the asker closes once it has read everything
+		r.adopt(log, entries)
 	}
 	return err
 }
 
-// repairFrom adopts a peer's log, if that keeps the promise.
-func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
-	conn, release, err := r.Dial(node)
-	if err != nil {
-		return sourceError{err}
-	}
-	defer release()
-	progress, stop := r.watch(ctx, conn)
-	defer stop()
-	s := r.store.Load()
-	stored := s.Stored()
-	conn.Send(&pb.TransferRequest{Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer()})
-	var frame pb.Transfer
-	if _, err = conn.ReceiveHello(); err == nil {
-		err = conn.Receive(&frame, wire.MaxFrame)
-	}
-	if err != nil {
-		return sourceError{err}
-	}
-	log := frame.Offer
-	if log == nil {
-		return sourceError{wire.ErrProtocol}
-	}
-	needsRows := log.StoreIndex > stored.Index
-	if !keeps(log, r.promise) || !needsRows && log.TermAtApplied != stored.Term {
-		return unfit(log)
-	}
+var errSourceDamaged = errors.New("its store is damaged")
 
-	rows, received := s.Import(), 0
-	var entries []*raftpb.Entry
-	for !frame.End {
-		r.setProblem(fmt.Sprintf("%s: copying from node %d, %d MiB so far", r.condition(), node, received>>20))
-		progress(askerPatience)
+// receive reads the frames after an offer. It brings the store up to the source's, and returns the entries after that.
+func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next func(wire.Incoming) error) (entries []*raftpb.Entry, err error) {
+	stored := r.store.Load().Stored().Index
+	rows.Restart()
+	r.copied = 0
+	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
+		r.setProblem(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20))
 		frame.Reset()
-		if err := conn.Receive(&frame, wire.MaxFrame); err != nil {
-			return sourceError{err}
+		if err := next(frame); err != nil {
+			return nil, sourceError{err}
 		}
-		progress(sourcePatience) // this replica's own disk may be slow
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {
-			return sourceError{err}
+			return nil, sourceError{err}
 		} else if err != nil {
-			return err
+			return nil, err
+		}
+		if rows.Took(frame.Progress, log.StoreIndex); frame.Damaged {
+			return nil, sourceError{errSourceDamaged}
 		}
 		for _, e := range frame.Entries {
-			entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
-		}
-		received += frame.SizeVT()
-	}
-	if max(log.StoreIndex, stored.Index)+uint64(len(entries)) != log.LastIndex {
-		return sourceError{wire.ErrProtocol}
-	}
-	if needsRows {
-		if err := rows.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); err != nil {
-			return err
+			if e.Index > stored {
+				entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
+			}
 		}
 	}
-	r.adopt(log, entries)
-	r.copied = received
-	return nil
+	if max(log.StoreIndex, stored)+uint64(len(entries)) != log.LastIndex {
+		return nil, unfit(log)
+	}
+	if log.StoreIndex > stored {
+		if err = rows.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); errors.Is(err, store.ErrBehind) {
+			return nil, sourceError{err}
+		}
+	}
+	r.importing = nil
+	return entries, err
 }
 
 // watch closes a connection unless progress is called again within the patience that it last gave.

@@ -18,7 +18,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
 	shared = [][]string{{"host", "pb", "pki"}, {"meter", "proof", "wire"}, {"seal"}}
-	server = [][]string{{"anchor", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
+	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
 	client = [][]string{{"intent", "link", "profile"}, {"setup"}, {library}}
 )
 

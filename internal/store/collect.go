@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,8 +39,9 @@ const (
 
 type collection struct {
 	retention  Retention
-	superseded []supersession // oldest first
-	tidying    sync.Mutex     // held by whoever drops or mends rows; taken before the store's
+	superseded []supersession         // oldest first
+	tidying    sync.Mutex             // held by whoever drops or mends rows; taken before the store's
+	scrubbed   atomic.Pointer[[]byte] // the key at which the scrub goes on; nil until it has begun
 }
 
 type supersession struct{ refusal, by position }

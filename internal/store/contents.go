@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,10 @@ type pointer struct {
 	position
 	offset, size int
 	checksum     uint32
+}
+
+func (p pointer) leadsTo(request []byte) bool {
+	return len(request) == p.size && Checksum(request) == p.checksum
 }
 
 // pointers are those of one chunk of records, by rising offset. Their row is the segment, and then for each:
@@ -82,13 +87,15 @@ func (ps *pointers) read(log *wal.Pins, want func(position) bool, visit func(pos
 	}
 	start, last := wanted[0].offset, wanted[len(wanted)-1]
 	data, err := log.Read(wal.Place{Segment: ps.segment, Offset: int64(start)}, last.offset+last.size-start)
-	if err != nil {
+	if errors.Is(err, wal.ErrMissing) || errors.Is(err, syscall.EIO) {
+		return &ContentsError{Chunk(last.chunk()), ps.segment, err}
+	} else if err != nil {
 		return err
 	}
 	for _, p := range wanted {
 		request := data[p.offset-start:][:p.size:p.size]
-		if Checksum(request) != p.checksum {
-			return corrupt("contents in segment " + ps.segment.String() + " have a wrong checksum")
+		if !p.leadsTo(request) {
+			return &ContentsError{Chunk(p.chunk()), ps.segment, errChecksum}
 		}
 		visit(p.position, request)
 	}
@@ -116,9 +123,9 @@ func (s *Store) Request(receipt *Found) ([]byte, error) {
 		key := at.chunk().key(pointersRow)
 		row, err := get(p, key)
 		if row != nil {
-			return s.readPointed(key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { request = data })
+			err = s.readPointed(key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { request = data })
 		}
-		if err == nil {
+		if err == nil && request == nil {
 			request, err = get(p, at.key(contentsRow))
 		}
 		return err

@@ -78,7 +78,7 @@ func openDB(c Config) (*db, error) {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(corrupt(info.Path)) },
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // whoever was reading gets the error
 		},
 		// Pebble must never make a write wait: on a full disk it would wait for ever. write does the waiting.
 		L0StopWritesThreshold: math.MaxInt32, MemTableStopWritesThreshold: 1 << 20,

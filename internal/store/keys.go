@@ -22,6 +22,7 @@ import (
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
 //	r position                   up to chunkRecords records of one entry, each a link back and a statement body, or a hole
 //	s name                       modified, then a value of the state machine's own
+//	u                            the key at which the scrub goes on
 //	v locator version position   nothing: finds the receipt of a milestone
 //
 // A locator is an object's hash, which two objects can share; the record has the name.
@@ -45,6 +46,7 @@ const (
 	idRow        = 'i'
 	recordsRow   = 'r'
 	valueRow     = 's'
+	scrubRow     = 'u'
 	versionRow   = 'v'
 )
 

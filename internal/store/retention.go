@@ -31,6 +31,7 @@ func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
 func (s *Store) writeMark(b *pebble.Batch, index uint64) {
 	age := binary.AppendUvarint(nil, uint64(s.age()))
 	_ = b.Set([]byte{ageRow}, age, nil)
+	s.saveScrub(b)
 	_ = b.Set(firstOf(index+1).key(markRow), age, nil)
 }
 

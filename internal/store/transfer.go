@@ -20,6 +20,8 @@ type Snapshot struct {
 	snapshot *pebble.Snapshot
 	since    uint64
 	spans    []span // still to be read
+	// The rows with a position have been read up to these.
+	contents, records position
 }
 
 type span struct{ from, to []byte }
@@ -38,46 +40,119 @@ func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
 		return nil, err
 	}
 	if snap.Index > since {
-		from, to := firstOf(since+1), firstOf(snap.Index+1)
-		snap.spans = []span{
-			{from.key(contentsRow), to.key(contentsRow)},
-			{from.key(pointersRow), to.key(pointersRow)},
-			{from.key(recordsRow), to.key(recordsRow)},
-			{[]byte{objectRow}, []byte{objectRow + 1}},
-			{[]byte{valueRow}, []byte{valueRow + 1}},
-		}
+		snap.contents, snap.records = firstOf(since+1), firstOf(since+1)
+		snap.spans = []span{{[]byte{objectRow}, []byte{objectRow + 1}}, {[]byte{valueRow}, []byte{valueRow + 1}}}
 	}
 	return snap, nil
+}
+
+// Skip leaves out what the asker has had from other sources.
+func (s *Snapshot) Skip(p *pb.Progress) {
+	s.contents, s.records = max(s.contents, position(p.GetContents()).chunk()), max(s.records, position(p.GetRecords()).chunk())
+}
+
+// Progress is what another source may skip, once the asker has all rows so far.
+func (s *Snapshot) Progress() *pb.Progress {
+	return &pb.Progress{Contents: uint64(s.contents), Records: uint64(s.records)}
 }
 
 // Done reports whether all rows have been read.
 func (s *Snapshot) Done() bool { return len(s.spans) == 0 }
 
-// Next returns the wanted ones among about size bytes of rows.
-func (s *Snapshot) Next(size int) (rows []*pb.Transfer_Row, err error) {
-	add := func(key, value []byte) {
-		rows, size = append(rows, &pb.Transfer_Row{Key: key, Value: value}), size-len(value)
+// frame gathers rows until it has no room.
+type frame struct {
+	rows []*pb.Transfer_Row
+	room int
+}
+
+func (f *frame) add(key, value []byte) {
+	f.rows, f.room = append(f.rows, &pb.Transfer_Row{Key: key, Value: value}), f.room-len(key)-len(value)
+}
+
+// Next returns the wanted ones among about size bytes of rows. With an error come the rows before it, which are good.
+func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
+	f, end := frame{room: size}, firstOf(s.Index+1)
+	err := s.store.db.use(func(*pebble.DB) error {
+		switch {
+		case s.contents < end:
+			return s.nextContents(&f, end)
+		case s.records < end:
+			return s.nextRecords(&f, end)
+		}
+		return s.nextNamed(&f)
+	})
+	return f.rows, err
+}
+
+// nextContents reads whole chunks, in order, whether they are in Pebble or in the log. Pointers mean nothing on another node.
+func (s *Snapshot) nextContents(f *frame, end position) (err error) {
+	var kinds [2]*pebble.Iterator
+	for i, row := range [...]byte{contentsRow, pointersRow} {
+		if kinds[i], err = s.snapshot.NewIter(&pebble.IterOptions{LowerBound: s.contents.key(row), UpperBound: end.key(row)}); err != nil {
+			return err
+		}
+		defer kinds[i].Close()
+		kinds[i].First()
 	}
+	copied, pointed := kinds[0], kinds[1]
+	at := func(rows *pebble.Iterator) position {
+		if !rows.Valid() {
+			return end
+		}
+		return positionIn(rows.Key()).chunk()
+	}
+	for err == nil {
+		if err := errors.Join(copied.Error(), pointed.Error()); err != nil {
+			return err
+		}
+		next := min(at(copied), at(pointed))
+		if moved := next > s.contents; next == end || moved && f.room <= 0 {
+			s.contents = next
+			return nil
+		}
+		if s.contents = next; at(copied) == next {
+			f.add(bytes.Clone(copied.Key()), bytes.Clone(copied.Value()))
+			copied.Next()
+		} else {
+			err = s.store.readPointed(pointed.Key(), pointed.Value(), everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
+			pointed.Next()
+		}
+	}
+	return err
+}
+
+func (s *Snapshot) nextRecords(f *frame, end position) error {
+	err := scan(s.snapshot, s.records.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+		if f.room <= 0 {
+			end = positionIn(key)
+			return errStop
+		}
+		f.add(bytes.Clone(key), bytes.Clone(row))
+		s.records = positionIn(key) + chunkRecords
+		return nil
+	})
+	if err == nil {
+		s.records = end
+	}
+	return err
+}
+
+func (s *Snapshot) nextNamed(f *frame) error {
 	span := s.spans[0]
 	s.spans = s.spans[1:]
-	err = s.store.db.use(func(*pebble.DB) error {
-		return scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
-			if size <= 0 {
-				span.from = bytes.Clone(key)
-				s.spans = slices.Insert(s.spans, 0, span)
-				return errStop
-			}
-			size -= len(key)
-			if key[0] == pointersRow { // they mean nothing on another node
-				return s.store.readPointed(key, value, everything, func(at position, request []byte) { add(at.key(contentsRow), request) })
-			}
-			if !changes(key) || wal.NewCursor(value).Number() > s.since {
-				add(bytes.Clone(key), bytes.Clone(value))
-			}
-			return nil
-		})
+	return scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
+		switch {
+		case f.room <= 0:
+			span.from = bytes.Clone(key)
+			s.spans = slices.Insert(s.spans, 0, span)
+			return errStop
+		case wal.NewCursor(value).Number() > s.since:
+			f.add(bytes.Clone(key), bytes.Clone(value))
+		default:
+			f.room -= len(key)
+		}
+		return nil
 	})
-	return rows, err
 }
 
 // changes reports whether a row is of a kind that later entries overwrite.
@@ -100,15 +175,39 @@ type Import struct {
 	store   *Store
 	pending []*pb.Transfer_Row // the rows that change, which go in together at the end
 	marks   []uint64           // an entry for each frame of records, so that a retention sweeps them in steps
+	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
+	progress *pb.Progress
+	newest   uint64
 }
 
 // Import starts an import.
 func (s *Store) Import() *Import { return &Import{store: s} }
 
+// Progress is what the next source may skip. It is nil at first.
+func (im *Import) Progress() *pb.Progress {
+	if im == nil {
+		return nil
+	}
+	return im.progress
+}
+
+// Restart forgets what only the last source's snapshot could complete.
+func (im *Import) Restart() { im.pending = nil }
+
+// Took notes the progress, which may be nil, of a source whose snapshot is at an index.
+func (im *Import) Took(p *pb.Progress, index uint64) {
+	if p.GetContents() > im.progress.GetContents() || p.GetRecords() > im.progress.GetRecords() {
+		im.progress, im.newest = p, max(im.newest, index)
+	}
+}
+
+// ErrBehind means that the rows of an import are from a later entry than the one at which it was to end.
+var ErrBehind = errors.New("its store is behind that of an earlier source")
+
 // Add takes the result of one Snapshot.Next.
 func (im *Import) Add(rows []*pb.Transfer_Row) error {
 	var facts []*pb.Transfer_Row
-	index := newIndex(im.store.seed)
+	index, stored := newIndex(im.store.seed), im.store.Stored().Index
 	for _, row := range rows {
 		switch {
 		case len(row.Key) > 0 && changes(row.Key):
@@ -116,6 +215,8 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 			continue
 		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
 			return ErrBadRow
+		case positionIn(row.Key).index() <= stored: // as from a backup, which has all
+			continue
 		case row.Key[0] == recordsRow:
 			err := eachRecord(row.Key, row.Value, func(r *Found) { index.add(&r.Statement, r.Object, proof.Locate(r.Object), r.position) })
 			if err != nil {
@@ -135,6 +236,9 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 
 // Finish makes the store durable as of the snapshot's entry.
 func (im *Import) Finish(at Point) error {
+	if at.Index < im.newest {
+		return ErrBehind
+	}
 	err := im.store.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error {
 		for _, index := range append(im.marks, at.Index) {
 			im.store.writeMark(b, index)

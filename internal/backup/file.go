@@ -1,0 +1,198 @@
+// Package backup is the format of a backup: a directory with a file for each shard, and a manifest that is written last.
+//
+// A file is a line that names the format, and then frames: a length and a CRC-32, of 4 bytes each, and a message.
+// A shard's file is what a wiped replica would be sent, so a node can take it as one more source of a repair.
+// Contents are sealed and keys are wrapped, as on a node's disk. A backup holds no root key.
+package backup
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"math"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// Format numbers the format.
+const Format = 1
+
+const (
+	heading = "ledgerlock backup %d\n"
+	// Manifest is the name of the file that holds a pb.Backup.
+	Manifest = "manifest"
+)
+
+// PartName is the name of a shard's file.
+func PartName(shard uint32) string { return fmt.Sprint("shard-", shard) }
+
+// SeedName is its name beside a node's log, where that shard's replica looks for it.
+func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
+
+// ErrDamaged means that a file is not as it was written.
+var ErrDamaged = errors.New("it is damaged or cut short")
+
+// Writer writes a file, which has its name only once it is whole and durable.
+type Writer struct {
+	dir    host.Dir
+	name   string
+	file   host.File // nil once it is closed
+	size   int64
+	digest hash.Hash
+}
+
+// Create starts a file.
+func Create(dir host.Dir, name string) (*Writer, error) {
+	file, err := dir.Create(name + ".tmp")
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{dir: dir, name: name, file: file, digest: sha256.New()}
+	if err := w.append(fmt.Appendf(nil, heading, Format)); err != nil {
+		w.Abandon()
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Writer) append(b []byte) error {
+	w.digest.Write(b)
+	n, err := w.file.WriteAt(b, w.size)
+	w.size += int64(n)
+	return err
+}
+
+// Write adds a frame.
+func (w *Writer) Write(m wire.Outgoing) error {
+	frame := make([]byte, 8+m.SizeVT())
+	if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-8))
+	binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
+	return w.append(frame)
+}
+
+// Finish returns the file's SHA-256 and size.
+func (w *Writer) Finish() (digest []byte, size int64, err error) {
+	if err := w.file.Sync(); err != nil {
+		return nil, 0, err
+	}
+	if err = errors.Join(w.file.Close(), w.dir.Rename(w.name+".tmp", w.name)); err == nil {
+		w.file, err = nil, w.dir.SyncDir()
+	}
+	return w.digest.Sum(nil), w.size, err
+}
+
+// Abandon removes the file, unless it was finished.
+func (w *Writer) Abandon() {
+	if w.file != nil {
+		_ = errors.Join(w.file.Close(), w.dir.Remove(w.name+".tmp")) // what is left is never read
+	}
+}
+
+// Reader reads a file.
+type Reader struct {
+	io.Closer
+	in     *bufio.Reader
+	digest hash.Hash
+}
+
+// Open opens a file.
+func Open(dir host.Dir, name string) (*Reader, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{Closer: file, digest: sha256.New()}
+	r.in = bufio.NewReader(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), r.digest))
+	line, _ := r.in.ReadSlice('\n')
+	var format int
+	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
+		err = ErrDamaged
+	} else if format != Format {
+		err = fmt.Errorf("it has format %d, and this release reads format %d", format, Format)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return r, nil
+}
+
+// Read reads the next frame.
+func (r *Reader) Read(m wire.Incoming) error {
+	var header [8]byte
+	if _, err := io.ReadFull(r.in, header[:]); err != nil {
+		return cutShort(err)
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > wire.MaxFrame {
+		return ErrDamaged
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r.in, data); err != nil {
+		return cutShort(err)
+	}
+	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(header[4:]) || m.UnmarshalVTUnsafe(data) != nil {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func cutShort(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return ErrDamaged
+	}
+	return err
+}
+
+// Digest reads the rest, and returns the SHA-256 of the whole file.
+func (r *Reader) Digest() ([]byte, error) {
+	_, err := io.Copy(io.Discard, r.in)
+	return r.digest.Sum(nil), err
+}
+
+// OpenPart opens a shard's file, and reads its first frame.
+func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
+	r, err := Open(dir, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	part := new(pb.Part)
+	if err = r.Read(part); err == nil && (part.Shard == nil || part.Log == nil) {
+		err = ErrDamaged
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, r.Close())
+	}
+	return r, part, nil
+}
+
+// SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
+func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
+	w, err := Create(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Abandon()
+	err = w.Write(part)
+	for frame := new(pb.Transfer); err == nil && !frame.End; {
+		frame.Reset()
+		if err = next(frame); err == nil {
+			err = w.Write(frame)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	part = part.CloneVT()
+	part.Sha256, part.Bytes, err = w.Finish()
+	return part, err
+}

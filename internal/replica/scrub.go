@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/store"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// Damage that no caller is waiting on is dealt with here, in a task of the node's. Contents in the log are
+// mended in place, with those of any peer that has them. Other damage takes a new store (damage.go), but that
+// waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
+
+const (
+	maxUnmended = 1024 // chunks; the next scrub finds the rest
+	// These are in election time-outs.
+	mendAgainAfter, servingPatience  = 10, 10
+	firstScrubAfter, scrubAgainAfter = 10, 12000
+	// scrubStep is what a node reads in one election time-out.
+	scrubStep = 1 << 20
+)
+
+type scrubber struct {
+	scrubbing sync.Mutex
+	unmended  []unmended
+	found     error         // damage that takes a new store,
+	foundIn   *store.Store  // in this one
+	notBefore time.Duration // when to act on that
+	nextScrub time.Duration // 0 at first
+	counts    struct{ bytes, scrubs, mended uint64 }
+}
+
+type unmended struct {
+	chunk store.Chunk
+	count int
+	retry time.Duration
+}
+
+func (r *Replica) elections(n int) time.Duration {
+	return r.Runtime.Elapsed() + time.Duration(n)*r.ElectionTimeout
+}
+
+// mendable takes on damage that can be mended in place.
+func (r *Replica) mendable(err error) bool {
+	damage, ok := errors.AsType[*store.ContentsError](err)
+	if ok {
+		r.toMend(unmended{chunk: damage.Chunk})
+	}
+	return ok
+}
+
+func (r *Replica) toMend(u unmended) {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if len(r.unmended) < maxUnmended && !slices.ContainsFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }) {
+		r.unmended = append(r.unmended, u)
+	}
+}
+
+// note takes the outcome of a read that was for a scrub or a peer.
+func (r *Replica) note(s *store.Store, err error, forPeer bool) {
+	damaged := errors.Is(err, store.ErrCorrupt) && !r.mendable(err)
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if forPeer || damaged && r.foundIn != s {
+		// At random, since replicas that give up their stores together have nothing to copy.
+		r.notBefore = max(r.notBefore, r.elections(servingPatience+int(host.Random()%(4*servingPatience))))
+	}
+	if damaged {
+		r.found, r.foundIn = err, s
+	}
+}
+
+// Scrub reads a little more of the store, and reports whether that was due.
+func (r *Replica) Scrub() bool {
+	if r.nextScrub == 0 {
+		r.nextScrub = r.elections(firstScrubAfter)
+	}
+	if r.Runtime.Elapsed() < r.nextScrub {
+		return false
+	}
+	s := r.store.Load()
+	step, err := s.Scrub(scrubStep)
+	r.note(s, err, false)
+	for _, chunk := range step.Damaged {
+		r.toMend(unmended{chunk: chunk})
+	}
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if r.counts.bytes += uint64(step.Bytes); step.Finished {
+		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
+		if r.found != nil { // in case this store is put back
+			r.nextScrub = r.elections(damagePatience)
+		}
+	}
+	return true
+}
+
+// Mend deals with the damage that has been found.
+func (r *Replica) Mend(ctx context.Context) {
+	now, s := r.Runtime.Elapsed(), r.store.Load()
+	r.scrubbing.Lock()
+	due := slices.DeleteFunc(slices.Clone(r.unmended), func(u unmended) bool { return now < u.retry })
+	if r.foundIn != s {
+		r.found, r.foundIn = nil, nil
+	}
+	found, early := r.found, now < r.notBefore
+	r.scrubbing.Unlock()
+	if found != nil && !early {
+		r.put(event{damaged: found})
+	}
+	peers := slices.DeleteFunc(r.sources(0), func(node uint32) bool { return node == pb.NodeOf(r.id) })
+	for _, u := range due {
+		mended, left, err := s.Mend(u.chunk, nil)
+		for i := 0; i < len(peers) && left > 0 && err == nil; i++ {
+			rows, failure := r.fetchContents(ctx, peers[i], u.chunk)
+			if failure != nil { // it is not asked again in this round
+				peers, i = slices.Delete(peers, i, i+1), i-1
+				continue
+			}
+			var more int
+			more, left, err = s.Mend(u.chunk, rows)
+			mended += more
+		}
+		if r.note(s, err, false); mended > 0 || left > u.count {
+			r.Logger.Warn("found damaged contents", "mended_from_peers", mended, "still_damaged", left)
+		}
+		r.scrubbing.Lock()
+		r.counts.mended += uint64(mended)
+		r.unmended = slices.DeleteFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk })
+		if left > 0 {
+			r.unmended = append(r.unmended, unmended{u.chunk, left, r.elections(mendAgainAfter)})
+		}
+		r.scrubbing.Unlock()
+	}
+}
+
+func (r *Replica) fetchContents(ctx context.Context, node uint32, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
+	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Chunk: uint64(chunk)})
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	return source.first.Rows, nil
+}
+
+// serveContents answers fetchContents.
+func (r *Replica) serveContents(ctx context.Context, conn *wire.Conn, chunk store.Chunk) error {
+	s := r.store.Load()
+	if !s.Holds(chunk) {
+		r.flush(ctx)
+	}
+	rows, err := s.Contents(chunk)
+	r.note(s, err, true)
+	return sendLast(conn, &pb.Transfer{Rows: rows})
+}
+
+// DescribeStore adds the scrub's figures.
+func (r *Replica) DescribeStore(status *pb.StoreStatus) {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	status.ScrubbedBytes, status.Scrubs, status.Mended = r.counts.bytes, r.counts.scrubs, r.counts.mended
+	for _, u := range r.unmended {
+		status.Unmended += uint64(u.count)
+	}
+}
