@@ -155,6 +155,7 @@ func TestRolloutRefusesBadInputAndSendsNothing(t *testing.T) {
 	sh.run(usage, rollout("--rate", "0")...).says("--rate")
 	sh.run(usage, rollout("--rate", "NaN")...).says("--rate")
 	sh.run(usage, rollout("--id", "7")...).says("not a UUID")
+	sh.with("").run(failed, "rollout", "-", "--id", sh.newID(), "--prefix", "site/").says("standard input is empty")
 	sh.run(failed, rollout("--prefix", "sight/")...).says("no object starts with sight/")
 	sh.run(failed, rollout("--verdicts", t.TempDir())...).says("nothing was sent")
 	sh.run(failed, list("site/0000\n\nsite/000\n")...).says("line 3", "does not exist")

@@ -26,6 +26,11 @@ So it gives up only when no call at all has been answered for `--timeout`.
 
 A limit on starts alone is no limit on the fleet: in an outage 2,048 calls would pile up, and commit together. With `--rate`, the calls under way are also held to one second's worth.
 
+## A pipe that fails
+
+The manual's revert is `get --version N | rollout -`. Running it with a version that didn't exist emptied every object: `get` failed, and empty contents are legal.
+A rollout now refuses empty standard input, and an empty `--prefix`, which is what an unset shell variable gives.
+
 ## The worst gap was afterwards
 
 The rollout itself met its 10 s at the first try. But it left a state directory of 117 MB, mostly settled intents, and the next `get` took 0.25 s instead of 0.01 s.

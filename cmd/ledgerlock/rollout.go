@@ -72,6 +72,9 @@ sent no commit. A dry run exits 0, or 5.`,
 		if plan.Contents, err = readInput(cmd, args[0], ledgerlock.MaxContents); err != nil {
 			return err
 		}
+		if args[0] == "-" && len(plan.Contents) == 0 {
+			return errors.New("nothing was sent: standard input is empty, as after a command that failed; to empty the objects, name an empty file")
+		}
 		var list []byte
 		if r.objects != "" {
 			if list, err = readInput(cmd, r.objects, maxObjectList); err != nil {
