@@ -1,6 +1,7 @@
 package ledgerlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,14 +60,23 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 // UseRootKey wraps all the cluster's keys under the root key with an ID, and returns once no node needs any other.
 // It starts only when every node has the key. The cluster then finishes the job by itself, whatever becomes
 // of this call. It needs an admin's profile.
+//
+// It makes a change even to the key in use. That ends any earlier call, which might otherwise
+// arrive late and bring in a key that has been given up.
 func (c *Client) UseRootKey(ctx context.Context, id string) error {
-	begun := false
+	var first *pb.KeyringStatus
+	var begun bool
+	var overtaken error
 	err := c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
 		if s.Keyring == nil {
 			return errNoControl
 		}
+		first = cmp.Or(first, s.Keyring)
 		status := rootKeyStatus(s)
-		begun = begun || status.InUse == id
+		if begun = s.Keyring.RootRevision > first.RootRevision; begun && status.InUse != id {
+			overtaken = fmt.Errorf("another call has changed the root key to %s meanwhile", status.InUse)
+			return nil
+		}
 		for _, n := range status.Nodes {
 			switch {
 			case !begun && !slices.Contains(n.Keys, id):
@@ -78,16 +88,14 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 		switch {
 		case !begun:
 			_, err := c.administer(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
-			return errors.Join(errors.New("the control group has not confirmed the change"), err)
-		case status.InUse != id:
-			return fmt.Errorf("another admin has changed the root key to %s", status.InUse)
+			return cmp.Or(err, errors.New("the control group has not confirmed the change"))
 		case !status.Settled:
 			return errors.New("some shard is still wrapping its keys")
 		}
 		return nil
 	})
-	if err != nil && begun {
-		return fmt.Errorf("the change has begun, and the older root keys must stay: %w", err)
+	if err = cmp.Or(err, overtaken); err != nil {
+		return fmt.Errorf("keep all root keys for now: %w", err)
 	}
-	return err
+	return nil
 }

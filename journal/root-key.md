@@ -23,6 +23,9 @@ Not when the shards have committed the change: a restart replays the log from th
 So each node reports whether all its stores have passed the last entry that needed it, and `keys root use` waits for that. That wait is nearly all of its 18 s.
 A wiped or restored replica starts from a peer's checkpoint, and so never sees the old key.
 
+At first, `use` of the key in use changed nothing, and said at once that no other was needed. Of 3,000 simulated runs, one had an earlier call for another key still in flight,
+which then took effect. An operator who had deleted that key by then would have halted the cluster. Now every `use` is a change, which ends all earlier ones, and a call that is overtaken says so.
+
 ## A key that goes missing
 
 The first design took the folder's keys as they were. Then one wrong edit, pushed to every node, would halt them all at the next rotation.

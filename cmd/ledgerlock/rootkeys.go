@@ -63,7 +63,7 @@ func rootUseCommand() *cobra.Command {
 				return err
 			}
 			for _, n := range status.Nodes {
-				if status.InUse != id && !slices.Contains(n.Keys, id) {
+				if !slices.Contains(n.Keys, id) {
 					note(cmd, "waiting for %s to have the root key %s", n.Name, id)
 				}
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
@@ -56,6 +57,27 @@ func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {
 	must.Equal(t, get(k, func(ctx context.Context) (*ledgerlock.RootKeyStatus, error) { return k.RootKeys(ctx) }).InUse, oldRoot.ID())
 	c.rotate(false)
 	must.Equal(t, c.c.joins(), true)
+}
+
+func TestLateChangeBringsInNoKeyThatWasGivenUp(t *testing.T) {
+	c := newCluster(t)
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	late := &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: newRoot.ID()}}} // its admin has given up
+	must.Do(c.useRoot(oldRoot))
+	c.giveRoots(c.nodes[1:], oldRoot)
+	c.send(adminID, c.a, late).wait()
+	c.rotate(false)
+	c.fill(1, 1)
+}
+
+func TestOvertakenChangeSaysSo(t *testing.T) {
+	c := newCluster(t)
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	k := c.officer()
+	earlier := begin(k, func(ctx context.Context) (bool, error) { return true, k.UseRootKey(ctx, newRoot.ID()) })
+	c.RunFor(moment)
+	must.Do(c.useRoot(oldRoot))
+	must.Fail(t, earlier.err, "another call has changed the root key to "+oldRoot.ID())
 }
 
 func TestNodeWithoutTheNewRootKeyHaltsAndNamesIt(t *testing.T) {

@@ -78,6 +78,7 @@ func (s *sim) giveUpRoots(c *caller) bool {
 	if len(s.roots) == 1 || !s.Chance(0.25) {
 		return true
 	}
+	host.Sleep(c.process.Context(), c.process, 40*s.election) // the officer's last call would overtake this one
 	root := pick(s, s.roots...)
 	var err error
 	c.within(3*progressBound, func(ctx context.Context) { err = c.library.UseRootKey(ctx, root.ID()) })
