@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,53 @@ func TestWatchCommandStartsAtTheHeadAndOutlastsAnOutage(t *testing.T) {
 		t.Error(out)
 	}
 	a.run(failed, "watch", "config", "--from", "9").says("its head is 4")
+}
+
+// Their names need several messages between nodes, and each node in turn loses them all.
+func TestOneClientWatchesThousandsOfObjects(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	client, writer := c.client(), c.client()
+	ctx, cancel := context.WithCancel(t.Context())
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer cancel()
+	var names []string
+	var seen atomic.Int64
+	for i := range 1500 {
+		name := fmt.Sprintf("%0512d", i)
+		names = append(names, name)
+		watchers.Go(func() {
+			for _, err := range client.Watch(ctx, name, ledgerlock.Head{}, ledgerlock.WithoutContents()) {
+				if seen.Add(1); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for round, node := range c.Nodes() {
+		fill(t, writer, names)
+		eventually(t, "every watch has its version", func() bool { return int(seen.Load()) == (round+1)*len(names) || t.Failed() })
+		check(t, c.Kill(node))
+		check(t, c.Restart(node))
+	}
+}
+
+func TestRevocationEndsAWatchAndLeavesAnAgentItsFile(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	a := c.appliance("config")
+	a.profile = filepath.Join(t.TempDir(), "profile")
+	c.admin().run(ok, "enroll", "site-1", "--read", "config", "--out", a.profile)
+	a.commit("one")
+	watch, agent := a.spawn("watch", "config").willSay("version 1"), a.agent("")
+	a.ran("1=one")
+	c.admin().run(ok, "revoke", "site-1")
+	a.commit("two")
+	agent.willSay("revoked")
+	if watch.exits(failed).says("revoked").said("version 2") || textOf(a.file) != "one" {
+		t.Fatalf("a revoked client got a later version: %s\n%s", watch, agent)
+	}
 }
 
 // With four nodes, some watchers' nodes have no replica of their shards.

@@ -42,6 +42,7 @@ func (s scrape) syncs(h *pb.Histogram) {
 func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	f := status.Figures
 	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
+	s.gauge("watches", "Watches that this node holds for its clients.", float64(f.Watches))
 	s.histogram("commit_duration_seconds", "From a client's commit reaching this node to its signed answer leaving.", f.Commit)
 	s.histogram("durable_duration_seconds", "A replica's write, until it is synced and anchored.", f.Durable)
 	s.syncs(f.Sync)

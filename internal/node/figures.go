@@ -61,7 +61,7 @@ func (n *node) describeFigures() *pb.NodeFigures {
 	f := &n.figures
 	m := &pb.NodeFigures{
 		Commit: f.commit.Message(), Sync: n.log.Syncs.Message(), Durable: n.log.Durable.Message(),
-		Refusals: f.refusals.Load(), Repeats: f.repeats.Load(),
+		Refusals: f.refusals.Load(), Repeats: f.repeats.Load(), Watches: n.watches.held(),
 	}
 	for reason := proof.Fenced; int(reason) < len(f.closures); reason++ {
 		m.Closures = append(m.Closures, &pb.Count{Name: reason.String(), Count: f.closures[reason].Load()})

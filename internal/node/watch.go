@@ -88,6 +88,12 @@ func (n *node) watch(c *call, m *pb.Watch) {
 	w.count++
 }
 
+func (w *watches) held() uint32 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return uint32(w.count)
+}
+
 // unwatch withdraws one of a connection's watches.
 func (w *watches) unwatch(from *client, tag uint64) {
 	w.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 // watching is a watch under way. Its default heartbeat is far beyond a test's patience,
@@ -272,6 +273,20 @@ func TestWatcherThatReadsNothingIsSentOneReplyAndHoldsUpNobody(t *testing.T) {
 	must.Equal(t, replies, 1)
 	release()
 	slow.hears("v1 v2 v3 v4 v5")
+}
+
+func TestWatchPastAConnectionsLimitIsRefused(t *testing.T) {
+	const limit = 1 << 16
+	c, reply := newCluster(t), new(pb.Reply)
+	c.NewMachine("greedy").Do(applianceID, patience, func(p *machine.Process) {
+		conn := must.Get(wire.DialMachine(p.Context(), p, p, c.b.Name, c.b.identity, pb.Hello_REQUESTS, time.Second))
+		for tag := range uint64(limit + 1) {
+			conn.Send(&pb.Request{Tag: tag + 1, Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}})
+		}
+		must.Get(conn.ReceiveHello())
+		must.Do(conn.Receive(reply, wire.MaxFrame))
+	})
+	must.Equal(t, fmt.Sprint(reply.Tag, reply.Status, " ", reply.Detail), "65537 INVALID one connection may have 65536 watches")
 }
 
 func TestWatchingAndListingNeedThePermissionToRead(t *testing.T) {
