@@ -20,6 +20,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -35,6 +36,7 @@ type crowd struct {
 type report struct {
 	Latencies []time.Duration // since the last report
 	Bytes     uint64          // on all connections, so far
+	CPU       time.Duration   // so far
 }
 
 func startCrowds(ctx context.Context, profile string, processes int) (all crowds, err error) {
@@ -81,7 +83,7 @@ func (all crowds) await(version int) (total report, err error) {
 		if err := errors.Join(c.in.Encode(version), c.out.Decode(&r)); err != nil {
 			return total, fmt.Errorf("a process of watchers has ended: %w", err)
 		}
-		total.Latencies, total.Bytes = append(total.Latencies, r.Latencies...), total.Bytes+r.Bytes
+		total = report{append(total.Latencies, r.Latencies...), total.Bytes + r.Bytes, total.CPU + r.CPU}
 	}
 	return total, nil
 }
@@ -174,6 +176,7 @@ func (t *tally) report(traffic bool) (r report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r.Latencies, t.latencies = t.latencies, nil
+	r.CPU, _ = host.Usage()
 	for _, socket := range t.sockets {
 		if raw, err := socket.SyscallConn(); err == nil && traffic {
 			_ = raw.Control(func(fd uintptr) { // it fails on a dial that lost its race, and was closed

@@ -95,8 +95,16 @@ func measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := timeRounds(ctx, cluster, admin, all); err != nil {
+	u, _, err := during(ctx, admin, all, func() error { return timeRounds(ctx, cluster, admin, all) })
+	if err != nil {
 		return err
+	}
+	if deliveries := *watchers * *rounds * *burst; deliveries > 0 && !*kill {
+		each := func(total time.Duration) time.Duration {
+			return (total / time.Duration(deliveries)).Round(time.Microsecond)
+		}
+		fmt.Printf("each delivery, with its share of the commits and the pauses: %s of the nodes' CPU, %s of the watchers', %d bytes\n",
+			each(u.nodes), each(u.crowds), u.bytes/uint64(deliveries))
 	}
 	for _, name := range cluster.Nodes() {
 		if cluster.Running(name) {
@@ -174,37 +182,49 @@ func timeListing(ctx context.Context, admin *ledgerlock.Client) error {
 	return nil
 }
 
+// usage is a reading of the counters.
+type usage struct {
+	at            time.Time
+	nodes, crowds time.Duration // of processor time
+	memory, bytes uint64        // of all nodes, and on all watchers' links
+}
+
+// during returns how the counters rose while something ran, and the memory at its end.
+func during(ctx context.Context, admin *ledgerlock.Client, all crowds, run func() error) (u usage, took time.Duration, err error) {
+	read := func() (u usage) {
+		status, statusErr := admin.Status(ctx)
+		r, crowdErr := all.await(0)
+		if err = cmp.Or(err, statusErr, crowdErr); err != nil {
+			return u
+		}
+		for _, node := range status.Nodes {
+			u.nodes, u.memory = u.nodes+node.CPU, u.memory+node.MemoryBytes
+		}
+		return usage{time.Now(), u.nodes, r.CPU, u.memory, r.Bytes}
+	}
+	before := read()
+	err = cmp.Or(err, run())
+	u = read()
+	u.nodes, u.crowds, u.bytes = u.nodes-before.nodes, u.crowds-before.crowds, u.bytes-before.bytes
+	return u, u.at.Sub(before.at), err
+}
+
 // idleCost prints what the nodes use while nothing commits, and what the watchers' links carry.
 func idleCost(ctx context.Context, admin *ledgerlock.Client, all crowds, label string) error {
 	if *idle == 0 {
 		return nil
 	}
-	var cpu time.Duration
-	var memory uint64
-	var bytes float64
-	for _, sign := range []int{-1, 1} {
-		if all == nil || sign < 0 {
-			time.Sleep(5 * time.Second) // also lets the last work end
-		} else {
-			time.Sleep(*idle)
-		}
-		status, err := admin.Status(ctx)
-		r, crowdErr := all.await(0)
-		if err = cmp.Or(err, crowdErr); err != nil {
-			return err
-		}
-		bytes, memory = bytes+float64(sign)*float64(r.Bytes), 0
-		for _, node := range status.Nodes {
-			cpu, memory = cpu+time.Duration(sign)*node.CPU, memory+node.MemoryBytes
-		}
+	time.Sleep(5 * time.Second) // for the last work to end
+	u, took, err := during(ctx, admin, all, func() error {
+		time.Sleep(*idle)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	span := *idle
-	if all == nil {
-		span = 5 * time.Second
-	}
-	fmt.Printf("%s: all nodes use %.1f%% of a core, and %d MiB\n", label, 100*cpu.Seconds()/span.Seconds(), memory>>20)
+	fmt.Printf("%s: all nodes use %.1f%% of a core, and %d MiB\n", label, 100*u.nodes.Seconds()/took.Seconds(), u.memory>>20)
 	if all != nil {
-		fmt.Printf("each link carries %.0f bytes an hour, both ways, with TCP and IPv4 headers\n", bytes/float64(*watchers)/span.Hours())
+		fmt.Printf("each link carries %.0f bytes an hour, both ways, with TCP and IPv4 headers\n", float64(u.bytes)/float64(*watchers)/took.Hours())
 	}
 	return nil
 }
