@@ -35,7 +35,7 @@ Each hop vouches for the next.
 - A watched shard's leader commits an empty entry every six election time-outs, and tells the nodes. Heartbeats would not do: a superseded clone
   answers them, and a deposed leader then goes on believing that it leads. `scenario.TestWatcherLeavesALeaderThatIsDeposedUnawares` stages that.
 - A node that has had no such word for 20 election time-outs ends its watches of that shard.
-- The client pings its node once a minute, however many watches it has. That is all that crosses the metered link: 240 bytes, of which 156 are TCP/IP headers.
+- The client pings its node once a minute, however many watches it has. That is all that crosses the metered link: about 15 KB an hour, with TCP/IP headers.
 
 The library's ordinary calls back off for at most 400 ms, since they are owed a verdict. A fleet of watchers must not do that through a long outage, so a watch tries for 5 s, and then pauses.
 

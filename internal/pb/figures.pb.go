@@ -142,6 +142,7 @@ type NodeFigures struct {
 	Refusals      uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"` // of attempts
 	Repeats       uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`  // commits and resolves that were answered from the ID's record
 	Failures      []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"` // replies to clients that carried no statement, by status
+	Watches       uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`  // held now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +252,13 @@ func (x *NodeFigures) GetFailures() []*Count {
 		return x.Failures
 	}
 	return nil
+}
+
+func (x *NodeFigures) GetWatches() uint32 {
+	if x != nil {
+		return x.Watches
+	}
+	return 0
 }
 
 type ReplicaFigures struct {
@@ -428,7 +436,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xaa\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc4\x03\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -442,7 +450,8 @@ const file_figures_proto_rawDesc = "" +
 	"\brefusals\x18\t \x01(\x04R\brefusals\x12\x18\n" +
 	"\arepeats\x18\n" +
 	" \x01(\x04R\arepeats\x12-\n" +
-	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\"\xb7\x02\n" +
+	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x18\n" +
+	"\awatches\x18( \x01(\rR\awatches\"\xb7\x02\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +

@@ -94,6 +94,7 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.Durable = m.Durable.CloneVT()
 	r.Refusals = m.Refusals
 	r.Repeats = m.Repeats
+	r.Watches = m.Watches
 	if rhs := m.Closures; rhs != nil {
 		tmpContainer := make([]*Count, len(rhs))
 		for k, v := range rhs {
@@ -290,6 +291,9 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 				return false
 			}
 		}
+	}
+	if this.Watches != that.Watches {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -511,6 +515,13 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Watches != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Watches))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Failures) > 0 {
 		for iNdEx := len(m.Failures) - 1; iNdEx >= 0; iNdEx-- {
@@ -789,6 +800,9 @@ func (m *NodeFigures) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Watches != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Watches))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1458,6 +1472,25 @@ func (m *NodeFigures) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watches", wireType)
+			}
+			m.Watches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Watches |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2339,6 +2372,25 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watches", wireType)
+			}
+			m.Watches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Watches |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
