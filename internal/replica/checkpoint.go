@@ -13,6 +13,7 @@ type checkpointer struct {
 	unstored      int           // the weight of the entries applied since the last checkpoint began
 	limit         int           // the weight at which the next begins,
 	deadline      time.Duration // or the time
+	compacted     int           // unstored, when the log was last compacted
 	checkpointing bool
 }
 
@@ -26,6 +27,9 @@ func (m *member) checkpointIfDue() {
 		// At random, so that a node's replicas, and a shard's, take turns.
 		m.limit = m.Sizes.Checkpoint/2 + int(host.Random()%uint64(m.Sizes.Checkpoint/2+1))
 		m.deadline = now + host.Jitter(checkpointEvery)
+	}
+	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
+		m.compact()
 	}
 	if m.checkpointing || m.unstored == 0 || m.unstored < m.limit && now < m.deadline {
 		return
@@ -44,8 +48,13 @@ func (m *member) checkpointIfDue() {
 
 func (m *member) checkpointed(c *checkpoint) error {
 	m.checkpointing = false
-	m.tail.compact(m.state.Stored().Index, m.Sizes.Keep)
+	m.compact()
 	return c.err
+}
+
+func (m *member) compact() {
+	m.compacted = m.unstored
+	m.tail.compact(m.state.Stored().Index, m.Sizes.Keep)
 }
 
 // swamped reports whether entries are being applied much faster than the store takes them.

@@ -38,13 +38,14 @@ type Entry struct {
 }
 
 const (
-	// An entry is closed once it has maxEntry bytes, or maxCalls calls.
-	maxEntry = 1 << 20
-	maxCalls = store.MaxRecords / 4
+	// An entry is closed once it has fullEntry bytes, or maxCalls calls. A message holds up to maxEntry bytes of them.
+	fullEntry, maxEntry = 192 << 10, 1 << 20
+	maxCalls            = store.MaxRecords / 4
 	// Calls gather while this many entries wait to be committed, so the load sets the size of a batch.
+	// A full entry doesn't wait, so that it is being sent or written while the one before is applied.
 	maxUncommitted = 2
 	// maxUnapplied keeps a leader with a slow disk from running ahead of it.
-	maxUnapplied = 16
+	maxUnapplied = 24
 	// callWeight is about the memory that a waiting call takes, beside its request.
 	callWeight = 256
 )
@@ -71,9 +72,10 @@ func (r *Replica) Submit(c Call) bool {
 	if !r.joined {
 		return false
 	}
-	r.backlog.Add(weightOf(c))
+	weight := weightOf(c)
+	backlog := r.backlog.Add(weight)
 	r.calls.Put(c)
-	if r.hungry.Load() && r.hungry.Swap(false) {
+	if backlog >= fullEntry && backlog-weight < fullEntry || r.hungry.Load() && r.hungry.Swap(false) {
 		r.inbox.Notify()
 	}
 	return true
@@ -98,7 +100,7 @@ func (m *member) propose() {
 			continue // that has dropped them
 		}
 		n, size := 0, 0
-		for ; n < len(m.queue) && n < maxCalls && size < maxEntry; n++ {
+		for ; n < len(m.queue) && n < maxCalls && size < fullEntry; n++ {
 			_, logged := m.queue[n].Logged()
 			size += logged
 		}
@@ -115,7 +117,8 @@ func (m *member) propose() {
 }
 
 func (m *member) mayPropose() bool {
-	return m.term == 0 || m.successor == 0 && !m.swamped() && len(m.proposals) < maxUnapplied && m.uncommitted() < maxUncommitted
+	return m.term == 0 || m.successor == 0 && !m.swamped() && len(m.proposals) < maxUnapplied &&
+		(m.uncommitted() < maxUncommitted || m.Backlog() >= fullEntry)
 }
 
 // uncommitted counts the proposals that Raft has not committed. A serving leader's log ends with them.

@@ -28,7 +28,7 @@ import (
 type Sizes struct {
 	Segment    int // of a file of the log
 	Checkpoint int // of entries that gather in memory before the stores take them
-	Keep       int // of entries that stay in memory after that, for slow followers
+	Keep       int // of the latest entries, which stay in memory in any case, for slow followers
 }
 
 // DefaultSizes suit a server.

@@ -59,15 +59,15 @@ func (t *tail) append(state hardState, entries []*raftpb.Entry) {
 	t.entries = append(t.entries, entries...)
 }
 
-// compact forgets the entries up to an index, except for about keep bytes of them for slow followers.
+// compact forgets the entries up to an index, except for those in about the last keep bytes of the log, for slow followers.
 func (t *tail) compact(through uint64, keep int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := int(through - t.base.Index)
+	n := len(t.entries)
 	for ; n > 0 && keep > 0; n-- {
 		keep -= weight(t.entries[n-1])
 	}
-	if n > 0 {
+	if n = min(n, int(through-t.base.Index)); n > 0 {
 		t.base, t.entries = pointOf(t.entries[n-1]), slices.Clone(t.entries[n:])
 	}
 }
