@@ -57,7 +57,10 @@ func (s *Set) keepConnected(ctx context.Context, l *link) {
 
 // converse runs one connection until it fails.
 func (s *Set) converse(ctx context.Context, l *link) error {
-	conn, err := wire.DialMachine(ctx, s.Runtime, s.Network, l.Address, pki.Identity{Role: pki.Anchor, Name: l.Name}, pb.Hello_ANCHOR, s.Timeout)
+	s.mu.Lock()
+	dialed := l.AnchorInfo
+	s.mu.Unlock()
+	conn, err := wire.DialMachine(ctx, s.Runtime, s.Network, dialed.Address, pki.Identity{Role: pki.Anchor, Name: dialed.Name}, pb.Hello_ANCHOR, s.Timeout)
 	if err != nil {
 		return err
 	}
@@ -70,6 +73,10 @@ func (s *Set) converse(ctx context.Context, l *link) error {
 		return err
 	}
 	s.mu.Lock()
+	if l.AnchorInfo != dialed {
+		s.mu.Unlock()
+		return errors.New("it has moved")
+	}
 	l.greeting, l.conn, l.boot = nil, conn, hello.Boot
 	s.connected(l)
 	s.mu.Unlock()

@@ -51,8 +51,15 @@ type server struct {
 	Config
 	disk    *disk
 	boot    uint64
-	vouched map[string]bool // the nodes that have written since this boot
+	vouched map[voucher]bool
 	inbox   *host.Mailbox[request]
+}
+
+// voucher is a node that has written since this boot, and the place that it wrote to. A process that is
+// given its old address back has missed what was written to the other.
+type voucher struct {
+	node  string
+	moves uint32
 }
 
 type request struct {
@@ -70,7 +77,7 @@ func Serve(ctx context.Context, c Config) error {
 	defer d.close()
 	c.Figures = cmp.Or(c.Figures, new(Figures))
 	c.Figures.Serving.Store(true)
-	s := &server{c, d, host.Random() | 1, map[string]bool{}, host.NewMailbox[request](c.Runtime)}
+	s := &server{c, d, host.Random() | 1, map[voucher]bool{}, host.NewMailbox[request](c.Runtime)}
 	var conns wire.Conns
 	defer conns.Close()
 	c.Runtime.Go(func() {
@@ -132,10 +139,11 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	}
 	node.Claimed, node.Nonce = r.Incarnation, r.Nonce
 	if r.Record == nil {
-		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[name], Record: node.Record}
+		node.Moved = latest(node.Moved, r.Moved)
+		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Record: node.Record, Moved: node.Moved}
 	}
 	if r.Record.Version.Compare(node.Record.GetVersion()) >= 0 {
-		node.Record, s.vouched[name] = r.Record, true
+		node.Record, s.vouched[voucher{name, r.Moves}] = r.Record, true
 	}
 	return &pb.AnchorReply{Tag: r.Tag}
 }

@@ -44,6 +44,7 @@ type Set struct {
 
 	mu                 sync.Mutex
 	links              []*link
+	moved              []*pb.AnchorInfo // of the links' anchors, those that ever have
 	incarnation, nonce uint64
 	round              uint64     // the tag of the current round's claims
 	record             *pb.Record // the newest; nil before the first sufficient round
@@ -60,7 +61,7 @@ func NewSet(ctx context.Context, tasks *host.Group, c SetConfig) *Set {
 	// Any incarnation is safe. Starting from the clock makes it unlikely that a claim left half made by
 	// an earlier start is higher, and would stop this node as a clone when that anchor returns.
 	s := &Set{
-		SetConfig: c, changed: c.Runtime.NewSignal(), round: claimTag,
+		SetConfig: c, moved: latest(nil, c.Anchors), changed: c.Runtime.NewSignal(), round: claimTag,
 		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(),
 	}
 	for _, info := range c.Anchors {
@@ -117,7 +118,11 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record) {
 	if l.owed++; l.owed == 1 {
 		l.heard = s.Runtime.Elapsed()
 	}
-	l.conn.Send(&pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record})
+	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves}
+	if record == nil {
+		request.Moved = s.moved
+	}
+	l.conn.Send(request)
 }
 
 func (s *Set) writeAll() {
@@ -144,6 +149,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.Superseded(ErrSuperseded)
 	case reply.Status == pb.AnchorReply_SUPERSEDED:
 		s.raiseIncarnation(reply.Claimed + 1)
+	case s.move(reply.Moved):
 	case reply.Tag == s.round:
 		l.claim, l.claimBoot = reply, l.boot
 		s.closeRound()
@@ -179,7 +185,7 @@ func (s *Set) closeRound() {
 			highest = l.claim.Record
 		}
 	}
-	if spare := len(s.links) - s.majority(); replies-spare <= min(suspects, s.Budget) {
+	if !sufficient(len(s.links), replies, suspects, s.Budget) {
 		return
 	}
 	if s.record == nil {
@@ -197,6 +203,12 @@ func (s *Set) closeRound() {
 		}
 	}
 	s.writeAll()
+}
+
+// sufficient reports whether some replies must include one from an anchor that has all that a majority has stored.
+func sufficient(anchors, replies, suspects, budget int) bool {
+	spare := anchors - (anchors/2 + 1)
+	return replies-spare > min(suspects, budget)
 }
 
 // count reports the highest counter that a majority has stored.

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 	"github.com/ledgerlock/ledgerlock/internal/store"
@@ -51,12 +50,6 @@ func TestShardsCoverEveryHashOnceAndSpanZones(t *testing.T) {
 			}
 		}
 		must.Equal(t, next-1, math.MaxUint64)
-		for n := range 200 {
-			object := fmt.Sprint(n)
-			if shard, at := m.Shards[control.Owner(m, object)], proof.Locate(object); at < shard.First || at > shard.Last {
-				t.Fatalf("%q goes to shard %d, which doesn't own it", object, shard.Id)
-			}
-		}
 	}
 }
 

@@ -6,11 +6,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 // Group is the control group's ID among the shards.
@@ -37,7 +35,23 @@ func Place(nodes []*pb.NodeInfo, shards, replicas int) []*pb.ShardInfo {
 		groups = append(groups, &pb.ShardInfo{Id: uint32(i + 1), First: first, Last: math.MaxUint64, Members: members(nodes, i, replicas, load)})
 	}
 	groups[Group].Members = members(nodes, 0, replicas, load)
-	return groups
+	return balanced(&pb.ClusterMap{Nodes: nodes, Shards: groups, Settings: new(pb.Settings)})
+}
+
+// balanced makes on paper the moves that the control group would otherwise make as soon as it starts.
+func balanced(m *pb.ClusterMap) []*pb.ShardInfo {
+	for {
+		change := Plan(m, func(uint32) Health { return Alive })
+		if change == nil {
+			return m.Shards
+		}
+		for _, s := range change.Shards {
+			m.Shards[s.Id].Members = nil
+			for _, member := range slices.DeleteFunc(s.Members, (*pb.Member).GetLeaving) {
+				m.Shards[s.Id].Members = append(m.Shards[s.Id].Members, &pb.Member{Replica: pb.ReplicaID(0, member.Node), Node: member.Node})
+			}
+		}
+	}
 }
 
 // members starts at one node, and adds those in the least used zones, the least loaded first.
@@ -60,10 +74,4 @@ func members(nodes []*pb.NodeInfo, start, replicas int, load map[uint32]int) (ch
 		chosen, left = append(chosen, &pb.Member{Replica: pb.ReplicaID(0, node.Id), Node: node.Id}), slices.Delete(left, best, best+1)
 	}
 	return chosen
-}
-
-// Owner returns the position, in the map, of the shard that owns an object.
-func Owner(m *pb.ClusterMap, object string) int {
-	at, shards := proof.Locate(object), m.Shards[1:]
-	return 1 + sort.Search(len(shards), func(i int) bool { return shards[i].Last >= at })
 }

@@ -138,5 +138,6 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 	s.ContentsRetentionMs = cmp.Or(t.ContentsRetention.Milliseconds(), s.ContentsRetentionMs)
 	s.HistoryRetentionMs, s.RetentionSetMs = t.HistoryRetention.Milliseconds(), time.Now().UnixMilli()
 	s.AnchorBudget, s.Replicas, s.SplitWithGrowth = uint32(*t.AnchorBudget), uint32(t.Replicas), t.Shards == 0
+	s.Development = t.Development
 	return m
 }

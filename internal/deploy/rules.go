@@ -11,10 +11,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
 )
 
 const (
-	maxShards = 4096
+	maxShards = control.MaxShards
 	// minInterval is the shortest rotation period, election time-out or retention.
 	minInterval = 50 * time.Millisecond
 )

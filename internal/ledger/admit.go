@@ -50,6 +50,8 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 		return logged, err
 	case *pb.Request_InstallKeys, *pb.Request_Retain:
 		return logged, nil
+	case *pb.Request_Split:
+		return logged, nil
 	case *pb.Request_Lookup:
 		_, err := proof.IDOf(call.Lookup.GetId())
 		return nil, err

@@ -74,7 +74,7 @@ type Result struct {
 	Object store.Object
 	// Committed is set if this very request moved the head.
 	Committed bool
-	// Readmit is set if the keys rotated after the request was admitted. Nothing was decided.
+	// Readmit is set if the keys rotated, or the shard split, after the request was admitted. Nothing was decided.
 	Readmit bool
 }
 
@@ -89,7 +89,11 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if call := request.GetRetain(); call != nil {
 		return l.retain(s, call, at)
 	}
+	if call := request.GetSplit(); call != nil {
+		return l.split(s, call)
+	}
 	if result.Status, result.Detail = s.refuses(request); result.Status != pb.Reply_OK || request.GetProbe() != nil {
+		result.Readmit = s.disowns(request)
 		return nil
 	}
 	if result.Object, err = l.store.Object(request.Object); err != nil {
@@ -126,7 +130,7 @@ func (s *state) refuses(request *pb.Request) (pb.Reply_Status, string) {
 		return pb.Reply_HALTED, s.Alarm
 	case s.Keyring == nil:
 		return pb.Reply_UNAVAILABLE, "the shard has no keys yet"
-	case request.Object != "" && !s.owns(request.Object):
+	case s.disowns(request):
 		return pb.Reply_UNAVAILABLE, "the object belongs to another shard"
 	}
 	return pb.Reply_OK, ""
@@ -139,7 +143,9 @@ func (s *state) owns(object string) bool {
 
 // Hint answers a Prepare from what this replica has applied, which may be behind.
 func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
-	if result.Status, result.Detail = l.state.Load().refuses(request); result.Status == pb.Reply_OK {
+	s := l.state.Load()
+	result.Readmit = s.disowns(request)
+	if result.Status, result.Detail = s.refuses(request); result.Status == pb.Reply_OK {
 		result.Object, err = l.store.Object(request.Object)
 	}
 	return err

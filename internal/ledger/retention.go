@@ -24,6 +24,9 @@ const (
 
 // retain takes in the settings, unless the shard has newer ones, and moves the shard's clock on.
 func (l *Ledger) retain(s *state, call *pb.Retention, at Position) error {
+	if s.Heir != 0 { // the child starts from the floor of the split, and needs every record above that
+		return nil
+	}
 	shard := s.CloneVT()
 	if shard.Retention == nil {
 		shard.Retention = new(pb.Retention)

@@ -101,32 +101,50 @@ func (c *Cluster) launch() (err error) {
 	if c.admin, err = profile.Load(c.Path(deploy.AdminProfile)); err != nil {
 		return err
 	}
-	if c.nodes, c.anchors, err = deploy.Folders(c.dir); err != nil {
-		return err
-	}
-	if len(c.Machines()) == 0 {
+	c.processes, c.exits = map[string]*Process{}, make(chan error, maxExits)
+	if err = c.Adopt(); err == nil && len(c.Machines()) == 0 {
 		return fmt.Errorf("%s holds no folder of a node or an anchor", c.dir)
 	}
-	c.processes, c.exits = map[string]*Process{}, make(chan error, len(c.Machines()))
-	for _, name := range c.Machines() {
-		if err := c.Restart(name); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
+
+const maxExits = 1 << 11
 
 // Path is the place of a file or a machine's folder in the cluster's directory.
 func (c *Cluster) Path(name string) string { return filepath.Join(c.dir, name) }
 
 // Nodes returns the nodes' names.
-func (c *Cluster) Nodes() []string { return slices.Clone(c.nodes) }
+func (c *Cluster) Nodes() []string { return c.list(&c.nodes) }
 
 // Anchors returns the anchors' names.
-func (c *Cluster) Anchors() []string { return slices.Clone(c.anchors) }
+func (c *Cluster) Anchors() []string { return c.list(&c.anchors) }
+
+func (c *Cluster) list(names *[]string) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(*names)
+}
+
+// Adopt starts the machines whose folders have been added to the cluster's directory.
+func (c *Cluster) Adopt() error {
+	known := c.Machines()
+	nodes, anchors, err := deploy.Folders(c.dir)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.nodes, c.anchors = nodes, anchors
+	c.mu.Unlock()
+	for _, name := range c.Machines() {
+		if !slices.Contains(known, name) {
+			err = errors.Join(err, c.Restart(name))
+		}
+	}
+	return err
+}
 
 // Machines returns the anchors' names, then the nodes'.
-func (c *Cluster) Machines() []string { return slices.Concat(c.anchors, c.nodes) }
+func (c *Cluster) Machines() []string { return slices.Concat(c.Anchors(), c.Nodes()) }
 
 // AdminProfile returns the admin's profile, which can enroll clients. Its addresses are the nodes', in order.
 func (c *Cluster) AdminProfile() *profile.Profile { return c.admin }
@@ -138,7 +156,7 @@ func (c *Cluster) Close() (err error) {
 	if c.temporary {
 		end = (*Process).Kill
 	}
-	for _, names := range [][]string{c.nodes, c.anchors} {
+	for _, names := range [][]string{c.Nodes(), c.Anchors()} {
 		errs := make([]error, len(names))
 		var ending sync.WaitGroup
 		for i, name := range names {

@@ -94,7 +94,9 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 		switch {
 		case c == nil:
 		case reply.Status == pb.Reply_NOT_LEADER:
-			n.noteBorn(reply.Route.GetShard())
+			if c.request.Object != "" { // otherwise the call named the shard, born or not
+				n.noteBorn(reply.Route.GetShard())
+			}
 			c.group.named.Store(reply.Route.GetNode())
 			p.reroute(c, reply.Route.GetNode())
 		default:

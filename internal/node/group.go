@@ -37,7 +37,8 @@ type group struct {
 	reporting atomic.Bool  // to the control group
 	retained  atomic.Int64 // when the shard's clock last moved, or later
 
-	board board
+	board     board
+	readiness readiness
 }
 
 func newGroup(n *node, info *pb.ShardInfo) *group {
@@ -71,6 +72,8 @@ func (g *group) submit(c *call) {
 		g.list(c)
 	case c.request.GetFollow() != nil && g.Id != control.Group:
 		g.serveFollow(c, c.request.GetFollow())
+	case g.premature(c.request.GetSplit()):
+		c.answer(new(pb.Reply))
 	case !c.fits(r.Backlog(), maxQueued):
 		c.busy("the shard is overloaded")
 	case c.request.GetCommit() != nil && g.overdue():
@@ -111,9 +114,11 @@ func (g *group) prepare(c *call) {
 	l := g.ledger.Load()
 	if err := l.Hint(c.request, &result); err != nil {
 		g.readFailed(c, err)
-		return
+	} else if result.Readmit {
+		c.Drop()
+	} else {
+		c.answer(g.replyTo(c, l, &result))
 	}
-	c.answer(g.replyTo(c, l, &result))
 }
 
 // readFailed handles an error of the store outside the replica's task.

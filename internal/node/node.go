@@ -110,6 +110,7 @@ func Run(ctx context.Context, c Config) error {
 	n.reads.start(n)
 	n.start(func() error { return n.host(disk, logs, stores) })
 	n.tasks.Go(n.gossip)
+	n.tasks.Go(n.releaseHeirs)
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
 	n.tasks.Go(n.retain)
@@ -160,9 +161,10 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	}
 	n.anchors = anchor.NewSet(n.ctx, n.tasks, anchor.SetConfig{
 		Runtime: rt, Network: c.Network, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.election,
-		Anchors:  c.Map.AnchorsOf(c.Map.Node(c.ID)),
+		Anchors:  n.Map().AnchorsOf(c.Map.Node(c.ID)),
 		Anchored: n.log.Anchored, Superseded: n.stop,
 	})
+	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
 	return n, nil
 }
 

@@ -208,7 +208,7 @@ func (n *node) serveTransfer(conn *wire.Conn) error {
 		return fmt.Errorf("%w: a transfer of no shard", wire.ErrProtocol)
 	}
 	var r *replica.Replica
-	if g := n.group(request.Promise.Shard); g != nil {
+	if g := n.group(request.Source()); g != nil {
 		r = g.replica.Load()
 	}
 	if r == nil {

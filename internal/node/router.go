@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 const (
@@ -81,13 +80,10 @@ func (n *node) regroup(c *call) {
 	if c.request.Object == "" {
 		return
 	}
-	at := proof.Locate(c.request.Object)
 	if l := c.group.ledger.Load(); l != nil {
-		if _, last := l.Range(); at > last {
-			n.noteBorn(n.Map().UnbornChild(c.group.Id).GetId())
-		}
+		n.noteBorn(l.Heir())
 	}
-	c.group = n.shardAt(at)
+	c.group = n.owner(c.request.Object)
 }
 
 // outlastedElection reports whether a client's call has waited so long that a new leader could have been elected.

@@ -111,3 +111,14 @@ func (s *ShardInfo) Settled() bool {
 func (p *Promise) SameReplica(other *Promise) bool {
 	return p.Shard == other.GetShard() && p.Replica == other.GetReplica()
 }
+
+// Source is the shard that is asked.
+func (r *TransferRequest) Source() uint32 {
+	if r.Heir != nil {
+		return r.Promise.GetParent()
+	}
+	return r.Promise.GetShard()
+}
+
+// Share is the part of all hashes that is in the shard's range.
+func (s *ShardInfo) Share() float64 { return float64(s.Last-s.First) / (1 << 64) }

@@ -47,7 +47,7 @@ func (r *Replica) openInPlace() error {
 	}
 	r.store.Store(s)
 	r.Log.wal.Stored(r.shard, s.Stored().Index)
-	return nil
+	return r.noteBirth()
 }
 
 // orReplace deals with the error of opening the store, if that is damage.

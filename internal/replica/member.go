@@ -65,9 +65,10 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 	if m.machine, err = r.Machine(m.state); err != nil {
 		return err
 	}
-	if m.members, err = r.storedMembers(); err != nil {
+	if m.members, err = r.membersInStore(); err != nil {
 		return err
 	}
+	m.members, m.newborn = cmp.Or(m.members, r.founders()), r.Shard().Unborn
 	r.tail.members = &raftpb.ConfState{Voters: m.members.Voters, Learners: m.members.Learners}
 	r.applied.Store(m.state.Stored().Index)
 	m.raft, err = raft.NewRawNode(&raft.Config{
@@ -189,6 +190,7 @@ func (m *member) tick() {
 		m.raft.Tick()
 		m.balance()
 		m.reconcile()
+		m.hasten()
 	}
 	m.Sizes = m.Share()
 	m.noteLeader()

@@ -20,19 +20,21 @@ type membership struct {
 	members  *pb.Members // as of the last entry applied
 	changing uint64      // the term in which this member has proposed a change that is not yet applied, or 0
 	nextToGo bool        // this member leads, and is all that is left to drop
+	newborn  bool        // its group was split from another, and has had no leader
+	age      int         // in ticks, while it is newborn
 }
 
 const membersName = "members"
 
-// storedMembers returns the members as of the store's entry. Those of another shard came with a copy of its store.
-func (r *Replica) storedMembers() (*pb.Members, error) {
+// membersInStore returns nil if the group has never changed them. Another shard's came with a copy of its store.
+func (r *Replica) membersInStore() (*pb.Members, error) {
 	data, err := r.store.Load().Value(membersName)
 	members := new(pb.Members)
 	if err == nil && members.UnmarshalVT(data) != nil {
 		err = fmt.Errorf("%w: the group's members are malformed", store.ErrCorrupt)
 	}
-	if data == nil || members.Shard != r.shard {
-		members = r.founders()
+	if len(members.Voters) == 0 || members.Shard != r.shard {
+		return nil, err
 	}
 	return members, err
 }

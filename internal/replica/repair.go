@@ -49,8 +49,7 @@ const repairPause = 200 * time.Millisecond
 // repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
 // a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
 func (r *Replica) repair(ctx context.Context, leader uint32) error {
-	self := pb.NodeOf(r.id)
-	if r.newcomer() {
+	if r.promise.Stamp == nil && (r.newcomer() || r.unborn()) {
 		r.setProblem("new: looking for a peer to copy")
 	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
@@ -63,12 +62,19 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 		}
 		var missing []string
 		before := r.importing.Progress()
-		for _, node := range r.sources(leader) {
+		peers := r.sources(leader)
+		for i, node := range append(peers, r.parents()...) {
 			var err error
-			if node == self {
+			switch {
+			case i >= len(peers):
+				err = r.inherit(ctx, node)
+			case node == pb.NodeOf(r.id):
 				err = r.repairFromSelf()
-			} else {
+			default:
 				err = r.copyFrom(ctx, node)
+			}
+			if err == nil && r.unborn() {
+				err = sourceError{errUnborn}
 			}
 			if !errors.As(err, new(sourceError)) {
 				if err == nil {
@@ -85,7 +91,9 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 		r.unkept.Store(r.promise)
 		problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
 			r.promise.LastIndex, r.promise.LastTerm, strings.Join(missing, "; "))
-		if r.setProblem(problem) {
+		if r.promise.Stamp == nil {
+			r.setProblem(fmt.Sprintf("new: it finds no peer to copy yet (%s)", strings.Join(missing, "; ")))
+		} else if r.setProblem(problem) {
 			r.Logger.Warn("cannot repair yet", "problem", problem)
 		}
 		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
@@ -111,7 +119,7 @@ func (r *Replica) sources(leader uint32) (nodes []uint32) {
 		}
 	}
 	switch {
-	case r.newcomer():
+	case r.newcomer(), r.unborn():
 		return nodes
 	case leader != 0: // its own log keeps its promise, but leaves it as far behind
 		return append(nodes, self)

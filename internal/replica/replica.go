@@ -46,6 +46,8 @@ type Config struct {
 	Shard func() *pb.ShardInfo
 	// Settled is called, again and again, while this replica leads a group that is as a version of the shard asks.
 	Settled func(version uint64)
+	// Ready is called, again and again, while this replica of an unborn shard has nearly all that its parent has for it.
+	Ready func(replica uint64)
 	// ElectionTimeout is the shortest silence after which a follower campaigns.
 	ElectionTimeout time.Duration
 	// Machine opens the state machine, each time that the replica joins its group.
@@ -77,6 +79,7 @@ type Replica struct {
 	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
 	copied    int                        // bytes, in the last transfer
 	places    map[uint64]wal.Place       // where the node's log holds the entries that are not applied yet
+	born      atomic.Bool
 
 	inbox   *host.Mailbox[event]
 	calls   *host.Mailbox[Call] // to be proposed; nobody waits on it
@@ -118,7 +121,7 @@ func (r *Replica) Close() {
 // Run keeps the replica in its group until ctx ends. An error means that the node must stop.
 func (r *Replica) Run(ctx context.Context) error {
 	_, _, intact := r.tail.after(r.store.Load().Stored())
-	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer()
+	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer() && !r.unborn()
 	var behind behindError
 	for {
 		err := r.enter(ctx, fresh, behind.leader)

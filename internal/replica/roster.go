@@ -35,3 +35,6 @@ func carryOver(made, first []*pb.Promise) []*pb.Promise {
 	}
 	return promises
 }
+
+// Discard is Close for a replica that is being deleted.
+func (r *Replica) Discard() { r.store.Load().Discard() }

@@ -23,16 +23,10 @@ const (
 // Serve sends a peer one cut of this replica's store and log, less what the peer's store has.
 // It works whether or not this replica has joined.
 func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.TransferRequest) error {
-	// A group in an older term would never make a log that the asker may adopt.
-	r.put(event{promisedTerm: request.Promise.GetTerm()})
-
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
 	if request.Chunk != 0 {
 		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
-	}
-	if request.Unhurried || request.Progress != nil {
-		r.flush(ctx)
 	}
 	send := func(frame *pb.Transfer) error {
 		progress(sourcePatience)
@@ -41,14 +35,20 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		}
 		return conn.Drain(ctx, 2*transferFrame)
 	}
+	if err := r.prepare(ctx, request); err != nil {
+		return err
+	}
 	s, leading := r.store.Load(), r.Leader() == pb.NodeOf(r.id)
-	snapshot, err := s.Snapshot(request.Applied)
+	snapshot, err := s.Cut(request.Applied, request.Heir)
 	if r.note(s, err, false); err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	snapshot.Skip(request.Progress)
 	log, entries := r.offer(snapshot.Point, request)
+	if request.Heir != nil {
+		log, entries = offerToHeir(snapshot), nil
+	}
 	log.Leading, log.Unkept = leading, r.unkept.Load()
 	err = send(&pb.Transfer{Offer: log})
 	if keeps(log, request.Promise) {
@@ -168,7 +168,7 @@ func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next f
 		return nil, unfit(log)
 	}
 	if log.StoreIndex > stored {
-		if err = rows.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); errors.Is(err, store.ErrBehind) {
+		if err = r.finish(rows, log); errors.Is(err, store.ErrBehind) {
 			return nil, sourceError{err}
 		}
 	}

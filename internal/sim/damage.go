@@ -162,6 +162,9 @@ func (s *sim) spoil(b []byte) []byte {
 // rot is damage that may show only after the node has made new promises, when no earlier disk can stand in
 // for this one: to the log of a running node, or to a store. So it strikes one node only.
 func (s *sim) rot(*program, scene) bool {
+	if s.rotting == s.dead {
+		return false
+	}
 	p := pick(s, s.rotting.programs...)
 	s.log.Info("rotting", "on", p)
 	if p.damaged, p.rotted, p.damagedLive = true, true, true; s.Chance(0.3) {
@@ -169,7 +172,9 @@ func (s *sim) rot(*program, scene) bool {
 		return true
 	}
 	return s.replace(p, func(d *data) *data {
-		if paths := d.storeFiles(fmt.Sprintf("%s/shard-%d", storeDir, s.Rand.IntN(s.shards+1))); len(paths) > 0 {
+		names, _ := d.store.List(storeDir) // none if it is missing
+		slices.Sort(names)
+		if paths := d.storeFiles(d.store.PathJoin(storeDir, pick(s, append(names, "none")...))); len(paths) > 0 {
 			s.damageStoreFile(d.store, pick(s, paths...))
 		}
 		return d
@@ -214,7 +219,11 @@ func (s *sim) clone(p *program, _ scene) bool {
 	if s.Chance(0.5) { // the peers dial again, and may reach either
 		s.After(s.elections(1, 8), func() { s.strike(fault{"kill", p.Role, (*sim).crash}, scene{actor: twin}) })
 	}
-	s.until(s.elections(1, 15), func() { s.remove(pick(s, p.programs...)) })
+	s.until(s.elections(1, 15), func() {
+		if p.member != s.dead {
+			s.remove(pick(s, p.programs...))
+		}
+	})
 	return true
 }
 

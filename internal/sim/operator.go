@@ -32,15 +32,15 @@ func (s *sim) startOperator() *machine.Process {
 // recover waits for the cluster to be healthy. Where the design lets replicas stay out, because no log within
 // reach need hold their promises, it returns their good disks, one at a time.
 func (s *sim) recover(c *caller) bool {
-	for range 1 + 2*s.nodeCount*(s.shards+1) {
+	for range 1 + 2*(s.nodeCount+3)*(s.shards+5) {
 		var first, status *ledgerlock.Status
 		var p *program
 		var good *data
-		c.within(progressBound, func(ctx context.Context) {
+		c.within(progressBound+s.reshapeBound(), func(ctx context.Context) {
 			for start := s.Now(); ctx.Err() == nil; host.Sleep(ctx, c.process, s.election) {
 				if latest, err := c.Status(ctx); err == nil {
 					first, status = cmp.Or(first, latest), latest
-					s.recovered = status.Healthy() && caughtUp(first, status)
+					s.recovered = status.Healthy() && s.reshaped() && caughtUp(first, status)
 					if p, good = s.diskToReturn(status); s.recovered || p != nil && s.Now()-start > 6*s.election {
 						return
 					}
@@ -49,7 +49,7 @@ func (s *sim) recover(c *caller) bool {
 		})
 		if p == nil {
 			if !s.recovered {
-				s.failf("the cluster has not recovered %v after the faults stopped: %+v", progressBound, status)
+				s.failf("the cluster has not recovered %v after the faults stopped: %+v, with the map {%v}", progressBound, cmp.Or(status, new(ledgerlock.Status)).Shards, s.current)
 			}
 			return s.recovered
 		}
@@ -65,27 +65,39 @@ func (s *sim) recover(c *caller) bool {
 // caughtUp reports whether every replica has applied all that any of its peers had before.
 func caughtUp(before, now *ledgerlock.Status) bool {
 	byApplied := func(a, b ledgerlock.ReplicaStatus) int { return cmp.Compare(a.Applied, b.Applied) }
-	for i, shard := range now.Shards {
-		if slices.MinFunc(shard.Replicas, byApplied).Applied < slices.MaxFunc(before.Shards[i].Replicas, byApplied).Applied {
+	for _, shard := range before.Shards {
+		if later := replicasOf(now, shard.ID); later == nil || slices.MinFunc(later, byApplied).Applied < slices.MaxFunc(shard.Replicas, byApplied).Applied {
 			return false
 		}
 	}
 	return true
 }
 
+func replicasOf(status *ledgerlock.Status, shard uint32) []ledgerlock.ReplicaStatus {
+	if i := slices.IndexFunc(status.Shards, func(s ledgerlock.ShardStatus) bool { return s.ID == shard }); i >= 0 {
+		return status.Shards[i].Replicas
+	}
+	return nil
+}
+
 // diskToReturn returns nil while any replica that is out has no excuse for it.
 func (s *sim) diskToReturn(status *ledgerlock.Status) (needy *program, good *data) {
-	for shard, info := range s.cluster.Shards {
+	for _, info := range s.current.Shards {
 		var intact []*pb.Promise // of replicas that have joined since they started, and can be copied
 		var out []*program
-		for i, member := range info.Members {
+		for _, member := range info.Members {
+			if s.nodes[member.Node-1] == s.dead {
+				return nil, nil // no other disk is damaged
+			}
 			p := s.nodes[member.Node-1].programs[0]
+			joined := func(r ledgerlock.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
-			case promise == nil:
+			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
+			case promise.GetReplica() != member.Replica:
 				return nil, nil
 			case !p.rotted && promise.Stamp.GetIncarnation() == p.incarnation.number:
 				intact = append(intact, promise)
-			case !status.Shards[shard].Replicas[i].Joined:
+			case !slices.ContainsFunc(replicasOf(status, info.Id), joined):
 				out = append(out, p)
 			}
 		}
@@ -95,7 +107,7 @@ func (s *sim) diskToReturn(status *ledgerlock.Status) (needy *program, good *dat
 				return peer.LastTerm == promise.LastTerm && peer.LastIndex >= promise.LastIndex ||
 					peer.LastTerm > promise.LastTerm && peer.LastTerm >= promise.Term
 			}
-			if !p.damaged || 2*len(intact) > len(info.Members) || slices.ContainsFunc(intact, holdsIt) {
+			if !p.damaged || 2*len(intact) > len(info.Members) && info.Settled() || slices.ContainsFunc(intact, holdsIt) {
 				return nil, nil
 			}
 			if disk := s.goodDisk(p.member, promise); needy == nil && disk != nil && disk != p.data {

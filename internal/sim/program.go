@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/node"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 )
@@ -24,6 +26,9 @@ type member struct {
 	copying             map[uint32]bool // the shards for which a node has ever asked for a peer's log
 	rotted              bool            // its disk may hold damage that nothing has read yet
 	damaged             bool            // it has run on something other than its own intact disk
+	folder              *pb.ClusterMap  // of a node that was added later
+	newest              *program        // of an anchor that has been replaced
+	newestIncarnation   uint64          // of a node, among those that have anchored anything
 }
 
 // program is a member installed on a machine, under a supervisor that starts it again whenever it ends.
@@ -33,6 +38,7 @@ type program struct {
 	data    *data
 	process *machine.Process // the latest; nil before the first
 	removed bool
+	address string // if it is not the member's name
 	// finished is set once an appliance has ended its calls, and committed after the storm.
 	finished bool
 	seen     // by the watchers, of the latest process
@@ -62,8 +68,9 @@ func (s *sim) remove(p *program) {
 	p.programs = slices.DeleteFunc(p.programs, func(other *program) bool { return other == p })
 }
 
-func (p *program) String() string { return p.machine.Name }
-func (p *program) alive() bool    { return p.process != nil && p.process.Alive() }
+func (p *program) String() string    { return p.machine.Name }
+func (p *program) listensAt() string { return cmp.Or(p.address, p.Name) }
+func (p *program) alive() bool       { return p.process != nil && p.process.Alive() }
 
 func (s *sim) startAfter(p *program, d time.Duration) { s.After(d, func() { s.start(p) }) }
 
@@ -127,14 +134,14 @@ func (s *sim) powerOff(p *program) {
 func (s *sim) runAnchor(p *program) error {
 	process := p.process
 	return anchor.Serve(process.Context(), anchor.Config{
-		Runtime: process, Listener: process.Listen(p.Name), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
+		Runtime: process, Listener: process.Listen(p.listensAt()), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
 	})
 }
 
 func (s *sim) runNode(p *program) error {
 	process := p.process
 	return node.Run(process.Context(), node.Config{
-		ID: uint32(p.index + 1), Map: s.cluster, Credentials: p.credentials, Signer: p.signer, RootKeys: s.roots,
+		ID: uint32(p.index + 1), Map: cmp.Or(p.folder, s.cluster), Credentials: p.credentials, Signer: p.signer, RootKeys: s.roots,
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
 		LogDir: process.Dir(p.data.disk), StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
 		Logger: s.log.With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,

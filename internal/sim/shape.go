@@ -20,13 +20,14 @@ type shape struct {
 	shards, replicas, budget, objects      int
 	sizes                                  replica.Sizes
 	// Most times are drawn in proportion to the election time-out.
-	election, rotateEvery    time.Duration
-	storm                    time.Duration // how long faults go on
-	syncTime                 time.Duration
-	think                    time.Duration // between an appliance's calls
-	minContents, maxContents int
-	retention                time.Duration // of replaced contents; 0 is for ever
-	keepHistory              time.Duration // the history retention; 0 is for ever
+	election, rotateEvery      time.Duration
+	storm                      time.Duration // how long faults go on
+	syncTime                   time.Duration
+	think                      time.Duration // between an appliance's calls
+	minContents, maxContents   int
+	retention                  time.Duration // of replaced contents; 0 is for ever
+	reshapes, splitsWithGrowth bool
+	keepHistory                time.Duration // the history retention; 0 is for ever
 }
 
 func (s *sim) drawShape() {
@@ -51,6 +52,7 @@ func (s *sim) drawShape() {
 		s.sizes.Segment, s.sizes.Checkpoint = pick(s, 16, 32, 64)<<10, pick(s, 16, 128)<<10
 	}
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
+	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 }
 
 // elections draws a time between two multiples of the election time-out.
@@ -71,7 +73,7 @@ func (s *sim) build() {
 	}}
 	s.cluster = &pb.ClusterMap{Settings: &pb.Settings{
 		RotateEveryMs: s.rotateEvery.Milliseconds(), ElectionTimeoutMs: s.election.Milliseconds(), AnchorBudget: uint32(s.budget),
-		ContentsRetentionMs: s.retention.Milliseconds(),
+		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
 	}}
 	s.retain(s.cluster.Settings)
 	var anchorNames []string
@@ -87,6 +89,7 @@ func (s *sim) build() {
 		s.cluster.Nodes = append(s.cluster.Nodes, &pb.NodeInfo{Id: uint32(i + 1), Name: m.Name, Address: m.Name, Anchors: anchorNames})
 	}
 	s.cluster.Shards = control.Place(s.cluster.Nodes, s.shards, s.replicas)
+	s.current = s.cluster
 	for i := range s.applianceCount {
 		m := s.newMember(pki.Identity{Role: pki.Client, Name: fmt.Sprint("appliance-", i+1), Write: []string{objectPrefix}}, i, s.runAppliance)
 		m.credentials = s.issue(m.Identity)

@@ -47,6 +47,7 @@ type sim struct {
 	workload
 	faults
 	aim
+	reshaping
 	watchers
 }
 
@@ -56,6 +57,7 @@ func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s.begin()
 	s.startFaults()
 	s.startOfficer()
+	s.startReshaper()
 	s.RunFor(s.storm)
 	return s.finish()
 }
@@ -80,6 +82,7 @@ func (s *sim) begin() {
 // finish ends the faults, and checks the recovery and the history.
 func (s *sim) finish() Result {
 	s.stopFaults()
+	s.followMap()
 	operator := s.startOperator()
 	if !s.RunUntil(time.Hour, func() bool { return !operator.Alive() }) {
 		s.failf("the operator never finished")

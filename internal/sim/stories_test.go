@@ -21,6 +21,7 @@ func tell(t *testing.T, story func(*sim)) {
 			s := newSim(t, seed, nil)
 			s.nodeCount, s.replicas, s.shards, s.think = 3, 3, 1, s.election/2
 			s.longest, s.sizes.Checkpoint, s.sizes.Keep = 1, 4<<10, 0
+			s.reshapes = false
 			s.begin()
 			s.RunFor(10 * s.election) // node-1 leads by now
 			story(s)

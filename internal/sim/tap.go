@@ -42,6 +42,7 @@ type link struct {
 	writes  map[uint64]recordWrite // to an anchor, by tag
 	claims  []claim                // that it has yet to answer
 	shard   uint32                 // of a transfer
+	heir    uint32                 // that asks its parent for one
 	sent    point                  // the last entry of a transfer so far
 }
 
@@ -66,6 +67,9 @@ func (s *sim) tap(out *machine.Pipe) {
 		case pb.Hello_REQUESTS:
 			s.request(at, decode[pb.Request](s, frame))
 		case pb.Hello_MAP:
+			if s.sawMap(decode[pb.MapNews](s, frame).Map) {
+				s.reach(mapSent, at)
+			}
 		}
 	})
 	s.frames(out.Back, func(*pb.Hello) {}, func(frame []byte) {
@@ -76,7 +80,9 @@ func (s *sim) tap(out *machine.Pipe) {
 			s.transfer(at, l, decode[pb.Transfer](s, frame))
 		case pb.Hello_REQUESTS:
 			s.reply(at, decode[pb.Reply](s, frame))
-		case pb.Hello_RAFT, pb.Hello_MAP: // nothing that a promise rests on
+		case pb.Hello_MAP:
+			s.sawMap(decode[pb.MapNews](s, frame).Map)
+		case pb.Hello_RAFT: // only the answers to pings
 		}
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -88,15 +89,18 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		return
 	}
 	moment := recordSent
-	for i, p := range record.Promises {
-		if p.Stamp.GetIncarnation() != request.Incarnation {
+	if len(record.Promises) != len(node.sent.GetPromises()) && node.sent != nil {
+		moment = rosterSent
+	}
+	for _, p := range record.Promises {
+		if s.logOf(p); p.Stamp.GetIncarnation() != request.Incarnation {
 			continue
 		}
 		if !node.damagedLive && !node.hasOnDisk(p.Stamp) {
 			s.failf("%s sent an anchor the promise {%v}, which is not durable on its own disk", node, p)
 		}
 		s.sawCommit(s.logs[p.Shard], lastOf(p), p.Commit)
-		if node.sent.GetPromises() != nil && node.sent.Promises[i].Stamp.GetIncarnation() != request.Incarnation {
+		if node.sent.GetPromises() != nil && promiseLike(node.sent, p).GetStamp().GetIncarnation() != request.Incarnation {
 			moment = restamped
 		}
 	}
@@ -176,7 +180,9 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
 		anchor.data.acknowledged[node.member] = w.record.Version
 	}
-	s.owed[anchor.index] = slices.DeleteFunc(s.owed[anchor.index], func(m *member) bool { return m == node.member })
+	if anchor.newest == nil || anchor.newest == anchor {
+		s.owed[anchor.index] = slices.DeleteFunc(s.owed[anchor.index], func(m *member) bool { return m == node.member || m == s.dead })
+	}
 	if w.record.Version.Compare(w.stored[anchor.index].GetVersion()) > 0 {
 		w.stored[anchor.index] = w.record
 	}
@@ -189,11 +195,11 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	before := w.anchored
 	w.anchored = majority
 	s.checkHistory(node.member, w.incarnation)
-	for i, p := range majority.Promises {
-		if before == nil {
-			s.promised(nil, p)
-		} else if p.Stamp.Compare(before.Promises[i].Stamp) != 0 {
-			s.promised(before.Promises[i], p)
+	node.newestIncarnation = max(node.newestIncarnation, w.number)
+	s.checkRoster(node.member, cmp.Or(before, w.first), majority)
+	for _, p := range majority.Promises {
+		if old := promiseLike(before, p); old == nil || p.Stamp.Compare(old.Stamp) != 0 {
+			s.promised(old, p)
 		}
 	}
 	if before == nil {
@@ -212,12 +218,13 @@ func (s *sim) checkHistory(node *member, this *incarnation) {
 		if older.number > newer.number {
 			older, newer = newer, older
 		}
-		if older.number == newer.number || len(older.anchored.Promises) != len(newer.first.Promises) {
+		if older.number == newer.number || older.anchored.MapVersion > newer.first.MapVersion {
 			s.failf("%s has anchored both {%v} and {%v}", node.Name, older.anchored, newer.first)
 			return
 		}
-		for i, p := range older.anchored.Promises {
-			if start := newer.first.Promises[i]; start.Stamp.Compare(p.Stamp) < 0 {
+		for _, p := range older.anchored.Promises {
+			start := promiseLike(newer.first, p)
+			if start == nil && older.anchored.MapVersion == newer.first.MapVersion || start != nil && start.Stamp.Compare(p.Stamp) < 0 {
 				s.failf("%s anchored the promise {%v}, and its incarnation %d starts from {%v}", node.Name, p, newer.number, start)
 			}
 		}

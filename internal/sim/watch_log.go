@@ -3,6 +3,8 @@ package sim
 import (
 	"hash/crc32"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -20,22 +22,27 @@ type entry struct {
 
 // shardLog is every entry of a shard that was ever sent, as a tree, and the path through it that is committed.
 type shardLog struct {
-	*pb.ShardInfo
+	id        uint32
+	born      uint64   // the index of the split that made it
+	voters    []voters // by rising index
 	entries   map[point]*entry
 	committed map[uint64]uint64      // terms, by index
 	promises  map[uint64]*pb.Promise // the newest that each replica has anchored
-	firstSent map[uint64]int         // for each index, the count of entries when the latest new one was sent
+	firstSent map[uint64]int         // for each index, the count of all shards' entries when the latest new one was sent
 }
 
 // sawEntry checks that an index and a term name one entry, with one log before it.
-func (s *sim) sawEntry(l *shardLog, after, at point, data []byte) *entry {
+func (s *sim) sawEntry(l *shardLog, after, at point, kind raftpb.EntryType, data []byte) *entry {
 	seen := entry{parent: after.term, sum: crc32.ChecksumIEEE(data)}
 	e := l.entries[at]
 	if e == nil {
 		e = &seen
-		l.entries[at], l.firstSent[at.index] = e, len(l.entries)+1
+		s.entries++
+		if l.entries[at], l.firstSent[at.index] = e, s.entries; kind != raftpb.EntryNormal {
+			s.sawChange(l, at, data)
+		}
 	} else if e.parent != seen.parent || e.sum != seen.sum {
-		s.failf("shard %d has two entries %+v", l.Id, at)
+		s.failf("shard %d has two entries %+v", l.id, at)
 	}
 	return e
 }
@@ -65,15 +72,15 @@ func (l *shardLog) lacks(last, wanted point) bool {
 // Each index has one committed entry, and a majority has anchored a promise of it.
 func (s *sim) sawCommit(l *shardLog, last point, index uint64) {
 	term, known := l.termAt(last, index)
-	if !known || index == 0 || l.committed[index] == term {
+	if !known || index <= l.born || l.committed[index] == term {
 		return
 	}
-	if !l.majority(func(p *pb.Promise) bool { return !l.lacks(lastOf(p), point{index, term}) }) {
-		s.failf("entry %d of term %d of shard %d is called committed, and the anchored promises are %v", index, term, l.Id, l.promises)
+	if !l.majority(point{index, term}, func(p *pb.Promise) bool { return !l.lacks(lastOf(p), point{index, term}) }) {
+		s.failf("entry %d of term %d of shard %d is called committed, and the anchored promises are %v", index, term, l.id, l.promises)
 	}
 	for at := (point{index, term}); at.index > 0 && l.committed[at.index] != at.term; {
 		if other := l.committed[at.index]; other != 0 {
-			s.failf("shard %d has committed entry %d in term %d and in term %d", l.Id, at.index, other, at.term)
+			s.failf("shard %d has committed entry %d in term %d and in term %d", l.id, at.index, other, at.term)
 			return
 		}
 		l.committed[at.index] = at.term
@@ -85,19 +92,9 @@ func (s *sim) sawCommit(l *shardLog, last point, index uint64) {
 	}
 }
 
-func (l *shardLog) majority(holds func(*pb.Promise) bool) bool {
-	n := 0
-	for _, m := range l.Members {
-		if holds(l.promises[m.Replica]) {
-			n++
-		}
-	}
-	return n > len(l.Members)/2
-}
-
 // promised checks a promise that has just been anchored against the one that it replaces, if any.
 func (s *sim) promised(old, p *pb.Promise) {
-	l := s.logs[p.Shard]
+	l := s.logOf(p)
 	if p.Stamp.Compare(l.promises[p.Replica].GetStamp()) >= 0 {
 		l.promises[p.Replica] = p
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -16,7 +15,7 @@ import (
 type requestWatcher struct {
 	fences   map[fenceNumber]proof.Writer
 	attempts map[proof.ID]attempts
-	nonces   map[proof.ID]int // how many entries the shard had when each was first sent
+	nonces   map[proof.ID]int // how many entries there were when each was first sent
 }
 
 type fenceNumber struct {
@@ -49,6 +48,9 @@ func (s *sim) request(at scene, request *pb.Request) {
 	if request.GetInstallKeys() != nil || request.GetControl().GetRotate() != nil {
 		s.reach(keysSent, at)
 	}
+	if request.GetSplit() != nil {
+		s.reach(splitAsked, at)
+	}
 	if at.actor.Role != pki.Client {
 		return
 	}
@@ -71,7 +73,7 @@ func (s *sim) request(at scene, request *pb.Request) {
 	case *pb.Request_Open, *pb.Request_Read:
 		nonce := proof.ID(slices.Concat(request.GetOpen().GetNonce(), request.GetRead().GetNonce()))
 		if _, again := s.nonces[nonce]; !again {
-			s.nonces[nonce] = len(s.logs[control.Owner(s.cluster, request.Object)].entries)
+			s.nonces[nonce] = s.entries
 		}
 		s.reach(callSent, at)
 	}
@@ -84,11 +86,11 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 	stated, err := proof.Parse(reply.Proofs[0].Statement, s.issuer.CA.Cluster)
 	s.must(err)
 	l := s.logs[stated.Shard]
-	if !l.majority(func(p *pb.Promise) bool { return p.GetLastIndex() >= stated.Index }) {
-		s.failf("%s signed a statement at entry %d of shard %d, and the anchored promises are %v", at.actor, stated.Index, l.Id, l.promises)
+	if !l.majority(point{index: stated.Index}, func(p *pb.Promise) bool { return p.GetLastIndex() >= stated.Index }) {
+		s.failf("%s signed a statement at entry %d of shard %d, and the anchored promises are %v", at.actor, stated.Index, l.id, l.promises)
 	}
 	if before, ok := s.nonces[stated.ID]; ok && l.firstSent[stated.Index] != 0 && l.firstSent[stated.Index] <= before {
-		s.failf("%s answered a read at entry %d of shard %d, which was proposed before the read was sent", at.actor, stated.Index, l.Id)
+		s.failf("%s answered a read at entry %d of shard %d, which was proposed before the read was sent", at.actor, stated.Index, l.id)
 	}
 	s.sawStatement(&stated)
 	s.reach(proofSent, at)

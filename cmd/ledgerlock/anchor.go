@@ -1,0 +1,61 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+)
+
+func anchorCommand() *cobra.Command {
+	return parentCommand("anchor", "Replace an anchor, or add a set of them", anchorReplaceCommand(), anchorAddCommand())
+}
+
+func anchorReplaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NAME --dir D",
+		Short: "Write the folder of an empty anchor in place of a dead one",
+		Long: `Write in D the folder of an empty anchor in place of a dead one, and tell the nodes its address.
+Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wait until status shows it as ok.`,
+		Args: arguments("NAME"),
+	}
+	var anchor deploy.Machine
+	addPlaceFlags(cmd, &anchor, "the old one")
+	return resizeCommand(cmd, func(r *resizing, args []string) error {
+		status, err := r.Status(r.ctx)
+		if err != nil {
+			return err
+		}
+		var usable []string
+		for _, a := range status.Anchors {
+			if a.Problem == "" {
+				usable = append(usable, a.Name)
+			}
+		}
+		anchor.Name = args[0]
+		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &anchor, usable); err != nil {
+			return err
+		}
+		return r.printFolders([]deploy.Machine{anchor}, "The nodes then fill it by themselves.")
+	})
+}
+
+func anchorAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add SET [ADDRESS]... --dir D",
+		Short: "Make another anchor set, for the nodes that are added next",
+		Long: `Make a set of 3 or 5 anchors at those addresses, and write their folders in D. A node keeps its set for life.
+In a cluster on loopback, no address means three on free ports.`,
+		Args: func(cmd *cobra.Command, args []string) error { return arguments("SET")(cmd, args[:min(len(args), 1)]) },
+	}
+	return resizeCommand(cmd, func(r *resizing, args []string) error {
+		addresses := args[1:]
+		if len(addresses) == 0 {
+			addresses = make([]string, 3)
+		}
+		anchors, err := r.resizer.AddAnchors(r.ctx, r.dir, args[0], addresses)
+		if err != nil {
+			return err
+		}
+		return r.printFolders(anchors, "Start them before the next node add, which picks the set with the fewest nodes.")
+	})
+}

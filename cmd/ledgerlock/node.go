@@ -1,0 +1,114 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+func nodeCommand() *cobra.Command {
+	return parentCommand("node", "Add or remove a node", nodeAddCommand(), nodeRemoveCommand())
+}
+
+func addPlaceFlags(cmd *cobra.Command, m *deploy.Machine, byDefault string) {
+	cmd.Flags().StringVar(&m.Address, "address", "", "the `host:port` that others dial (default: "+byDefault+")")
+	cmd.Flags().StringVar(&m.Listen, "listen", "", "the `host:port` that it listens on (default: its address)")
+}
+
+func nodeAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add --dir D",
+		Short: "Register the next node, and write its folder",
+		Long: `Register a node with its anchors and with the cluster, write its folder in D, and add its address to admin.toml.
+Once it runs, replicas and leaders move to it by themselves. This machine must be able to reach the anchors.
+
+With --topology it adds every [[node]] of that file that the cluster lacks.`,
+		Args: arguments(),
+	}
+	var node deploy.Machine
+	flags := cmd.Flags()
+	addPlaceFlags(cmd, &node, "a free port, in a cluster on loopback")
+	flags.StringVar(&node.Name, "name", "", "its `name` (default: the next of node-1, node-2, ...)")
+	flags.StringVar(&node.Zone, "zone", "", "its `zone`, if the other nodes have one")
+	flags.StringVar(&node.AnchorSet, "anchor-set", "", "its anchor `set` (default: the one with the fewest nodes)")
+	topology := flags.String("topology", "", "the cluster's topology `file`, with more nodes than before")
+	rootKeys := flags.String("root-keys", "", "a copy of any node's root-keys `file` (default: from a folder in D)")
+	for _, name := range []string{"address", "listen", "name", "zone", "anchor-set"} {
+		cmd.MarkFlagsMutuallyExclusive("topology", name)
+	}
+	return resizeCommand(cmd, func(r *resizing, _ []string) (err error) {
+		nodes := []deploy.Machine{node}
+		if *topology != "" {
+			if nodes, err = r.missingNodes(*topology); err != nil {
+				return err
+			}
+		}
+		for i := range nodes {
+			if err := r.resizer.AddNode(r.ctx, r.dir, &nodes[i], *rootKeys); err != nil {
+				return err
+			}
+			if r.timer.Reset(r.timeout); len(nodes) > 1 {
+				note(cmd, "added %s, %d of %d", nodes[i].Name, i+1, len(nodes))
+			}
+		}
+		return r.printFolders(nodes, "To follow the moves: "+commandLine("shard list", nil, []string{"--wait", "--profile", r.profile}))
+	})
+}
+
+func (r *resizing) missingNodes(topology string) ([]deploy.Machine, error) {
+	t, err := deploy.LoadTopology(topology)
+	if err != nil {
+		return nil, err
+	}
+	m, err := r.resizer.Change(r.ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(t.Nodes, func(n deploy.Machine) bool { return m.NodeNamed(n.Name).GetAddress() == n.Address || m.Removed(n.Name) })
+	if len(nodes) == 0 {
+		return nil, errors.New("the cluster has every node of that topology already")
+	}
+	return nodes, nil
+}
+
+func nodeRemoveCommand() *cobra.Command {
+	return resizeCommand(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Move a node's replicas elsewhere, and take it out of the cluster",
+		Long: `Move a node's replicas elsewhere, whether it is alive or dead, and then take it out of the cluster for good.
+The cluster finishes the job even if this command is interrupted. The time-out runs only while nothing advances.`,
+		Args: arguments("NAME"),
+	}, func(r *resizing, args []string) error {
+		name := args[0]
+		if name == "" {
+			return usageErrorf("NAME is empty")
+		}
+		before, err := r.resizer.Change(r.ctx, nil)
+		if err != nil {
+			return err
+		}
+		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveNode: name}); err != nil {
+			return err
+		}
+		node, left := before.NodeNamed(name), 0
+		_, err = r.follow(func(m *pb.ClusterMap) (bool, error) {
+			if now := len(m.FirstPromises(node.GetId())); now != left && now > 0 {
+				note(r.cmd, "replicas left on %s: %d", name, now)
+				left = now
+			}
+			return m.Removed(name), nil
+		})
+		if err != nil {
+			return fmt.Errorf("%s is not removed yet: %w", name, err)
+		}
+		if err := r.resizer.Forget(node.GetAddress()); err != nil {
+			note(r.cmd, "its address is still in the profile: %v", err)
+		}
+		return r.print(r.cmd, map[string]any{"removed": name}, name+" is removed. Switch it off, and destroy its folder, which holds the root keys.")
+	})
+}

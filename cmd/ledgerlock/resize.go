@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// resizing is a conversation that changes the map.
+type resizing struct {
+	*conversation
+	resizer *deploy.Resizer
+	dir     string
+}
+
+// resizeCommand makes a command that changes the map. With --dir, its profile is that directory's admin.toml.
+func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) error) *cobra.Command {
+	f := addClientFlags(cmd)
+	dir := cmd.Flags().String("dir", "", "the cluster's `directory`, which holds admin.toml (default: the profile's)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *dir == "" {
+			*dir = filepath.Dir(f.profile)
+		} else if !cmd.Flags().Changed("profile") {
+			f.profile = filepath.Join(*dir, deploy.AdminProfile)
+		}
+		return f.converse(cmd, func(c *conversation) error {
+			resizer, err := deploy.NewResizer(f.profile)
+			if err != nil {
+				return err
+			}
+			defer resizer.Close()
+			return run(&resizing{c, resizer, *dir}, args)
+		})
+	}
+	return cmd
+}
+
+func parentCommand(name, short string, commands ...*cobra.Command) *cobra.Command {
+	var names []string
+	for _, cmd := range commands {
+		names = append(names, cmd.Name())
+	}
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error {
+		return usageErrorf("%s needs a command: %s", name, strings.Join(names, " or "))
+	}}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// printFolders says how to start new machines.
+func (r *resizing) printFolders(machines []deploy.Machine, then string) error {
+	type folder struct {
+		Name    string `json:"name"`
+		Address string `json:"address"`
+		Folder  string `json:"folder"`
+	}
+	for _, m := range machines {
+		f := folder{m.Name, m.Address, filepath.Join(r.dir, m.Name)}
+		text := fmt.Sprintf("%s is at %s. Start it, on its host, with: %s", f.Name, f.Address, commandLine("serve", []string{f.Folder}, nil))
+		if err := r.print(r.cmd, f, text); err != nil {
+			return err
+		}
+	}
+	note(r.cmd, "%s", then)
+	return nil
+}
+
+// follow reports the moves and splits until step says that it is done. Step may make changes.
+// The time-out starts afresh whenever anything advances.
+func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb.ClusterMap, error) {
+	const pause, detailEvery = 50 * time.Millisecond, 2 * time.Second
+	var told []string
+	var version uint64
+	for detailAt := time.Now().Add(detailEvery); ; host.Sleep(r.ctx, host.Real, pause) {
+		m, err := r.resizer.Change(r.ctx, nil)
+		if err != nil && r.ctx.Err() != nil && told != nil {
+			return nil, fmt.Errorf("%w. The cluster carries on with:\n  %s", context.Cause(r.ctx), strings.Join(told, "\n  "))
+		} else if err != nil {
+			return nil, err
+		}
+		if done, err := step(m); done || err != nil {
+			return m, err
+		}
+		var status *ledgerlock.Status
+		if time.Now().After(detailAt) {
+			status, _ = r.Status(r.ctx) // it only adds detail
+			detailAt = time.Now().Add(detailEvery)
+		} else if m.Version == version {
+			continue
+		}
+		lines := describeChanges(m, status)
+		for _, line := range lines {
+			if !slices.ContainsFunc(told, func(old string) bool { return strings.HasPrefix(old, line) }) {
+				note(r.cmd, "%s", line)
+				r.timer.Reset(r.timeout)
+			}
+		}
+		told, version = lines, m.Version
+	}
+}
+
+// describeChanges has a line for each group that is being moved or made. The status may be nil.
+func describeChanges(m *pb.ClusterMap, status *ledgerlock.Status) (lines []string) {
+	for _, s := range m.Shards {
+		if s.Settled() {
+			continue
+		}
+		line := groupName(s) + ": " + describeChange(m, s)
+		if i := slices.IndexFunc(shardsOf(status), func(shard ledgerlock.ShardStatus) bool { return shard.ID == s.Id }); i >= 0 {
+			for _, replica := range status.Shards[i].Replicas {
+				if strings.Contains(replica.Problem, "MiB") {
+					line += fmt.Sprintf("; on %s it is %s", replica.Node, replica.Problem)
+				}
+			}
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func shardsOf(status *ledgerlock.Status) []ledgerlock.ShardStatus {
+	if status == nil {
+		return nil
+	}
+	return status.Shards
+}
+
+func groupName(s *pb.ShardInfo) string { return local.ShardName(ledgerlock.ShardStatus{ID: s.Id}) }
+
+func describeChange(m *pb.ClusterMap, s *pb.ShardInfo) string {
+	switch {
+	case s.Settled():
+		return ""
+	case s.Unborn:
+		return fmt.Sprint("splitting from shard ", s.Parent)
+	}
+	text := "moving"
+	if from := nodeNames(m, s, (*pb.Member).GetLeaving); from != nil {
+		text += " from " + strings.Join(from, ", ")
+	}
+	if to := nodeNames(m, s, (*pb.Member).GetJoining); to != nil {
+		text += " to " + strings.Join(to, ", ")
+	}
+	return text
+}
+
+func nodeNames(m *pb.ClusterMap, s *pb.ShardInfo, wanted func(*pb.Member) bool) (names []string) {
+	for _, member := range s.Members {
+		if wanted(member) {
+			names = append(names, m.Node(member.Node).GetName())
+		}
+	}
+	return names
+}

@@ -1,0 +1,248 @@
+package e2e
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// resize runs a command that changes the map, with all the patience of a test.
+func (c cluster) resize(code int, args ...string) *command {
+	c.t.Helper()
+	return c.admin().run(code, append(args, "--timeout", patience.String())...)
+}
+
+func (c cluster) addNode() {
+	c.t.Helper()
+	c.resize(ok, "node", "add", "--dir", c.Path(""))
+	check(c.t, c.Adopt())
+}
+
+// balanced waits for the moves to end, and returns each group's nodes.
+func (c cluster) balanced() (groups [][]string) {
+	c.t.Helper()
+	var list struct {
+		Shards []struct{ Nodes []string }
+	}
+	check(c.t, json.Unmarshal([]byte(c.resize(ok, "shard", "list", "--wait", "--json").stdout.String()), &list))
+	for _, s := range list.Shards {
+		groups = append(groups, s.Nodes)
+	}
+	return groups
+}
+
+func (c cluster) flawless() {
+	c.t.Helper()
+	client := newClient(c.t, must(ledgerlock.LoadProfile(c.Path("admin.toml"))))
+	eventually(c.t, "nothing has a problem", func() bool { return len(local.Problems(must(client.Status(patient(c.t))))) == 0 })
+}
+
+func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 3, RotateEvery: 2 * time.Second})
+	l := c.startLoad()
+	c.resize(failed, "node", "remove", "node-1").says("add a node first")
+	c.resize(failed, "node", "remove", "node-9").says(`no node "node-9"`)
+
+	c.addNode()
+	if groups := c.balanced(); !slices.Contains(slices.Concat(groups...), "node-4") {
+		t.Fatalf("nothing has moved to the new node: %v", groups)
+	}
+	c.resize(ok, "node", "remove", "node-1").says("replicas left on node-1", "node-1 is removed")
+	eventually(t, "node-1 has no store", func() bool { return len(must(os.ReadDir(c.Path("node-1/data/store")))) == 0 })
+	l.progress()
+
+	check(t, c.Kill("node-2"))
+	c.addNode()
+	c.resize(ok, "node", "remove", "node-2")
+	c.resize(ok, "node", "remove", "node-2") // again
+	c.resize(failed, "node", "add", "--name", "node-2").says("never used again")
+	l.progress()
+
+	c.addNode()
+	reader := c.client() // its profile names only the first three nodes
+	must(reader.Head(patient(t), "load/0"))
+	c.resize(ok, "node", "remove", "node-3")
+	for _, nodes := range c.balanced() {
+		if slices.Sort(nodes); !slices.Equal(nodes, []string{"node-4", "node-5", "node-6"}) {
+			t.Fatalf("a group lives on %v", nodes)
+		}
+	}
+	l.progress()
+	must(reader.Head(patient(t), "load/0"))
+
+	// A wiped node has only the map of the day that it was added, in which most of its peers are missing.
+	check(t, c.Kill("node-4"))
+	check(t, c.Wipe("node-4"))
+	check(t, c.Restart("node-4"))
+	c.flawless()
+	*c.AdminProfile() = *must(ledgerlock.LoadProfile(c.Path("admin.toml")))
+	if addresses := c.AdminProfile().Addresses; len(addresses) != 3 {
+		t.Errorf("admin.toml names %v", addresses)
+	}
+	l.finish(0)
+}
+
+func TestASplitKeepsReceiptsClosuresFencesAndWatches(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1, RotateEvery: time.Second})
+	l, client, admin := c.startLoad(), c.client(), c.admin()
+	type object struct {
+		name, committed, closed string
+		receipt, closure        verdict
+		fenced                  *ledgerlock.Session
+	}
+	objects := make([]object, 8)
+	for i := range objects {
+		o := &objects[i]
+		o.name, o.committed, o.closed = fmt.Sprint("split/", i), admin.newID(), admin.newID()
+		o.fenced = must(client.Open(patient(t), o.name))
+		o.receipt = admin.with("first").run(ok, "commit", o.name, "-", "--id", o.committed, "--json").verdict("committed")
+		o.closure = admin.run(closed, "resolve", o.name, o.closed, "--json").verdict("closed")
+	}
+	var watchers []*command
+	for _, o := range objects {
+		watcher := admin.spawn("watch", o.name, "--json")
+		eventually(t, "the watcher has begun", func() bool { return watcher.said(o.committed) })
+		watchers = append(watchers, watcher)
+	}
+
+	c.resize(usage, "shard", "split")
+	c.resize(failed, "shard", "split", "7").says("there is no shard 7")
+	c.resize(ok, "shard", "split", "1").says("50.00%")
+	check(t, c.Kill("node-3")) // it misses the next two
+	c.resize(ok, "shard", "split", "--to", "4").says("25.00%")
+	check(t, c.Restart("node-3"))
+	c.flawless()
+	check(t, c.Kill("node-1"))
+	l.progress()
+
+	shards := map[uint32]bool{}
+	for i, o := range objects {
+		stranger := c.admin()
+		again := stranger.with("first").run(ok, "commit", o.name, "-", "--id", o.committed, "--json").verdict("committed")
+		late := stranger.with("late").run(closed, "commit", o.name, "-", "--id", o.closed, "--json").verdict("closed")
+		if statementOf(again) != statementOf(o.receipt) || statementOf(late) != statementOf(o.closure) {
+			t.Errorf("%s has other verdicts after the split", o.name)
+		}
+		if v, _ := o.fenced.Commit(patient(t), ledgerlock.Head{Version: 1}, []byte("fenced")); v.Outcome != ledgerlock.Closed {
+			t.Errorf("%s let a fenced writer get %v", o.name, v)
+		}
+		v := must(client.Put(patient(t), o.name, []byte("second")))
+		shards[v.Receipt.Shard] = true
+		eventually(t, "the watcher has followed", func() bool { return watchers[i].said(v.ID.String()) })
+	}
+	if len(shards) < 2 {
+		t.Errorf("the objects are all in %v", shards)
+	}
+	admin.run(ok, "audit")
+	l.finish(0)
+}
+
+func statementOf(v verdict) string {
+	p := new(pb.Proof)
+	if err := p.UnmarshalVT(must(base64.StdEncoding.DecodeString(v.Proof.(string)))); err != nil || len(p.Statement) == 0 {
+		panic(err)
+	}
+	return string(p.Statement)
+}
+
+func TestAnchorsAreReplacedAndAdded(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	l := c.startLoad()
+	ports := must(deploy.ReservePorts(2))
+	defer ports.Release()
+	c.resize(failed, "anchor", "replace", "anchor-1").says("stop anchor-1 first")
+	for i, name := range c.Anchors() {
+		check(t, c.Kill(name))
+		args := []string{"anchor", "replace", name}
+		if i == 0 {
+			client := c.client()
+			eventually(t, "the anchor is missed", func() bool { return len(local.Problems(must(client.Status(patient(t))))) > 0 })
+			c.resize(failed, "anchor", "replace", "anchor-2").says("mend those first")
+			c.resize(failed, "node", "add").says("only 2 of the node's 3 anchors answer")
+		} else {
+			args = append(args, "--address", ports.Addresses[i-1])
+		}
+		c.resize(ok, args...)
+		check(t, c.Restart(name))
+		c.flawless()
+		l.progress()
+	}
+
+	// This node now knows one anchor's address, and must hear of the others.
+	check(t, c.Kill("node-2"))
+	check(t, c.Wipe("node-2"))
+	check(t, c.Restart("node-2"))
+	c.flawless()
+
+	c.resize(failed, "anchor", "add", "b", "127.0.0.1:1", "127.0.0.1:2").says("3 or 5 anchors")
+	c.resize(ok, "anchor", "add", "b").says("anchor-6")
+	check(t, c.Adopt())
+	eventually(t, "a node is added", func() bool { return c.admin().spawn("node", "add").code() == ok })
+	check(t, c.Adopt())
+	c.balanced()
+	c.flawless() // which needs a node that uses the new anchors
+	l.finish(0)
+}
+
+func TestATopologyGrowsAcrossZones(t *testing.T) {
+	t.Parallel()
+	ports := must(deploy.ReservePorts(9))
+	defer ports.Release()
+	topology := func(nodes int) string {
+		text := "development = true\n"
+		for i, address := range ports.Addresses[:3+nodes] {
+			if i < 3 {
+				text += fmt.Sprintf("[[anchor]]\naddress = %q\n", address)
+			} else {
+				text += fmt.Sprintf("[[node]]\naddress = %q\nzone = \"zone-%d\"\n", address, i%3)
+			}
+		}
+		return file(t, []byte(text))
+	}
+	dir := t.TempDir()
+	admin := newShell(t, filepath.Join(dir, "admin.toml"))
+	admin.run(ok, "init", "--dir", dir, "--topology", topology(3))
+	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	t.Cleanup(func() { check(t, c.Close()) })
+	c.flawless()
+	l := c.startLoad()
+
+	c.resize(failed, "node", "add", "--dir", dir).says("give --zone")
+	c.resize(ok, "node", "add", "--dir", dir, "--topology", topology(6)).says("node-4", "node-6")
+	check(t, c.Adopt())
+	groups, leaders := c.balanced(), map[string]bool{}
+	for _, nodes := range groups[1:] {
+		zones := map[byte]bool{}
+		for _, name := range nodes {
+			zones[strings.TrimPrefix(name, "node-")[0]%3] = true
+		}
+		if leaders[nodes[0]] = true; len(zones) != 3 {
+			t.Errorf("a shard lives on %v", nodes)
+		}
+	}
+	if len(leaders) != 6 {
+		t.Errorf("six nodes have the groups %v", groups)
+	}
+	eventually(t, "every node leads", func() bool {
+		clear(leaders)
+		for _, shard := range must(c.client().Status(patient(t))).Shards[1:] {
+			leaders[shard.Leader] = shard.Serving
+		}
+		return len(leaders) == 6
+	})
+	l.finish(0)
+}

@@ -1,0 +1,126 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+)
+
+// replacedDir gets the folders of anchors that were replaced.
+const replacedDir = "replaced"
+
+// AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
+// An empty address is a free port on loopback.
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []Machine, _ error) {
+	m, c, err := r.forAnchors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := topologyOf(m)
+	if members := t.anchorSet(set); len(members) > 0 {
+		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
+	}
+	change := new(pb.MapChange)
+	for _, address := range addresses {
+		a := Machine{Name: freeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
+		if a.Address, err = addressOrFreePort(t, address); err != nil {
+			return nil, err
+		}
+		if err := mustBeFree(filepath.Join(dir, a.Name)); err != nil {
+			return nil, err
+		}
+		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
+		t.Anchors, m.Anchors, change.Anchors = append(t.Anchors, a), append(m.Anchors, info), append(change.Anchors, info)
+	}
+	if err := t.checkMachines(); err != nil {
+		return nil, err
+	}
+	if _, err := r.Change(ctx, change); err != nil {
+		return nil, err
+	}
+	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
+	for i := range anchors {
+		if err := c.install(dir, pki.Anchor, &anchors[i]); err != nil {
+			return nil, fmt.Errorf("%w\nThe set is in the map. Write each missing folder with: ledgerlock anchor replace NAME", err)
+		}
+	}
+	return anchors, nil
+}
+
+// forAnchors returns the map, and what writes an anchor's folder with no records. Each node then writes its own.
+func (r *Resizer) forAnchors(ctx context.Context) (*pb.ClusterMap, newCluster, error) {
+	m, err := r.Change(ctx, nil)
+	if err != nil {
+		return nil, newCluster{}, err
+	}
+	c, err := r.newCluster(new(pb.ClusterMap))
+	return m, c, err
+}
+
+// ReplaceAnchor writes in dir the folder of an empty anchor in place of the one with that name, and tells the nodes its address,
+// which is the old one unless another is given. Usable are the anchors that store every node's writes now.
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usable []string) error {
+	m, c, err := r.forAnchors(ctx)
+	if err != nil {
+		return err
+	}
+	t := topologyOf(m)
+	i := slices.IndexFunc(t.Anchors, func(old Machine) bool { return old.Name == a.Name })
+	if i < 0 {
+		return fmt.Errorf("the cluster has no anchor %q", a.Name)
+	}
+	old := t.Anchors[i]
+	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
+	if f, err := readFolder(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
+		a.Listen = cmp.Or(a.Listen, f.listen)
+	}
+	set := t.anchorSet(a.AnchorSet)
+	others := slices.DeleteFunc(slices.Clone(set), func(name string) bool { return name == a.Name || !slices.Contains(usable, name) })
+	if used := slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.AnchorSet == a.AnchorSet }); used && len(others) <= len(set)/2 {
+		return fmt.Errorf("only %d of the %d anchors of its set would be left working, so %s may hold what no other does: mend those first", len(others), len(set), a.Name)
+	}
+	t.Anchors[i] = *a
+	if err := t.checkMachines(); err != nil {
+		return err
+	}
+	*a = t.Anchors[i]
+	if err := putAside(dir, a.Name); err != nil {
+		return err
+	}
+	if err := c.install(dir, pki.Anchor, a); err != nil {
+		return err
+	}
+	_, err = r.Change(ctx, &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}})
+	return err
+}
+
+// putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.
+func putAside(dir, name string) error {
+	folder := filepath.Join(dir, name)
+	if _, err := os.Lstat(folder); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	data, err := host.OpenDir(filepath.Join(folder, DataDir))
+	if err != nil {
+		return err
+	}
+	lock, err := data.Lock()
+	if err != nil {
+		return fmt.Errorf("stop %s first: its data directory %w", name, err)
+	}
+	defer lock.Close()
+	if _, err := host.OpenDir(filepath.Join(dir, replacedDir)); err != nil {
+		return err
+	}
+	return os.Rename(folder, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
+}

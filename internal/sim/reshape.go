@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	connections "github.com/ledgerlock/ledgerlock/internal/link"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+)
+
+// reshaping is an admin who adds and removes nodes, splits shards and replaces anchors, in the middle of the storm.
+type reshaping struct {
+	current  *pb.ClusterMap   // the newest that anyone has been sent
+	reshaper *machine.Process // nil if the seed has none
+	removals int
+	dead     *member // a node that never returns
+}
+
+const (
+	membersSent    moment = "change of members sent"
+	rosterSent     moment = "replica created or deleted"
+	mapSent        moment = "new map on its way"
+	splitAsked     moment = "split asked for"
+	bequestOffered moment = "rest of a child's range offered"
+)
+
+// admin makes its calls as the commands do, until they are answered.
+type admin struct {
+	*sim
+	process *machine.Process
+	pool    *connections.Pool
+}
+
+func (s *sim) startReshaper() {
+	if !s.reshapes {
+		return
+	}
+	s.moments = append(s.moments, swarm(s, 0.6, []moment{membersSent, membersSent, rosterSent, mapSent, splitAsked, bequestOffered})...)
+	acts := swarm(s, 0.6, []func(admin){admin.addNode, admin.removeNode, admin.removeNode, admin.split, admin.split, admin.replaceAnchor})
+	s.reshaper = s.administer(func(a admin) {
+		for left := pick(s, 1, 2, 4, 6); left > 0; left-- {
+			if host.Sleep(context.Background(), a.process, s.elections(0.1, pick(s, 2.0, 12))); !s.calm {
+				pick(s, acts...)(a)
+			}
+		}
+	})
+}
+
+// followMap keeps asking for the map. Nodes that learn it from their own replicas never send it.
+func (s *sim) followMap() {
+	s.administer(func(a admin) {
+		for !s.recovered {
+			a.change(nil)
+			host.Sleep(context.Background(), a.process, s.election)
+		}
+	})
+}
+
+func (s *sim) administer(script func(admin)) *machine.Process {
+	return s.NewMachine("reshaper").Start(pki.Identity{Role: pki.Admin, Name: "reshaper"}, func(p *machine.Process) {
+		var addresses []string
+		for _, n := range s.cluster.Nodes {
+			addresses = append(addresses, n.Address)
+		}
+		script(admin{s, p, connections.New(p, p, addresses, proof.NewVerifier(s.issuer.CA))})
+	})
+}
+
+// change reports whether the control group has made a change.
+func (a admin) change(change *pb.MapChange) bool {
+	reply, err := a.pool.Call(context.Background(), &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
+	a.must(err)
+	a.sawMap(reply.Control.GetMap())
+	if change != nil {
+		a.log.Info("reshaper", "change", change, "status", reply.Status, "detail", reply.Detail)
+	}
+	return reply.Status == pb.Reply_OK
+}
+
+// sawMap checks that the maps form one history.
+func (s *sim) sawMap(m *pb.ClusterMap) (news bool) {
+	if m != nil && m.Version == s.current.Version && !m.EqualVT(s.current) {
+		s.failf("version %d of the map is both {%v} and {%v}", m.Version, s.current, m)
+	}
+	if news = m.GetVersion() > s.current.Version; news {
+		s.log.Info("map", "version", m.Version, "shards", m.Shards)
+		s.current = m
+	}
+	return news
+}
+
+func (a admin) addNode() {
+	s := a.sim
+	if len(s.nodes) >= s.nodeCount+3 {
+		return
+	}
+	id := pki.Identity{Role: pki.Node, Name: fmt.Sprint("node-", len(s.nodes)+1)}
+	m := &member{Identity: id, index: len(s.nodes), main: s.runNode, copying: map[uint32]bool{}}
+	m.credentials, m.signer = s.issue(id), s.issue(pki.Identity{Role: pki.Signer, Name: id.Name})
+	if len(s.victims) == len(s.nodes) {
+		s.victims = append(s.victims, m)
+	}
+	s.nodes, s.incarnations = append(s.nodes, m), append(s.incarnations, nil)
+	for registered := false; !registered; host.Sleep(context.Background(), a.process, s.election/2) {
+		registrar := s.NewMachine("registrar").Start(id, func(p *machine.Process) {
+			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.Anchors, Budget: s.budget, Timeout: s.election})
+			s.log.Info("registering", "node", id.Name, "error", err)
+			registered = err == nil
+		})
+		for registrar.Alive() {
+			host.Sleep(context.Background(), a.process, s.election/10)
+		}
+	}
+	if !a.change(&pb.MapChange{AddNode: &pb.NodeInfo{Name: id.Name, Address: id.Name, Anchors: s.cluster.Nodes[0].Anchors}}) {
+		s.failf("%s was not added", id.Name)
+	}
+	m.folder, m.saved = s.current, []*data{s.newData(id)}
+	p := s.install(m, id.Name, s.newData(id))
+	if s.calm { // as for the other nodes
+		p.machine.Skew = s.maxSkew
+	}
+	s.start(p)
+	s.note("reshape: node added")
+}
+
+// removeNode leaves the clients one of the nodes that their profiles name. A node dies for good only
+// if no other's disk is ever damaged, since its own may be the one that another's promise needs.
+func (a admin) removeNode() {
+	s := a.sim
+	if s.removals == 2 {
+		return
+	}
+	staying := slices.DeleteFunc(slices.Clone(s.current.Nodes), (*pb.NodeInfo).GetLeaving)
+	if len(staying) <= s.replicas {
+		a.addNode()
+	}
+	m := s.nodes[pick(s, staying...).Id-1]
+	dies := len(s.victims) == 1 && s.removals == 0 && s.Chance(0.7)
+	if dies {
+		m = s.victims[0]
+		s.dead = m
+		for _, p := range slices.Clone(m.programs) {
+			s.remove(p)
+		}
+		s.note("reshape: node died")
+	}
+	if s.removals++; a.change(&pb.MapChange{RemoveNode: m.Name}) {
+		s.note("reshape: node removed")
+	} else if dies {
+		s.failf("%s is dead, and was not removed", m.Name)
+	}
+}
+
+func (a admin) split() {
+	if shards := a.current.Shards[1:]; len(shards) < 5 && a.change(&pb.MapChange{Split: pick(a.sim, shards...).Id}) {
+		a.note("reshape: split")
+	}
+}
+
+// replaceAnchor starts an empty one at another address. The old process lives on, and still answers whoever dials it.
+func (a admin) replaceAnchor() {
+	s := a.sim
+	m := pick(s, s.anchors...)
+	if !s.mayForget(m) || len(m.programs) > 2 {
+		return
+	}
+	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, len(m.programs)), s.newData(m.Identity))
+	p.address = p.machine.Name
+	if s.Chance(0.2) { // back to a process that has been running all along
+		if old := m.programs[0]; len(m.programs) == 3 {
+			s.remove(p)
+			p = old
+		}
+	}
+	m.newest, s.owed[m.index] = p, slices.Clone(s.nodes)
+	s.start(p)
+	if !a.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
+		s.failf("%s was not replaced", m.Name)
+	}
+	s.note("reshape: anchor replaced")
+}
+
+// reshaped reports whether every change has been made in full, and the cluster is balanced.
+func (s *sim) reshaped() bool {
+	return (s.reshaper == nil || !s.reshaper.Alive()) && control.Balanced(s.current) &&
+		!slices.ContainsFunc(s.current.Shards, func(shard *pb.ShardInfo) bool { return len(shard.Members) != s.replicas })
+}
+
+// reshapeBound is what the moves and splits that are left after the storm may add to the recovery.
+func (s *sim) reshapeBound() time.Duration {
+	if s.reshaper == nil {
+		return 0
+	}
+	return progressBound
+}
