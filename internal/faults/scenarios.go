@@ -68,6 +68,15 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 6 * time.Second}, script: restoreAll, timeout: time.Second,
 	},
 	{
+		Name: "resize", About: "nodes are added and removed, shards are split, and an anchor is replaced",
+		Size: Size{Clients: 256, Rate: peakRate, Duration: 35 * time.Second}, script: resize, timeout: usualTimeout,
+	},
+	{
+		Name: "resize-under-fire", About: "the same with every kind of call, while nodes are killed, restored and wiped",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 12 * time.Second},
+		script: resizeUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
 		Name: "partition-storm", About: "a fifth of the clients are cut off in doubt, and reconcile at once",
 		Size:   Size{Clients: fleetSize, Rate: peakRate, Duration: 2 * time.Minute},
 		script: partitionStorm, victims: 0.2, timeout: usualTimeout,
