@@ -2,13 +2,17 @@ package control_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 )
 
 // cluster is a map whose groups do at once what it asks.
@@ -190,5 +194,25 @@ func TestBadChangesAreRefusedWhole(t *testing.T) {
 		if err := c.change(change); err == nil || !strings.Contains(err.Error(), want) || !c.EqualVT(before) {
 			t.Errorf("got %v, want %q and no change", err, want)
 		}
+	}
+}
+
+// A parent that takes the keys just after its split no longer speaks for its child, whatever the map says.
+func TestRetirementWaitsForAChildThatTheMapDoesNotShow(t *testing.T) {
+	for last, retired := range map[uint64]bool{math.MaxUint64: true, math.MaxUint64 / 2: false} {
+		w, asked := machine.NewWorld(t, 1), false
+		state := &pb.ControlState{Map: newCluster(3, 1, 1).ClusterMap, Keyring: control.Rotation(nil, roots, false).Rotate.To}
+		w.NewMachine("leader").Start(pki.Identity{}, func(p *machine.Process) {
+			(&control.Scheduler{
+				Runtime: p, Roots: roots, Wake: p.NewSignal(), Leading: func() *pb.ControlState { return state },
+				Send: func(request *pb.Request, done func(*pb.Reply)) {
+					if asked = asked || request.GetControl().GetRetireBelow() > 0; request.Shard != control.Group {
+						done(&pb.Reply{KeyGeneration: 1, LastOwned: last})
+					}
+				},
+			}).Run(p.Context())
+		})
+		w.RunFor(time.Second)
+		must.Equal(t, asked, retired)
 	}
 }
