@@ -115,8 +115,12 @@ func (r *Resizer) setAddresses(addresses []string) error {
 	if err != nil {
 		return err
 	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
 	r.profile.Addresses = addresses
-	return writeFile(path, r.profile.Marshal())
+	return (&newFile{path, r.profile.Marshal(), info}).write()
 }
 
 func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {

@@ -745,6 +745,7 @@ type Settings struct {
 	ContentsRetentionMs int64                  `protobuf:"varint,4,opt,name=contents_retention_ms,json=contentsRetentionMs,proto3" json:"contents_retention_ms,omitempty"` // how long superseded contents stay; 0 is for ever
 	Replicas            uint32                 `protobuf:"varint,50,opt,name=replicas,proto3" json:"replicas,omitempty"`                                                   // of each group
 	SplitWithGrowth     bool                   `protobuf:"varint,51,opt,name=split_with_growth,json=splitWithGrowth,proto3" json:"split_with_growth,omitempty"`            // shards are split as nodes are added
+	Development         bool                   `protobuf:"varint,52,opt,name=development,proto3" json:"development,omitempty"`                                             // machines may share a host
 	HistoryRetentionMs  int64                  `protobuf:"varint,60,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`   // how long verdicts and superseded versions stay; 0 is for ever
 	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
 	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
@@ -822,6 +823,13 @@ func (x *Settings) GetReplicas() uint32 {
 func (x *Settings) GetSplitWithGrowth() bool {
 	if x != nil {
 		return x.SplitWithGrowth
+	}
+	return false
+}
+
+func (x *Settings) GetDevelopment() bool {
+	if x != nil {
+		return x.Development
 	}
 	return false
 }
@@ -1895,14 +1903,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
-	"\x06usable\x18\x03 \x01(\bR\x06usable\"\xda\x03\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\"\xfc\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
 	"\ranchor_budget\x18\x03 \x01(\rR\fanchorBudget\x122\n" +
 	"\x15contents_retention_ms\x18\x04 \x01(\x03R\x13contentsRetentionMs\x12\x1a\n" +
 	"\breplicas\x182 \x01(\rR\breplicas\x12*\n" +
-	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x120\n" +
+	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x12 \n" +
+	"\vdevelopment\x184 \x01(\bR\vdevelopment\x120\n" +
 	"\x14history_retention_ms\x18< \x01(\x03R\x12historyRetentionMs\x12-\n" +
 	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
 	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\x12\x1f\n" +

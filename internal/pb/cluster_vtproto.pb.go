@@ -317,6 +317,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.ContentsRetentionMs = m.ContentsRetentionMs
 	r.Replicas = m.Replicas
 	r.SplitWithGrowth = m.SplitWithGrowth
+	r.Development = m.Development
 	r.HistoryRetentionMs = m.HistoryRetentionMs
 	r.RetentionRevision = m.RetentionRevision
 	r.RetentionSetMs = m.RetentionSetMs
@@ -1104,6 +1105,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.SplitWithGrowth != that.SplitWithGrowth {
+		return false
+	}
+	if this.Development != that.Development {
 		return false
 	}
 	if this.HistoryRetentionMs != that.HistoryRetentionMs {
@@ -2373,6 +2377,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Development {
+		i--
+		if m.Development {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SplitWithGrowth {
 		i--
 		if m.SplitWithGrowth {
@@ -3596,6 +3612,9 @@ func (m *Settings) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
 	if m.SplitWithGrowth {
+		n += 3
+	}
+	if m.Development {
 		n += 3
 	}
 	if m.HistoryRetentionMs != 0 {
@@ -5989,6 +6008,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SplitWithGrowth = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Development", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Development = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionMs", wireType)
@@ -10321,6 +10360,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SplitWithGrowth = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Development", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Development = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionMs", wireType)
