@@ -115,11 +115,11 @@ func (r *Replica) Mend(ctx context.Context) {
 	if found != nil && !early {
 		r.put(event{damaged: found})
 	}
-	peers := slices.DeleteFunc(r.sources(0), func(node uint32) bool { return node == pb.NodeOf(r.id) })
+	peers := slices.DeleteFunc(slices.Clone(r.Shard().Members), func(m *pb.Member) bool { return m.Replica == r.id })
 	for _, u := range due {
 		mended, left, err := s.Mend(u.chunk, nil)
 		for i := 0; i < len(peers) && left > 0 && err == nil; i++ {
-			rows, failure := r.fetchContents(ctx, peers[i], u.chunk)
+			rows, failure := r.fetchContents(ctx, peers[i].Node, u.chunk)
 			if failure != nil { // it is not asked again in this round
 				peers, i = slices.Delete(peers, i, i+1), i-1
 				continue
