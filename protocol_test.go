@@ -124,9 +124,11 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 	proofs := v.attest(statements...)
 	return fields{
 		"certificates": c, "cluster": v.cluster.String(), "signer_id": fmt.Sprint(proofs[0].Signer),
-		"hello_frame": frame(&pb.Hello{WireFormat: wire.Format}),
-		"locate":      fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
-		"sealings":    sealings, "statements": v.describe(statements), "bad_statements": v.badStatements(receipt),
+		"hello_frame":      frame(&pb.Hello{WireFormat: wire.Format}),
+		"node_hello_frame": frame(&pb.Hello{WireFormat: wire.Format, TimeMs: receipt.TimeMillis, Addresses: []string{"node-2.example:7000"}}),
+		"read":             v.read(put, proofs[5], proofs[0]),
+		"locate":           fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
+		"sealings":         sealings, "statements": v.describe(statements), "bad_statements": v.badStatements(receipt),
 		"proofs": v.goodProofs(append(proofs, v.attest(receipt)...)), "bad_proofs": v.badProofs(proofs[2]),
 		"verdicts": v.goodVerdicts(proofs), "bad_verdicts": v.badVerdicts(proofs),
 	}
@@ -180,6 +182,23 @@ func (v vectors) sealing(name string, t *pb.Transaction, contents, change string
 		"binding_input": hexOf(input), "binding": hexOf(sum(input)), "stored_transaction": hexOf(must.Get(stored.MarshalVT())),
 		"request_frame": frame(&pb.Request{Tag: 1, Object: vectorObject, KeyGeneration: uint64(v.keys.Active), Call: &pb.Request_Commit{Commit: t}}),
 	}
+}
+
+// read is the exchange that gets the first sealing's contents.
+func (v vectors) read(t *pb.Transaction, state, receipt *pb.Proof) fields {
+	k, stored := v.keys, t.CloneVT()
+	dropped := proof.WrapHash(t.Wraps[1])
+	stored.Wraps[1].DataKey, stored.Wraps[1].Hash = nil, dropped[:]
+	head, later := v.fact(state), counting(0xe0, 32)
+	reply := &pb.Reply{
+		Tag: 2, Proofs: []*pb.Proof{state, receipt}, Certificates: [][]byte{v.signer.Certificate.Raw}, Head: head.Head.Message(), Fence: head.Fence.Message(),
+		KeyGeneration: uint64(k.Next), Contents: []*pb.Sealed{{Transaction: stored, Key: k.ActiveKey[:]}},
+		Keys: &pb.Keys{Secret: k.Secret[:], Active: uint64(k.Next), ActiveKey: k.NextKey[:], Next: uint64(k.Next + 1), NextKey: later, PeriodMs: 600_000, TimeMs: head.TimeMillis},
+	}
+	reader := call{Client: &Client{cluster: v.cluster}, object: vectorObject}
+	value := must.Get(reader.value(page{receipts: []fact{*v.fact(receipt)}, sealed: reply.Contents}, 0))
+	request := &pb.Request{Tag: 2, Object: vectorObject, Call: &pb.Request_Read{Read: &pb.Read{Nonce: head.ID[:], Limit: 1, Contents: true}}}
+	return fields{"request_frame": frame(request), "reply_frame": frame(reply), "contents": hexOf(value.Contents)}
 }
 
 // statements returns one of each shape: two receipts, two closures, and then the kinds that are no verdict.

@@ -1423,7 +1423,7 @@ func (x *Read) GetRotations() bool {
 
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice that only carries key_generation
+	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation, or of a protocol error
 	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.Reply_Status" json:"status,omitempty"`
 	Detail       string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
