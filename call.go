@@ -19,7 +19,7 @@ import (
 type call struct {
 	*Client
 	object string
-	known  *known
+	known  known
 	view   view
 	seen   Head // the newest proven head when the last request was sent
 	hinted bool // the last reply gave the head and fence beside its proofs
@@ -40,7 +40,7 @@ func (c *Client) begin(ctx context.Context, object string) (call, error) {
 	return c.callOn(object, c.knownOf(object)), c.state.Ready(ctx)
 }
 
-func (c *Client) callOn(object string, k *known) call {
+func (c *Client) callOn(object string, k known) call {
 	return call{Client: c, object: object, known: k, view: k.get()}
 }
 

@@ -32,7 +32,6 @@ type Client struct {
 	pool     *link.Pool
 	state    *intent.Directory
 	intents  IntentStore
-	objects  sync.Map // of *known, by name
 	ids      idClock
 }
 

@@ -20,7 +20,7 @@ import (
 type Session struct {
 	client   *Client
 	object   string
-	known    *known
+	known    known
 	writer   proof.Writer
 	cursor   Head // what the application had been told of when the session opened
 	openedAt Head

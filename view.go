@@ -1,7 +1,6 @@
 package ledgerlock
 
 import (
-	"strings"
 	"sync"
 	"time"
 
@@ -22,26 +21,28 @@ type view struct {
 // known is all that a client has of an object. A session holds on to its own, so its calls look nothing up.
 type known struct {
 	heads *intent.Heads
-	mu    sync.Mutex
-	view  view
+	*lastView
 }
 
-func (k *known) get() view {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.view
+// lastView has no pointers, which spares the garbage collector in a client with many objects.
+type lastView struct {
+	mu   sync.Mutex
+	view view
 }
 
-func (k *known) put(v *view) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.view = *v
+func (l *lastView) get() view {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.view
 }
 
-func (c *Client) knownOf(object string) *known {
-	k, ok := c.objects.Load(object)
-	if !ok {
-		k, _ = c.objects.LoadOrStore(strings.Clone(object), &known{heads: c.state.Heads(object)})
-	}
-	return k.(*known)
+func (l *lastView) put(v *view) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.view = *v
+}
+
+func (c *Client) knownOf(object string) known {
+	heads := c.state.Heads(object)
+	return known{heads, intent.Attached[lastView](heads)}
 }

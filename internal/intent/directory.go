@@ -44,8 +44,10 @@ type Directory struct {
 	open    func() (host.Dir, error) // nil if nothing is to be stored
 	log     logFile                  // the writer's alone
 
+	naming  sync.RWMutex // guards objects, and is taken last
+	objects map[string]*Heads
+
 	// These are read without the lock:
-	objects      sync.Map    // of *Heads, by name
 	certificates sync.Map    // by SignerID
 	loaded       atomic.Bool // the log has been read
 
@@ -77,7 +79,7 @@ type waiter struct {
 // New returns a cluster's state directory. It calls open when it first needs the disk.
 // With a nil open it keeps heads in memory, and is no Store.
 func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) *Directory {
-	d := &Directory{rt: rt, cluster: cluster, open: open, wake: rt.NewSignal()}
+	d := &Directory{rt: rt, cluster: cluster, open: open, objects: map[string]*Heads{}, wake: rt.NewSignal()}
 	d.loaded.Store(open == nil)
 	return d
 }

@@ -19,21 +19,39 @@ type Heads struct {
 	object    string
 	size      int // of its record, when last read or written; under the directory's lock
 
-	mu     sync.Mutex
-	proven proof.Head // the newest with a proof
-	proof  []byte     // a pb.Proof of it, without the certificate
-	cursor proof.Head // every version up to it has been reported to the application
-	dirty  bool       // it differs from the log
+	mu       sync.Mutex
+	attached any
+	proven   proof.Head // the newest with a proof
+	proof    []byte     // a pb.Proof of it, without the certificate
+	cursor   proof.Head // every version up to it has been reported to the application
+	dirty    bool       // it differs from the log
 }
 
 // Heads returns an object's, which stay valid for the life of the directory.
 func (d *Directory) Heads(object string) *Heads {
-	h, ok := d.objects.Load(object)
-	if !ok {
-		object = strings.Clone(object)
-		h, _ = d.objects.LoadOrStore(object, &Heads{directory: d, object: object})
+	d.naming.RLock()
+	h := d.objects[object]
+	d.naming.RUnlock()
+	if h != nil {
+		return h
 	}
-	return h.(*Heads)
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	if h = d.objects[object]; h == nil {
+		h = &Heads{directory: d, object: strings.Clone(object)}
+		d.objects[h.object] = h
+	}
+	return h
+}
+
+// Attached returns the one value that the directory's user keeps beside an object's heads. It is never stored.
+func Attached[T any](h *Heads) *T {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.attached == nil {
+		h.attached = new(T)
+	}
+	return h.attached.(*T)
 }
 
 // Get returns the newest proven head, and the cursor: the head up to which every version has been reported.

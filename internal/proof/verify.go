@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -80,9 +81,9 @@ func (v *Verifier) Verify(p *pb.Proof) (Statement, error) {
 	if len(p.Root) != tlog.HashSize || len(p.Signature) != ed25519.SignatureSize || len(p.Path)%tlog.HashSize != 0 {
 		return Statement{}, errors.New("malformed proof")
 	}
-	path := make(tlog.RecordProof, len(p.Path)/tlog.HashSize)
-	for i := range path {
-		path[i] = tlog.Hash(p.Path[i*tlog.HashSize:])
+	path := make(tlog.RecordProof, 0, 10)
+	for hash := range slices.Chunk(p.Path, tlog.HashSize) {
+		path = append(path, tlog.Hash(hash))
 	}
 	if tlog.CheckRecord(path, int64(p.Leaves), tlog.Hash(p.Root), int64(p.Leaf), leafHash(p.Statement)) != nil {
 		return Statement{}, errors.New("the statement is not under the proof's root")
