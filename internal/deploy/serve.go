@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,9 +19,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-// leastThreads lets others read and reply while one waits for an fsync, even on a machine with one core.
-const leastThreads = 3
-
 // Serve runs the node or anchor whose folder is path, and logs to slog's default logger.
 // Unless metrics is empty, it serves the machine's metrics, health and readiness on that address.
 // It returns nil once ctx has ended, and an error if the machine can't start or must stop.
@@ -31,6 +27,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 	if err != nil {
 		return err
 	}
+	f.setThreads()
 	self := f.credentials.Identity
 	log := slog.With("machine", self.Name)
 	lock, err := claimData(path, f.credentials, log)
@@ -58,15 +55,11 @@ func Serve(ctx context.Context, path, metrics string) error {
 	log.Info("listening", "address", f.listen, "cluster", f.credentials.CA.Cluster.String(), "release", monitor.Release())
 
 	if self.Role == pki.Anchor {
-		runtime.GOMAXPROCS(leastThreads) // more only spin
 		records, err := host.OpenDir(filepath.Join(path, DataDir, recordsDir))
 		if err != nil {
 			return err
 		}
 		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Logger: log, Figures: &watched.Anchor})
-	}
-	if runtime.GOMAXPROCS(0) < leastThreads {
-		runtime.GOMAXPROCS(leastThreads)
 	}
 	i := slices.IndexFunc(f.clusterMap.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
 	if i < 0 {

@@ -279,12 +279,14 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	l, now := &d.log, d.rt.Elapsed()
 	tolerated := garbageFactor * int64(d.state.size())
-	if d.closed { // the next process has to read it all before its first call
+	if len(d.state.intents) >= host.Crowd { // a rewrite would hold them all up
+		tolerated *= 3
+	} else if d.closed { // the next process has to read it all before its first call
 		tolerated = int64(d.state.size()) * 3 / 2
 	}
 	if l.edition == 0 || l.torn || l.failed || l.end > tolerated+garbageSlack {
 		edition := host.Random() | 1
-		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()+4096), Format, d.cluster, edition), now)
+		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()*9/8+4096), Format, d.cluster, edition), now)
 		err = d.unlocked(func() error { return l.rewrite(whole, edition) })
 	} else {
 		if !withHeads {

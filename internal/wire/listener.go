@@ -82,6 +82,7 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 		}
 		socket := l.sockets.add(raw)
 		go func() {
+			suitLink(raw)
 			s, err := l.handshake(socket)
 			if err == nil && !socket.admit(s.peer.Role, l.log) {
 				err = errors.New("too many clients")

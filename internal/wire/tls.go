@@ -69,6 +69,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 	if err != nil {
 		return nil, err
 	}
+	suitLink(raw)
 	s := &tlsStream{raw: &corked{Conn: raw}}
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
 		if s.peer, err = t.Credentials.CA.Check(state.PeerCertificates[0]); err != nil {

@@ -1,0 +1,33 @@
+package deploy
+
+import (
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+)
+
+// leastThreads lets others read and reply while one waits for an fsync, even on a machine with one core.
+const leastThreads = 3
+
+// setThreads sizes Go's scheduler, unless GOMAXPROCS does. Threads beyond the cores that a process gets only spin,
+// and hold up its garbage collections. So nodes on one host divide its cores, with half as many again for their peaks.
+func (f *folder) setThreads() {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	threads := leastThreads
+	if self := f.credentials.Identity; self.Role == pki.Node {
+		hosts, mine := map[string]int{}, ""
+		for _, n := range f.clusterMap.Nodes {
+			host, _, _ := net.SplitHostPort(n.Address)
+			if hosts[host]++; n.Name == self.Name {
+				mine = host
+			}
+		}
+		cores := runtime.GOMAXPROCS(0)
+		threads = max(min(cores*3/2/max(hosts[mine], 1), cores), leastThreads)
+	}
+	runtime.GOMAXPROCS(threads)
+}
