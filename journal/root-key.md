@@ -17,6 +17,9 @@ or while nodes can't start without it.
 Replicas must get the same bytes, so the new wrap keeps the old one's random nonce. That nonce is only ever used for that one key and label.
 An entry does 256 generations. A year of them took 206 entries and 0.22 to 0.26 s of applying in three runs, and at most 4.2 ms an entry (one ledger, its store in memory, a busy machine).
 
+This makes the stored keys change, where a split relied on their never doing so: a child's replicas copy them from any later state of the parent.
+So a parent puts the work off until its child is born. We found that by reading; 3,000 simulated runs had not.
+
 ## When the old key can go
 
 Not when the shards have committed the change: a restart replays the log from the last checkpoint, whose keys are under the old root.

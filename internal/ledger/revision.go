@@ -37,7 +37,8 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 			return err
 		}
 	}
-	for step := 0; shard.Rewrap != nil && step < rewrapStep; step++ {
+	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
+	for step := 0; shard.Rewrap != nil && shard.Heir == 0 && step < rewrapStep; step++ {
 		if err := l.rewrap(proof.KeyGeneration(shard.Rewrap.Next), seal.RootOf(shard.Keyring.Secret)); err != nil {
 			return err
 		}

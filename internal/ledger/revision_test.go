@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
@@ -38,4 +39,17 @@ func TestEveryGenerationFollowsTheRootKey(t *testing.T) {
 		must.Equal(t, must.Get(s.objectKey(object, proof.KeyGeneration(i+1))), key)
 	}
 	must.Equal(t, must.Get(seal.KeysOf(s.Keys(object, now))).Secret, s.issued[1].Secret)
+}
+
+func TestOldKeysStayAsTheyAreWhileAChildCopiesThem(t *testing.T) {
+	s, all := newShard(t), seal.RootKeys{roots[0], {2}}
+	s.roots = all
+	s.edit(func(state *pb.ShardState) { state.Heir = 2 })
+	s.keyring = must.Get(control.RootChange(s.keyring, all, all[1].ID())).Rewrapped
+	s.keyring.Revision++
+	for _, want := range all {
+		must.Do(s.apply(install(s.keyring)))
+		must.Equal(t, seal.RootOf(must.Get(s.store.Value(keyName(1)))), want.ID())
+		s.edit(func(state *pb.ShardState) { state.Heir = 0 })
+	}
 }

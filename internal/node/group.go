@@ -145,7 +145,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
 	if request.GetInstallKeys() != nil {
 		_, reply.LastOwned = l.Range()
-		reply.Revision = l.Installed().GetRevision()
+		noteRevision(l, reply)
 	}
 	if result.Status == pb.Reply_TOO_OLD || request.KeyGeneration != reply.KeyGeneration {
 		reply.EarliestMs = l.Earliest()

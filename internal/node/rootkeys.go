@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 )
@@ -37,6 +38,14 @@ func (m *machine) noteRoots(index uint64) error {
 		return fmt.Errorf("none of this node's root keys unwraps its keys: %w", err)
 	}
 	return nil
+}
+
+// noteRevision tells the scheduler how far a shard is with its keyring. It asks again at once, unless told to wait.
+func noteRevision(l *ledger.Ledger, reply *pb.Reply) {
+	installed := l.Installed()
+	if reply.Revision = installed.GetRevision(); installed == nil && l.Heir() != 0 {
+		reply.Status, reply.Detail = pb.Reply_BUSY, "the change of the root key waits for a split"
+	}
 }
 
 func (n *node) describeRoots(status *pb.NodeIdentity) {
