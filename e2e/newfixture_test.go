@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,10 +134,28 @@ func (a *author) round(name string) {
 	}
 }
 
+// cutConn loses all that is written once it is cut.
+type cutConn struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (c cutConn) Write(p []byte) (int, error) {
+	if c.cut.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
 // appliance leaves a state directory that was saved with two requests in flight.
 func (a *author) appliance() {
 	t, ctx, state := a.t, patient(a.t), a.t.TempDir()
-	client := newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state))
+	var cut atomic.Bool
+	client := newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state),
+		ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return cutConn{conn, &cut}, err
+		}))
 	a.put(client, "site/missed", []byte("its own"))
 	a.Missed = a.put(a.writer, "site/missed", []byte("an operator's"))
 	session := must(client.Open(ctx, "site/outbox"))
@@ -147,10 +167,10 @@ func (a *author) appliance() {
 		a.put(client, c.Object, []byte("before"))
 		c.ID, c.Contents = must(client.NewID(ctx)), []byte("in flight")
 	}
-	a.each(a.Nodes(), a.Pause)
+	cut.Store(true)
 	for _, c := range intents {
 		eventually(t, "an intent is saved", func() bool {
-			brief, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+			brief, cancel := context.WithTimeout(ctx, 2*time.Second)
 			defer cancel()
 			_, err := client.Put(brief, c.Object, c.Contents, ledgerlock.WithID(c.ID))
 			return err == nil
@@ -158,10 +178,8 @@ func (a *author) appliance() {
 	}
 	check(t, client.Close())
 	check(t, local.CopyDir(state, a.Path(fixtureState)))
-	a.each(a.Nodes(), a.Kill)
-	a.each(a.Nodes(), a.restart)
-	check(t, a.WaitHealthy(ctx))
 
+	// The original goes on, and commits one of them.
 	client = newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state))
 	lost := a.ReplyLost
 	a.note(ledgerlock.Committed, lost.Contents, must(client.Put(ctx, lost.Object, lost.Contents, ledgerlock.WithID(lost.ID))))
