@@ -33,6 +33,7 @@ type NodeStatus struct {
 	Name        string        `json:"name"`
 	Address     string        `json:"address"`
 	Zone        string        `json:"zone,omitempty"`
+	Leaving     bool          `json:"leaving,omitempty"` // it is being removed
 	Problem     string        `json:"problem,omitempty"`
 	Incarnation uint64        `json:"incarnation"`
 	Connections int           `json:"connections"`
@@ -71,12 +72,15 @@ type ShardStatus struct {
 	Leader        string          `json:"leader,omitempty"`
 	KeyGeneration KeyGeneration   `json:"key_generation"`
 	Replicas      []ReplicaStatus `json:"replicas"`
+	// SplitFrom is the shard that serves its objects until a split has finished making it, and then 0.
+	SplitFrom uint32 `json:"split_from,omitempty"`
 }
 
 // ReplicaStatus is one replica of a shard.
 type ReplicaStatus struct {
 	Node    string `json:"node"`
 	Joined  bool   `json:"joined"`
+	New     bool   `json:"new,omitempty"` // a move or a split is still making it
 	Problem string `json:"problem,omitempty"`
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
@@ -128,7 +132,7 @@ func byID[M interface{ GetId() uint32 }](list []M, id uint32) (found M) {
 func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	f := n.GetFigures()
 	s := NodeStatus{
-		Name: info.Name, Address: info.Address, Zone: info.Zone, Problem: printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
+		Name: info.Name, Address: info.Address, Zone: info.Zone, Leaving: info.Leaving, Problem: printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
@@ -181,7 +185,11 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 				}
 			}
 		}
+		replica.New = member.Joining || info.Unborn
 		s.Replicas = append(s.Replicas, replica)
+	}
+	if info.Unborn {
+		s.SplitFrom = info.Parent
 	}
 	return s
 }

@@ -150,37 +150,34 @@ func (c cutConn) Write(p []byte) (int, error) {
 // appliance leaves a state directory that was saved with two requests in flight.
 func (a *author) appliance() {
 	t, ctx, state := a.t, patient(a.t), a.t.TempDir()
-	var cut atomic.Bool
-	client := newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state),
-		ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return cutConn{conn, &cut}, err
-		}))
+	start := func(options ...ledgerlock.Option) *ledgerlock.Client {
+		return newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), append(options, ledgerlock.WithStateDir(state))...)
+	}
+	client := start()
 	a.put(client, "site/missed", []byte("its own"))
 	a.Missed = a.put(a.writer, "site/missed", []byte("an operator's"))
 	session := must(client.Open(ctx, "site/outbox"))
 	a.Outbox = must(must(session.Prepare(ctx, session.Head(), []byte("saved"))).MarshalBinary())
-
-	a.ReplyLost, a.NeverArrived = change{Object: "site/lost"}, change{Object: "site/never"}
-	intents := []*change{&a.ReplyLost, &a.NeverArrived}
-	for _, c := range intents {
-		a.put(client, c.Object, []byte("before"))
-		c.ID, c.Contents = must(client.NewID(ctx)), []byte("in flight")
-	}
-	cut.Store(true)
-	for _, c := range intents {
-		eventually(t, "an intent is saved", func() bool {
-			brief, cancel := context.WithTimeout(ctx, 2*time.Second)
-			defer cancel()
-			_, err := client.Put(brief, c.Object, c.Contents, ledgerlock.WithID(c.ID))
-			return err == nil
-		})
-	}
 	check(t, client.Close())
-	check(t, local.CopyDir(state, a.Path(fixtureState)))
 
+	inFlight := func(object string) change {
+		var cut atomic.Bool
+		client := start(ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return cutConn{conn, &cut}, err
+		}))
+		a.put(client, object, []byte("before"))
+		cut.Store(true)
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		contents := []byte("in flight")
+		v := must(client.Put(brief, object, contents))
+		check(t, client.Close())
+		return change{Object: object, ID: v.ID, Contents: contents}
+	}
+	lost := inFlight("site/lost")
+	a.ReplyLost, a.NeverArrived = lost, inFlight("site/never")
+	check(t, local.CopyDir(state, a.Path(fixtureState)))
 	// The original goes on, and commits one of them.
-	client = newClient(t, must(ledgerlock.LoadProfile(a.Path(fixtureProfile))), ledgerlock.WithStateDir(state))
-	lost := a.ReplyLost
-	a.note(ledgerlock.Committed, lost.Contents, must(client.Put(ctx, lost.Object, lost.Contents, ledgerlock.WithID(lost.ID))))
+	a.note(ledgerlock.Committed, lost.Contents, must(start().Put(ctx, lost.Object, lost.Contents, ledgerlock.WithID(lost.ID))))
 }

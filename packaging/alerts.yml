@@ -6,7 +6,7 @@ groups:
       # Callers are waiting now.
       - alert: LedgerlockShardRefusing
         expr: |
-          group by (cluster_id, shard) (ledgerlock_shard_replicas or ledgerlock_replica_joined)
+          group by (cluster_id, shard) (ledgerlock_shard_replicas or ledgerlock_replica_new == 0)
           unless on (cluster_id, shard) ledgerlock_replica_leader == 1
         for: 30s
         labels: {severity: critical}
@@ -42,11 +42,17 @@ groups:
         annotations:
           summary: "{{ $labels.machine }} keeps restarting."
       - alert: LedgerlockReplicaStale
-        expr: count by (cluster_id, machine) (ledgerlock_replica_joined == 0)
+        expr: count by (cluster_id, machine) (ledgerlock_replica_joined == 0 unless ledgerlock_replica_new == 1)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.machine }} has replicas that are out of their groups: {{ $value }}."
+      - alert: LedgerlockMoveSlow
+        expr: ledgerlock_replica_new == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: A move or a split has been making a replica of shard {{ $labels.shard }} on {{ $labels.machine }} for two hours.
       - alert: LedgerlockAnchorLost
         expr: count by (cluster_id, anchor) (ledgerlock_anchor_usable == 0)
         for: 1m

@@ -41,6 +41,7 @@ tests:
     input_series:
       - {series: 'up{job="ledgerlock", instance="n4"}', values: 0x10}
       - {series: 'ledgerlock_replica_joined{machine="node-1", shard="1"}', values: 0x10}
+      - {series: 'ledgerlock_replica_new{machine="node-1", shard="1"}', values: 0x10}
       - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 0x10}
       - {series: 'ledgerlock_shard_replicas{machine="node-1", shard="2"}', values: 3x10}
     promql_expr_test:
@@ -136,3 +137,16 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockDiskCorrupting", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockContentsDamaged", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockCollectionLagging"}'}
+
+  - name: a long split
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_replica_new{machine="node-1", shard="5"}', values: 1x130}
+      - {series: 'ledgerlock_replica_joined{machine="node-1", shard="5"}', values: 0x130}
+      - {series: 'ledgerlock_replica_leader{machine="node-1", shard="5"}', values: 0x130}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1h}
+      - expr: *firing
+        eval_time: 125m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockMoveSlow", machine="node-1", shard="5"}'}

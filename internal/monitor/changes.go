@@ -28,7 +28,7 @@ func troubles(status *pb.NodeStatus) map[trouble]string {
 		add(a.Problem != "", a.Problem, trouble{"anchor is lost", "anchor is no longer lost", "anchor", a.Name})
 	}
 	for _, r := range status.Replicas {
-		add(!r.Joined, r.Problem, trouble{"replica is out of its group", "replica is no longer out of its group", "shard", r.Shard})
+		add(!r.Joined && !r.Figures.GetNew(), r.Problem, trouble{"replica is out of its group", "replica is no longer out of its group", "shard", r.Shard})
 		add(r.Figures.GetHalted(), "a client's proof shows that it was rolled back", trouble{"shard has halted", "shard is no longer halted", "shard", r.Shard})
 		add(r.Figures.GetOverdue(), "it has not heard from the control group", trouble{"keys are overdue", "keys are no longer overdue", "shard", r.Shard})
 	}

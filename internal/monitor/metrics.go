@@ -70,8 +70,9 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 }
 
 func (s scrape) replica(r *pb.ReplicaStatus) {
-	f := r.Figures // nil until the node has joined its anchors
+	f := r.Figures
 	s.flag("replica_joined", "Whether the replica is in its group. A stale one is not.", r.Joined)
+	s.flag("replica_new", "Whether a move or a split is still making it.", f.GetNew())
 	s.flag("replica_leader", "Whether it leads its group.", r.Leader)
 	s.gauge("replica_term", "Its Raft term, which rises with each election.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry that it has applied.", float64(r.Applied))
@@ -103,7 +104,9 @@ func (s scrape) store(m *pb.StoreStatus) {
 // number doesn't grow with nodes times shards.
 func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
 	for _, shard := range m.Shards {
-		s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
+		if !shard.Unborn { // until then its parent serves for it
+			s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
+		}
 	}
 	s.gauge("key_rotation_period_seconds", "The time between scheduled rotations.", float64(m.Settings.RotateEveryMs)/1e3)
 	if f.GetKeyGeneration() > 0 {

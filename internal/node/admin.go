@@ -34,7 +34,7 @@ func (n *node) health() *pb.NodeStatus {
 			replica.Figures, replica.Store = g.describeFigures(), g.describeStore()
 			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
-			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors"})
+			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors", Figures: &pb.ReplicaFigures{New: g.isNew()}})
 		}
 	}
 	return status

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -78,7 +79,7 @@ func (n *node) describeFigures() *pb.NodeFigures {
 }
 
 func (g *group) describeFigures() *pb.ReplicaFigures {
-	m := &pb.ReplicaFigures{Commits: g.figures.commits.Load(), Reads: g.figures.reads.Load()}
+	m := &pb.ReplicaFigures{Commits: g.figures.commits.Load(), Reads: g.figures.reads.Load(), New: g.isNew()}
 	if l := g.ledger.Load(); l != nil {
 		m.KeyGeneration, m.Overdue, m.Halted = uint64(l.Generation()), g.overdue(), l.Alarm() != ""
 	} else if state := g.control.Load(); state != nil {
@@ -86,6 +87,12 @@ func (g *group) describeFigures() *pb.ReplicaFigures {
 		m.KeyringRevision, m.InstalledRevision = state.Keyring.GetRevision(), state.InstalledRevision
 	}
 	return m
+}
+
+// isNew reports whether a move or a split is still making this node's replica.
+func (g *group) isNew() bool {
+	info := g.Info()
+	return info.Unborn || slices.ContainsFunc(info.Members, func(m *pb.Member) bool { return m.Node == g.node.ID && m.Joining })
 }
 
 // Monitor is the process around a node. A simulated node has none.

@@ -98,6 +98,18 @@ func TestRateAndLatencyAreOfTheLastInterval(t *testing.T) {
 	}
 }
 
+func TestGrowingIsNoProblem(t *testing.T) {
+	old, arriving := ledgerlock.ReplicaStatus{Node: "a", Joined: true}, ledgerlock.ReplicaStatus{Node: "b", New: true, Problem: "new: copying, 7 MiB so far"}
+	v := newView(snapshot{status: &ledgerlock.Status{Shards: []ledgerlock.ShardStatus{
+		{ID: 0, Serving: true, Replicas: []ledgerlock.ReplicaStatus{old}},
+		{ID: 1, Serving: true, Replicas: []ledgerlock.ReplicaStatus{old, arriving}},
+		{ID: 2, SplitFrom: 1, Problem: "it has no leader", Replicas: []ledgerlock.ReplicaStatus{arriving}},
+	}}}, "")
+	must.Equal(t, v.Headline, "Serving, and moving replicas")
+	must.Equal(t, v.ShardRows.Shown[0].State, "serving, and moving to b: copying, 7 MiB so far")
+	must.Equal(t, v.ShardRows.Shown[1].State, "being split from shard 1. b: copying, 7 MiB so far")
+}
+
 func TestFormats(t *testing.T) {
 	for got, want := range map[string]string{
 		count(0): "0", count(0.5): "0.5", count(999.6): "1,000", count(1234567): "1,234,567",

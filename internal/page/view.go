@@ -30,7 +30,9 @@ type view struct {
 	Measured           bool
 	Rate, P50, P99     float64
 	RateChart, Latency chart
-	Switched, Serving  int // shards, without the control group
+	Born               int // shards, without the control group and those that a split is making
+	Switched, Serving  int // of those
+	Moving             int // groups that a move or a split is changing
 	Tiles              []shardRow
 	Control            shardRow
 	ShardRows          rows[shardRow]
@@ -61,14 +63,14 @@ type rows[T any] struct {
 
 // choose puts the rows with the most trouble first. A row matches if any of its texts holds the filter.
 func choose[T any](all []T, filter string, describe func(T) (trouble int, texts []string)) rows[T] {
-	var byTrouble [3][]T
+	var byTrouble [4][]T
 	for _, row := range all {
 		trouble, texts := describe(row)
 		if slices.ContainsFunc(texts, func(text string) bool { return matches(text, filter) }) {
 			byTrouble[trouble] = append(byTrouble[trouble], row)
 		}
 	}
-	matched := slices.Concat(byTrouble[2], byTrouble[1], byTrouble[0])
+	matched := slices.Concat(byTrouble[3], byTrouble[2], byTrouble[1], byTrouble[0])
 	return rows[T]{matched[:min(len(matched), maxRows)], len(matched), len(all)}
 }
 
@@ -84,7 +86,7 @@ func matches(text, filter string) bool {
 	return false
 }
 
-var troubleOf = map[string]int{"good": 0, "warn": 1, "bad": 2}
+var troubleOf = map[string]int{"good": 0, "busy": 1, "warn": 2, "bad": 3}
 
 func troubleIf(problem string) int { return min(len(problem), 1) }
 
@@ -106,21 +108,24 @@ func newView(s snapshot, filter string) *view {
 	v.listShards(s.byShard)
 	v.listNodes(s.byNode)
 
-	switch refusing := len(v.Tiles) - v.Serving; {
+	switch refusing := v.Born - v.Serving; {
 	case s.err != nil:
 	case refusing > 0:
-		v.Headline = fmt.Sprintf("%d of %d shards not serving", refusing, len(v.Tiles))
+		v.Headline = fmt.Sprintf("%d of %d shards not serving", refusing, v.Born)
 	case !v.Control.Serving:
 		v.Headline = "Control group not serving"
 	case v.Problems.Total > 0:
 		v.Class, v.Headline = "warn", "Serving, with problems"
+	case v.Moving > 0:
+		v.Class, v.Headline = "busy", "Serving, and moving replicas"
 	default:
 		v.Class, v.Headline = "good", "Healthy"
 	}
 	return v
 }
 
-// causes lists the problems, with the shards that don't serve first, and without the many that only follow from a node's.
+// causes lists the problems, with the shards that don't serve first. It leaves out the many that only follow from
+// a node's, and what a move or a split is still making.
 func causes(s *ledgerlock.Status) []string {
 	troubled := map[string]bool{}
 	for _, n := range s.Nodes {
@@ -129,31 +134,56 @@ func causes(s *ledgerlock.Status) []string {
 	refusing, rest := new(ledgerlock.Status), *s
 	rest.Shards = nil
 	for _, shard := range s.Shards {
-		shard.Replicas = slices.DeleteFunc(slices.Clone(shard.Replicas), func(r ledgerlock.ReplicaStatus) bool { return troubled[r.Node] })
-		if shard.Serving {
+		shard.Replicas = slices.DeleteFunc(slices.Clone(shard.Replicas), func(r ledgerlock.ReplicaStatus) bool { return troubled[r.Node] || r.New })
+		switch {
+		case shard.SplitFrom != 0:
+		case shard.Serving:
 			rest.Shards = append(rest.Shards, shard)
-		} else {
+		default:
 			refusing.Shards = append(refusing.Shards, shard)
 		}
 	}
 	return append(local.Problems(refusing), local.Problems(&rest)...)
 }
 
+func describeShard(shard ledgerlock.ShardStatus) (class, state string) {
+	lacks := slices.ContainsFunc(shard.Replicas, func(r ledgerlock.ReplicaStatus) bool { return !r.Joined && !r.New })
+	var progress string
+	for _, r := range shard.Replicas {
+		if r.New {
+			progress = r.Node + ": " + strings.TrimPrefix(cmp.Or(r.Problem, "catching up"), "new: ")
+		}
+	}
+	switch {
+	case shard.SplitFrom != 0:
+		return "busy", fmt.Sprintf("being split from shard %d. %s", shard.SplitFrom, progress)
+	case !shard.Serving:
+		return "bad", cmp.Or(shard.Problem, "not serving")
+	case shard.Problem != "":
+		return "bad", shard.Problem
+	case lacks:
+		return "warn", strings.TrimSuffix("serving, short of a replica. "+progress, ". ")
+	case progress != "":
+		return "busy", "serving, and moving to " + progress
+	}
+	return "good", "serving"
+}
+
 func (v *view) listShards(rates map[uint32]float64) {
 	var all []shardRow
 	for _, shard := range v.Shards {
-		row := shardRow{shard, local.ShardName(shard), "good", "serving", rates[shard.ID]}
-		if !shard.Serving {
-			row.Class, row.State = "bad", cmp.Or(shard.Problem, "not serving")
-		} else if len(local.Problems(&ledgerlock.Status{Shards: []ledgerlock.ShardStatus{shard}})) > 0 {
-			row.Class, row.State = "warn", cmp.Or(shard.Problem, "serving, short of a replica")
+		row := shardRow{ShardStatus: shard, Name: local.ShardName(shard), Rate: rates[shard.ID]}
+		if row.Class, row.State = describeShard(shard); row.Class == "busy" {
+			v.Moving++
 		}
 		if all = append(all, row); shard.ID == 0 {
 			v.Control = row
 			continue
 		}
-		v.Tiles = append(v.Tiles, row)
-		if shard.Serving {
+		if v.Tiles = append(v.Tiles, row); shard.SplitFrom != 0 {
+			continue
+		}
+		if v.Born++; row.Class != "bad" {
 			v.Serving++
 		}
 		if shard.KeyGeneration >= v.Keys.Active {

@@ -268,6 +268,7 @@ type ReplicaFigures struct {
 	KeyGeneration uint64                 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // a shard's active one, or the control group's
 	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                  // the shard refuses commits until it hears from the control group
 	Halted        bool                   `protobuf:"varint,5,opt,name=halted,proto3" json:"halted,omitempty"`                                    // evidence has shown that the shard was rolled back
+	New           bool                   `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`                                         // a move or a split is still making it, so nothing relies on it yet
 	// The control group's:
 	RetiredBelow      uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
 	RotatedMs         int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
@@ -338,6 +339,13 @@ func (x *ReplicaFigures) GetOverdue() bool {
 func (x *ReplicaFigures) GetHalted() bool {
 	if x != nil {
 		return x.Halted
+	}
+	return false
+}
+
+func (x *ReplicaFigures) GetNew() bool {
+	if x != nil {
+		return x.New
 	}
 	return false
 }
@@ -451,13 +459,15 @@ const file_figures_proto_rawDesc = "" +
 	"\arepeats\x18\n" +
 	" \x01(\x04R\arepeats\x12-\n" +
 	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x18\n" +
-	"\awatches\x18( \x01(\rR\awatches\"\xb7\x02\n" +
+	"\awatches\x18( \x01(\rR\awatches\"\xc9\x02\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +
 	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\x12\x18\n" +
 	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12\x16\n" +
-	"\x06halted\x18\x05 \x01(\bR\x06halted\x12#\n" +
+	"\x06halted\x18\x05 \x01(\bR\x06halted\x12\x10\n" +
+	"\x03new\x18\n" +
+	" \x01(\bR\x03new\x12#\n" +
 	"\rretired_below\x18\x06 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\a \x01(\x03R\trotatedMs\x12)\n" +

@@ -130,6 +130,7 @@ func (m *ReplicaFigures) CloneVT() *ReplicaFigures {
 	r.KeyGeneration = m.KeyGeneration
 	r.Overdue = m.Overdue
 	r.Halted = m.Halted
+	r.New = m.New
 	r.RetiredBelow = m.RetiredBelow
 	r.RotatedMs = m.RotatedMs
 	r.KeyringRevision = m.KeyringRevision
@@ -336,6 +337,9 @@ func (this *ReplicaFigures) EqualVT(that *ReplicaFigures) bool {
 		return false
 	}
 	if this.InstalledRevision != that.InstalledRevision {
+		return false
+	}
+	if this.New != that.New {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -642,6 +646,16 @@ func (m *ReplicaFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.New {
+		i--
+		if m.New {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.InstalledRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InstalledRevision))
 		i--
@@ -840,6 +854,9 @@ func (m *ReplicaFigures) SizeVT() (n int) {
 	}
 	if m.InstalledRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InstalledRevision))
+	}
+	if m.New {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1715,6 +1732,26 @@ func (m *ReplicaFigures) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field New", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.New = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2615,6 +2652,26 @@ func (m *ReplicaFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field New", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.New = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
