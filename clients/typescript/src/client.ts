@@ -1,0 +1,123 @@
+import { resolve as resolvePath } from "node:path";
+import { type Bytes, hex } from "./bytes.js";
+import { Calls, type Cluster } from "./calls.js";
+import { messageOf } from "./errors.js";
+import { Heads } from "./heads.js";
+import { Intents } from "./intents.js";
+import { formatId, mintId, parseId } from "./names.js";
+import { Nodes } from "./nodes.js";
+import { readProfile } from "./profile.js";
+import { type Version, get } from "./read.js";
+import { Deadline } from "./time.js";
+import type { ProvenVerdict, Verdict } from "./verdict.js";
+import { commit, resolve } from "./write.js";
+
+const MAX_CONTENTS_BYTES = 1_048_576;
+
+export interface CallOptions {
+  /** How long to keep trying. The default is 30 seconds. */
+  readonly timeoutMs?: number;
+}
+
+export interface CommitOptions extends CallOptions {
+  /** The change's ID, from `newId`. Repeating a commit with its ID is always safe. The default is a new one. */
+  readonly id?: string;
+  /** Commit only on this version, where 0 creates the object. The default is whatever the head is. */
+  readonly expect?: bigint;
+}
+
+export interface GetOptions extends CallOptions {
+  /** From 1. The default is the head. */
+  readonly version?: bigint;
+}
+
+export class Client {
+  readonly #cluster: Cluster;
+  readonly #intents: Intents;
+
+  private constructor(cluster: Cluster, intents: Intents) {
+    this.#cluster = cluster;
+    this.#intents = intents;
+  }
+
+  /** Reads a profile, and makes the state directory if need be. The first call connects. */
+  static async open(profilePath: string, stateDirectory: string): Promise<Client> {
+    const profile = await readProfile(profilePath);
+    const { trust } = profile;
+    const directory = resolvePath(stateDirectory, hex(trust.cluster));
+    const intents = await Intents.open(resolvePath(directory, "intents"));
+    return new Client({ nodes: new Nodes(profile), trust, heads: new Heads(resolvePath(directory, "heads"), trust) }, intents);
+  }
+
+  /** Mints an ID for a change to this object, dated by the authority's clock. */
+  async newId(object: string, options: CallOptions = {}): Promise<string> {
+    await this.#calls(object, options).prepare();
+    return formatId(mintId(this.#cluster.nodes.clock.now()));
+  }
+
+  /**
+   * Commits contents as the object's next version. It throws only for a bad argument, or if it
+   * has no ID and can't mint one. Any other failure is the outcome `unknown`.
+   */
+  async commit(object: string, contents: Uint8Array, options: CommitOptions = {}): Promise<Verdict> {
+    const calls = this.#calls(object, options);
+    const { expect } = options;
+    checkVersion("expect", expect, 0n);
+    const copy = Buffer.from(contents); // The caller may reuse its buffer between our attempts.
+    if (copy.length > MAX_CONTENTS_BYTES) throw new RangeError(`contents of ${copy.length} bytes are over the limit of 1 MiB`);
+    const given = options.id === undefined ? undefined : parseId(options.id);
+    const prepared = given ? undefined : await calls.prepare();
+    const id = given ?? mintId(this.#cluster.nodes.clock.now());
+    return orUnknown(object, id, commit(calls, this.#intents, { id, contents: copy, expect }, prepared));
+  }
+
+  /** Gets an ID's verdict, and closes the ID if it has none. It throws only for a bad argument. */
+  async resolve(object: string, id: string, options: CallOptions = {}): Promise<Verdict> {
+    const parsed = parseId(id);
+    return orUnknown(object, parsed, resolve(this.#calls(object, options), this.#intents, parsed));
+  }
+
+  /** Gets a version's verified contents. */
+  async get(object: string, options: GetOptions = {}): Promise<Version> {
+    checkVersion("version", options.version, 1n);
+    return get(this.#calls(object, options), options.version ?? 0n);
+  }
+
+  /** Lists the changes that have an intent in the state directory, and so no known verdict. */
+  async pending(): Promise<{ object: string; id: string }[]> {
+    return (await this.#intents.list()).map(({ object, id }) => ({ object, id: formatId(id) }));
+  }
+
+  /** Drops an intent that can get no verdict, as when `resolve` says `TOO_OLD`. Its outcome stays unknown. */
+  async forget(object: string, id: string): Promise<void> {
+    await this.#intents.drop({ object, id: parseId(id) });
+  }
+
+  /** After a `LossError`, forgets the lost head, so that calls on the object work again. */
+  acknowledgeLoss(object: string): void {
+    this.#cluster.heads.acknowledgeLoss(object);
+  }
+
+  /** Ends the connection, which would keep the process alive. Writes under way become `unknown`. */
+  close(): void {
+    this.#cluster.nodes.close();
+  }
+
+  #calls(object: string, { timeoutMs = 30_000 }: CallOptions): Calls {
+    return new Calls(this.#cluster, object, new Deadline(timeoutMs));
+  }
+}
+
+function checkVersion(name: string, version: bigint | undefined, least: bigint): void {
+  if (version !== undefined && (typeof version !== "bigint" || version < least || version >= 2n ** 64n)) {
+    throw new RangeError(`${name} must be a bigint from ${least} to 2^64 - 1`);
+  }
+}
+
+async function orUnknown(object: string, id: Bytes, verdict: Promise<ProvenVerdict>): Promise<Verdict> {
+  try {
+    return await verdict;
+  } catch (error) {
+    return { outcome: "unknown", object, id: formatId(id), cause: messageOf(error) };
+  }
+}

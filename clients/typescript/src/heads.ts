@@ -1,0 +1,72 @@
+// The highest proven head of each object, which is the evidence of a rollback.
+import { randomUUID } from "node:crypto";
+import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { hex, sha256 } from "./bytes.js";
+import type { LossError } from "./errors.js";
+import { ProofSchema } from "./gen/client_pb.js";
+import type { Proven, Trust } from "./trust.js";
+
+/** Its files are small and never synced. Access is synchronous, so that concurrent calls can't lower a head. */
+export class Heads {
+  /** Not yet acknowledged. After a restart, the saved head brings each one up again. */
+  readonly losses = new Map<string, LossError>();
+  readonly #directory: string;
+  readonly #trust: Trust;
+  readonly #known = new Map<string, Proven>();
+
+  constructor(directory: string, trust: Trust) {
+    mkdirSync(directory, { recursive: true, mode: 0o700 });
+    this.#directory = directory;
+    this.#trust = trust;
+  }
+
+  /** Looks on disk each time, because another process may have seen more. */
+  get(object: string): Proven | undefined {
+    const known = this.#known.get(object);
+    const saved = this.#load(object);
+    if (versionOf(saved) <= versionOf(known) || !saved) return known;
+    this.#known.set(object, saved);
+    return saved;
+  }
+
+  note(proven: Proven): void {
+    const { kind, object } = proven.statement;
+    if ((kind !== "receipt" && kind !== "state") || versionOf(proven) <= versionOf(this.get(object))) return;
+    const exported = toBinary(ProofSchema, proven.proof);
+    // A copy, because the proof's fields are views of its whole reply.
+    this.#known.set(object, { statement: proven.statement, proof: fromBinary(ProofSchema, exported) });
+    try {
+      const temporary = join(this.#directory, `${randomUUID()}.tmp`);
+      writeFileSync(temporary, exported, { mode: 0o600 });
+      renameSync(temporary, this.#path(object));
+    } catch {
+      // The head is still in memory, and a full disk must not hide a proven verdict.
+    }
+  }
+
+  acknowledgeLoss(object: string): void {
+    if (!this.losses.has(object)) throw new Error(`no call has reported a loss of ${JSON.stringify(object)}`);
+    rmSync(this.#path(object), { force: true });
+    this.#known.delete(object);
+    this.losses.delete(object);
+  }
+
+  #load(object: string): Proven | undefined {
+    try {
+      const proven = this.#trust.verify(fromBinary(ProofSchema, readFileSync(this.#path(object))));
+      return proven.statement.object === object ? proven : undefined;
+    } catch {
+      return undefined; // A missing or torn file is a lost head, which makes no verdict wrong.
+    }
+  }
+
+  #path(object: string): string {
+    return join(this.#directory, hex(sha256(object)));
+  }
+}
+
+function versionOf(proven: Proven | undefined): bigint {
+  return proven?.statement.head.version ?? 0n;
+}

@@ -1,0 +1,79 @@
+// Sends a request to one node after another, until one has an answer.
+import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
+import { StatusError } from "./errors.js";
+import { type Hello, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
+import { type Profile, parseAddress } from "./profile.js";
+import { AuthorityClock, type Deadline } from "./time.js";
+
+const FIRST_PATIENCE_MS = 1000;
+const MOST_PATIENCE_MS = 16_000;
+
+export function statusError({ status, detail }: Reply): StatusError {
+  const names: Partial<Record<number, string>> = Status;
+  return new StatusError(names[status] ?? `status ${status}`, detail);
+}
+
+export class Nodes {
+  readonly clock = new AuthorityClock();
+  readonly #profile: Profile;
+  #addresses: readonly string[];
+  #connection: Connection | undefined;
+  #closed = false;
+
+  constructor(profile: Profile) {
+    this.#profile = profile;
+    this.#addresses = profile.addresses;
+  }
+
+  /** Returns the first reply whose status doesn't ask for the request to be sent again. */
+  async ask(request: RequestInit, deadline: Deadline): Promise<Reply> {
+    const refusals = new Map<string, ConnectionError>();
+    let patienceMs = FIRST_PATIENCE_MS;
+    let trouble = "no reply came";
+    for (let tries = 0; !deadline.passed; tries++) {
+      const connection = this.#connect();
+      const started = performance.now();
+      const reply = await connection.ask(request, deadline, patienceMs);
+      if (reply) {
+        this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
+        if (reply.status !== Status.BUSY && reply.status !== Status.UNAVAILABLE) return reply;
+        const error = statusError(reply);
+        trouble = error.message;
+        if (reply.status === Status.UNAVAILABLE && reply.retryAfterMs === 0) connection.close(error);
+      } else if (connection.failure?.lasting) {
+        refusals.set(connection.address, connection.failure);
+        if (this.#addresses.every((address) => refusals.has(address))) throw connection.failure;
+      } else {
+        trouble = connection.failure?.message ?? `${connection.address}: no reply came`;
+        // The link may only be slow.
+        if (performance.now() - started >= patienceMs) patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
+      }
+      await deadline.backOff(tries, reply?.retryAfterMs);
+    }
+    throw new Error(["time ran out", trouble, ...[...refusals.values()].map(({ message }) => message)].join("; "));
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#connection?.close(new Error("the client is closed"));
+  }
+
+  #connect(): Connection {
+    if (this.#closed) throw new Error("the client is closed");
+    const last = this.#connection;
+    if (last && !last.failure) return last;
+    const next = last ? this.#addresses.indexOf(last.address) + 1 : Math.floor(Math.random() * this.#addresses.length);
+    const address = this.#addresses[next % this.#addresses.length] ?? "";
+    this.#connection = new Connection(address, this.#profile, (hello) => {
+      this.#learn(hello, address);
+    });
+    return this.#connection;
+  }
+
+  #learn(hello: Hello, from: string): void {
+    this.clock.observe(hello.timeMs, hello.earliestMs);
+    hello.addresses.forEach(parseAddress);
+    // Sorted, so that going on to the next address reaches them all, whichever node named them.
+    this.#addresses = [...new Set([...this.#profile.addresses, from, ...hello.addresses])].sort();
+  }
+}

@@ -1,0 +1,51 @@
+// The TOML file that `ledgerlock enroll` writes.
+import { readFile } from "node:fs/promises";
+import { dirname, resolve } from "node:path";
+import { type SecureContext, createSecureContext } from "node:tls";
+import { TomlError, parse } from "smol-toml";
+import { messageOf } from "./errors.js";
+import { Trust } from "./trust.js";
+
+export interface Profile {
+  readonly addresses: readonly string[];
+  readonly trust: Trust;
+  readonly identity: SecureContext;
+}
+
+export function parseAddress(address: string): { host: string; port: number } {
+  const [, ipv6, name, digits] = /^(?:\[(.+)\]|([^:]+)):(\d+)$/.exec(address) ?? [];
+  const host = ipv6 ?? name;
+  const port = Number(digits);
+  if (!host || port < 1 || port > 65535) throw new Error(`the address ${JSON.stringify(address)} is not host:port`);
+  return { host, port };
+}
+
+export async function readProfile(path: string): Promise<Profile> {
+  try {
+    const table = parse(await readText(path));
+    const text = (key: string): string => {
+      const value = table[key];
+      if (typeof value !== "string") throw new Error(`it has no ${key}`);
+      return value;
+    };
+    if (table.format !== 1) throw new Error("its format is not 1");
+    const { addresses } = table;
+    if (!Array.isArray(addresses) || addresses.length === 0 || !addresses.every((address) => typeof address === "string")) {
+      throw new Error("it has no list of addresses");
+    }
+    addresses.forEach(parseAddress);
+    const key = "key_file" in table ? await readText(resolve(dirname(path), text("key_file"))) : text("key");
+    const identity = createSecureContext({ cert: text("certificate"), key, ca: text("ca"), minVersion: "TLSv1.3" });
+    return { addresses, trust: new Trust(text("ca")), identity };
+  } catch (cause) {
+    // The parser's own error quotes nearby lines, which may be a private key's.
+    const flaw = cause instanceof TomlError ? `line ${cause.line} is not valid TOML` : messageOf(cause);
+    // eslint-disable-next-line preserve-caught-error
+    throw new Error(`can't use the profile ${path}: ${flaw}`);
+  }
+}
+
+/** Drops a byte order mark. */
+async function readText(path: string): Promise<string> {
+  return new TextDecoder().decode(await readFile(path));
+}

@@ -1,0 +1,99 @@
+// Digests, encryption and bindings.
+import { createCipheriv, createDecipheriv, createHmac, randomBytes } from "node:crypto";
+import { create } from "@bufbuild/protobuf";
+import { type Bytes, concat, equal, field, sha256, u64, unsigned } from "./bytes.js";
+import { VerificationError, check } from "./errors.js";
+import { type Keys, type Transaction, type Wrap, WrapSchema, type Writer } from "./gen/client_pb.js";
+import type { Statement } from "./statement.js";
+
+const CIPHER = "chacha20-poly1305";
+const NONCE_BYTES = 12;
+const TAG_BYTES = 16;
+
+/** One change to one object. */
+export interface Subject {
+  readonly object: string;
+  readonly id: Bytes;
+}
+
+export function saltOf(secret: Bytes, { object, id }: Subject): Bytes {
+  return createHmac("sha256", "ledgerlock/1/salt").update(secret).update(id).update(object).digest();
+}
+
+export function digestOf(salt: Bytes, contents: Bytes): Bytes {
+  return sha256("ledgerlock/1/contents\0", salt, contents);
+}
+
+/** Only the test vectors replace `random`. */
+export function seal(
+  keys: Keys,
+  subject: Subject,
+  contents: Bytes,
+  random: (length: number) => Bytes = randomBytes,
+): Pick<Transaction, "digest" | "ciphertext" | "wraps"> {
+  const encrypt = (key: Bytes, generation: bigint, plain: Bytes): Bytes => {
+    const nonce = random(NONCE_BYTES);
+    const cipher = createCipheriv(CIPHER, key, nonce, { authTagLength: TAG_BYTES });
+    cipher.setAAD(additionalData(generation, subject), { plaintextLength: plain.length });
+    return concat(nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag());
+  };
+  const dataKey = random(32);
+  const wrap = (key: Bytes, generation: bigint): Wrap =>
+    create(WrapSchema, { generation, dataKey: encrypt(key, generation, dataKey) });
+  return {
+    digest: digestOf(saltOf(keys.secret, subject), contents),
+    ciphertext: encrypt(dataKey, 0n, contents),
+    wraps: [wrap(keys.activeKey, keys.active), wrap(keys.nextKey, keys.next)],
+  };
+}
+
+/** Returns a stored transaction's contents, if they are the receipt's. */
+export function unseal(cluster: Bytes, receipt: Statement, stored: Transaction, key: Bytes, secret: Bytes): Buffer {
+  check(equal(bindingOf(cluster, receipt.object, stored), receipt.binding), "the transaction is not the receipt's");
+  const wrap = stored.wraps.find(({ generation }) => generation === receipt.keyGeneration);
+  check(wrap, "the transaction has no wrap for the receipt's key generation");
+  const dataKey = decrypt(key, additionalData(wrap.generation, receipt), wrap.dataKey);
+  const contents = decrypt(dataKey, additionalData(0n, receipt), stored.ciphertext);
+  check(equal(digestOf(saltOf(secret, receipt), contents), receipt.digest), "the contents are not the receipt's");
+  return contents;
+}
+
+export function bindingOf(cluster: Bytes, object: string, transaction: Transaction): Bytes {
+  const { id, attempt, digest, change, expected, writer, replaces, wraps, ciphertext } = transaction;
+  return sha256(
+    "ledgerlock/1/binding\0",
+    cluster,
+    field(object),
+    field(id),
+    unsigned(4, attempt),
+    field(digest),
+    field(change),
+    u64(expected?.version ?? 0n),
+    field(expected?.hash ?? ""),
+    writerBytes(writer),
+    writerBytes(replaces),
+    unsigned(1, wraps.length),
+    ...wraps.map((wrap) => concat(u64(wrap.generation), wrap.dataKey.length > 0 ? sha256(wrap.dataKey) : wrap.hash)),
+    sha256(ciphertext),
+  );
+}
+
+function writerBytes(writer: Writer | undefined): Bytes {
+  return writer ? concat("\x01", unsigned(4, writer.epoch), u64(writer.number), u64(writer.nonce)) : concat("\x00");
+}
+
+function additionalData(generation: bigint, { object, id }: Subject): Bytes {
+  return concat(u64(generation), id, object);
+}
+
+function decrypt(key: Bytes, additional: Bytes, sealed: Bytes): Buffer {
+  try {
+    const body = sealed.subarray(NONCE_BYTES, -TAG_BYTES);
+    const decipher = createDecipheriv(CIPHER, key, sealed.subarray(0, NONCE_BYTES), { authTagLength: TAG_BYTES });
+    decipher.setAAD(additional, { plaintextLength: body.length });
+    decipher.setAuthTag(sealed.subarray(-TAG_BYTES));
+    return concat(decipher.update(body), decipher.final());
+  } catch (cause) {
+    throw new VerificationError("the sealed contents don't open", { cause });
+  }
+}

@@ -1,0 +1,73 @@
+// What a cluster's CA vouches for: certificates, and through them proofs.
+import { X509Certificate, verify } from "node:crypto";
+import { type Bytes, concat, equal, sha256, unsigned } from "./bytes.js";
+import { check } from "./errors.js";
+import type { Proof } from "./gen/client_pb.js";
+import { type Statement, parseStatement } from "./statement.js";
+
+/** A statement, with the exported proof that has been verified for it. */
+export interface Proven {
+  readonly statement: Statement;
+  readonly proof: Proof;
+}
+
+export function certificateId(der: Bytes): bigint {
+  return sha256(der).readBigUInt64BE();
+}
+
+export class Trust {
+  readonly cluster: Bytes;
+  readonly #ca: X509Certificate;
+
+  constructor(caPem: string) {
+    this.#ca = new X509Certificate(caPem);
+    const cluster = /^serialNumber=([\da-f]{32})$/im.exec(this.#ca.subject)?.[1];
+    check(cluster && this.#ca.ca, "the certificate is not a Ledgerlock cluster's CA");
+    this.cluster = Buffer.from(cluster, "hex");
+  }
+
+  /** Ignores dates and host names, as the protocol requires. */
+  checkCertificate(certificate: X509Certificate, role: "node" | "signer"): void {
+    check(certificate.verify(this.#ca.publicKey), `the ${role}'s certificate is not from this cluster's CA`);
+    // Node puts a name in quotes if it has unusual characters.
+    const actual = /^URI:"?ledgerlock:\/\/([a-z]+)\//.exec(certificate.subjectAltName ?? "")?.[1];
+    check(actual === role, `the certificate is not a ${role}'s`);
+  }
+
+  /** Verifies a proof in exported form. The caller checks that its statement is the one it asked for. */
+  verify(proof: Proof): Proven {
+    check(proof.format === 1, "the proof has an unknown format");
+    check(certificateId(proof.certificate) === proof.signer, "the proof lacks its signer's certificate");
+    const signer = new X509Certificate(proof.certificate);
+    this.checkCertificate(signer, "signer");
+    check(equal(merkleRoot(proof), proof.root), "the proof's path doesn't lead to its root");
+    const signed = concat("ledgerlock/1/root\0", unsigned(4, proof.leaves), proof.root);
+    check(verify(null, signed, signer.publicKey, proof.signature), "the proof's signature is wrong");
+    return { statement: parseStatement(proof.statement, this.cluster), proof };
+  }
+}
+
+/** RFC 9162, section 2.1.3.2. */
+function merkleRoot({ statement, leaf, leaves, path }: Proof): Bytes {
+  check(leaf < leaves && path.length % 32 === 0, "the proof's position is malformed");
+  let hash = sha256("\x00", statement);
+  let index = leaf;
+  let last = leaves - 1;
+  for (let at = 0; at < path.length; at += 32) {
+    check(last > 0, "the proof's path is too long");
+    const sibling = path.subarray(at, at + 32);
+    if (index % 2 === 1 || index === last) {
+      hash = sha256("\x01", sibling, hash);
+      while (index % 2 === 0 && index > 0) {
+        index >>>= 1;
+        last >>>= 1;
+      }
+    } else {
+      hash = sha256("\x01", hash, sibling);
+    }
+    index >>>= 1;
+    last >>>= 1;
+  }
+  check(last === 0, "the proof's path is too short");
+  return hash;
+}

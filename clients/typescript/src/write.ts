@@ -1,0 +1,74 @@
+// Committing and resolving. Whatever these throw leaves the outcome unknown.
+import { randomBytes } from "node:crypto";
+import { create } from "@bufbuild/protobuf";
+import { type Bytes, EMPTY } from "./bytes.js";
+import type { Answer, Calls } from "./calls.js";
+import { check } from "./errors.js";
+import { type Reply, type Transaction, TransactionSchema } from "./gen/client_pb.js";
+import type { Intents } from "./intents.js";
+import { digestOf, seal } from "./seal.js";
+import { type Digests, type Fence, type Head, concerns } from "./statement.js";
+import { type ProvenVerdict, judge } from "./verdict.js";
+
+export interface Change {
+  readonly id: Bytes;
+  readonly contents: Bytes;
+  readonly expect: bigint | undefined;
+}
+
+interface Hints {
+  readonly head?: Head | undefined;
+  readonly fence?: Fence | undefined;
+}
+
+/** `prepared` saves a round trip if the caller has only just sent `prepare`. */
+export async function commit(calls: Calls, intents: Intents, change: Change, prepared?: Reply): Promise<ProvenVerdict> {
+  const { id, contents, expect } = change;
+  const subject = { object: calls.object, id };
+  const intend = async (attempt: number, { head, fence }: Hints): Promise<Transaction> => {
+    const { epoch = 0, number = 0n, nonce = 0n } = fence ?? {};
+    const transaction = create(TransactionSchema, {
+      id,
+      attempt,
+      expected: expect === undefined ? { version: head?.version, hash: head?.hash } : { version: expect },
+      replaces: { epoch, number, nonce },
+      writer: { epoch, number: number + 1n, nonce: randomBytes(8).readBigUInt64BE() },
+      ...seal(calls.keys, subject, contents),
+    });
+    await intents.save({ object: calls.object, transaction });
+    return transaction;
+  };
+
+  let transaction = (await intents.find(subject))?.transaction;
+  if (!transaction) {
+    let hints: Hints = prepared ?? (await calls.prepare());
+    if (expect !== undefined && (hints.head?.version ?? 0n) < expect) hints = (await calls.read()).statement;
+    transaction = await intend(expect === undefined ? 1 : 0, hints);
+  }
+
+  for (let refusals = 1; ; refusals++) {
+    const answer = await calls.commit(transaction);
+    // Not the transaction's digest: a stored intent may be for other contents than the caller's.
+    const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
+    if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(intents, answer, ours);
+    const { statement, reply } = answer;
+    check(statement.attempt >= transaction.attempt, "the refusal is of an earlier attempt");
+    // The ID was first used without an expected version, and another attempt could not honour this one.
+    if (expect !== undefined) return settle(intents, await calls.resolve(id), ours);
+    if (refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
+    transaction = await intend(statement.attempt + 1, { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence });
+  }
+}
+
+export async function resolve(calls: Calls, intents: Intents, id: Bytes): Promise<ProvenVerdict> {
+  const intent = await intents.find({ object: calls.object, id });
+  return settle(intents, await calls.resolve(id), intent?.transaction);
+}
+
+async function settle(intents: Intents, answer: Answer, ours: Digests | undefined): Promise<ProvenVerdict> {
+  const verdict = judge(answer, ours);
+  check(verdict, "a refusal is no verdict");
+  // An intent that stays only asks for the same verdict again, so an error here must not hide this one.
+  await intents.drop(answer.statement).catch(() => undefined);
+  return verdict;
+}

@@ -1,0 +1,232 @@
+// Every vector in docs/protocol-vectors.json.
+import assert from "node:assert/strict";
+import crypto, { X509Certificate } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { hex, inFull, sha256 } from "../src/bytes.js";
+import { Calls } from "../src/calls.js";
+import type { RequestInit } from "../src/connection.js";
+import { frame } from "../src/frames.js";
+import { HelloSchema, KeysSchema, ProofSchema, ReplySchema, RequestSchema, TransactionSchema } from "../src/gen/client_pb.js";
+import { Heads } from "../src/heads.js";
+import { VerificationError, matchesContents, stringify, verify } from "../src/index.js";
+import { parseId } from "../src/names.js";
+import type { Nodes } from "../src/nodes.js";
+import { get } from "../src/read.js";
+import { bindingOf, saltOf, seal, unseal } from "../src/seal.js";
+import { KINDS, REASONS, parseStatement } from "../src/statement.js";
+import { Deadline } from "../src/time.js";
+import { Trust, certificateId } from "../src/trust.js";
+
+type Strings<Keys extends string> = Record<Keys, string>;
+type Sealing = Strings<"name" | "object" | "id" | "secret" | "contents" | "data_key" | "nonce" | "salt" | "digest"> &
+  Strings<"description" | "change" | "ciphertext" | "binding" | "binding_input" | "request_frame" | "stored_transaction"> & {
+    wraps: Strings<"generation" | "object_key" | "nonce" | "wrapped">[];
+  };
+interface Vectors {
+  certificates: Strings<"ca" | "signer" | "client" | "foreign_signer">;
+  cluster: string;
+  signer_id: string;
+  hello_frame: string;
+  node_hello_frame: string;
+  read: Strings<"request_frame" | "reply_frame" | "contents">;
+  locate: Strings<"object" | "hash">;
+  sealings: Sealing[];
+  statements: Strings<"encoded">[];
+  bad_statements: Strings<"encoded" | "flaw">[];
+  proofs: Strings<"exported" | "statement">[];
+  bad_proofs: Strings<"exported" | "flaw">[];
+  verdicts: (Strings<"json" | "outcome"> & { matches_first_sealing: boolean })[];
+  bad_verdicts: Strings<"json" | "flaw">[];
+}
+
+const vectors = JSON.parse(readFileSync(new URL("../../../../docs/protocol-vectors.json", import.meta.url), "utf8")) as Vectors;
+const { ca } = vectors.certificates;
+const trust = new Trust(ca);
+const bytes = (text: string): Buffer => Buffer.from(text, "hex");
+const firstContents = bytes(vectors.sealings[0]?.contents ?? assert.fail("no sealings"));
+const firstVerdict = vectors.verdicts[0]?.json ?? assert.fail("no verdicts");
+
+function each<Vector extends object>(name: string, list: Vector[], run: (vector: Vector) => void): void {
+  assert.notEqual(list.length, 0, `no vectors for ${name}`);
+  list.forEach((vector, index) => {
+    test(`${name}: ${"flaw" in vector ? String(vector.flaw) : index}`, () => {
+      run(vector);
+    });
+  });
+}
+
+test("certificates", () => {
+  const signer = new X509Certificate(vectors.certificates.signer);
+  assert.equal(hex(trust.cluster), vectors.cluster);
+  assert.equal(String(certificateId(signer.raw)), vectors.signer_id);
+  trust.checkCertificate(signer, "signer");
+  for (const [pem, role] of [
+    [vectors.certificates.signer, "node"],
+    [vectors.certificates.client, "signer"],
+    [vectors.certificates.foreign_signer, "signer"],
+  ] as const) {
+    assert.throws(() => {
+      trust.checkCertificate(new X509Certificate(pem), role);
+    }, VerificationError);
+  }
+});
+
+test("each side's Hello, and an object's hash", () => {
+  const { wireFormat, timeMs, addresses } = fromBinary(HelloSchema, bytes(vectors.node_hello_frame).subarray(4));
+  assert.deepEqual([wireFormat, timeMs, addresses], [1, 1799164709456n, ["node-2.example:7000"]]);
+  assert.equal(hex(frame(HelloSchema, { wireFormat: 1 })), vectors.hello_frame);
+  assert.equal(String(sha256(vectors.locate.object).readBigUInt64BE()), vectors.locate.hash);
+});
+
+each("sealing", vectors.sealings, (vector) => {
+  const subject = { object: vector.object, id: parseId(vector.id) };
+  const secret = bytes(vector.secret);
+  const salt = saltOf(secret, subject);
+  assert.equal(hex(salt), vector.salt);
+  if (vector.change) assert.equal(hex(sha256("ledgerlock/1/change\0", salt, bytes(vector.description))), vector.change);
+
+  const [active, next = active] = vector.wraps;
+  assert.ok(active && next);
+  const keys = create(KeysSchema, {
+    secret,
+    active: BigInt(active.generation),
+    activeKey: bytes(active.object_key),
+    next: BigInt(next.generation),
+    nextKey: bytes(next.object_key),
+  });
+  const randomness = [vector.data_key, vector.nonce, active.nonce, next.nonce];
+  const sealed = seal(keys, subject, bytes(vector.contents), () => bytes(randomness.shift() ?? ""));
+  const wraps = sealed.wraps.slice(0, vector.wraps.length);
+  assert.deepEqual(
+    [sealed.digest, sealed.ciphertext, ...wraps.map((wrap) => wrap.dataKey)].map(hex),
+    [vector.digest, vector.ciphertext, ...vector.wraps.map((wrap) => wrap.wrapped)],
+  );
+
+  const request = fromBinary(RequestSchema, bytes(vector.request_frame).subarray(4));
+  assert.ok(request.call.case === "commit");
+  const transaction = Object.assign(request.call.value, sealed, { wraps });
+  assert.equal(hex(frame(RequestSchema, request)), vector.request_frame);
+  assert.equal(hex(bindingOf(trust.cluster, vector.object, transaction)), vector.binding);
+  assert.equal(hex(sha256(bytes(vector.binding_input))), vector.binding);
+
+  const stored = fromBinary(TransactionSchema, bytes(vector.stored_transaction));
+  const kept = vector.wraps.find((_, index) => stored.wraps[index]?.dataKey.length);
+  assert.ok(kept);
+  const receipt = {
+    ...parseStatement(bytes(vectors.statements[0]?.encoded ?? ""), trust.cluster),
+    ...subject,
+    binding: bytes(vector.binding),
+    digest: bytes(vector.digest),
+    keyGeneration: BigInt(kept.generation),
+  };
+  const key = bytes(kept.object_key);
+  assert.equal(hex(unseal(trust.cluster, receipt, stored, key, secret)), vector.contents);
+  assert.throws(() => unseal(trust.cluster, receipt, { ...stored, attempt: 9 }, key, secret), /transaction is not the receipt's/);
+  assert.throws(() => unseal(trust.cluster, receipt, stored, secret, secret), /don't open/);
+  assert.throws(() => unseal(trust.cluster, receipt, stored, key, key), /contents are not the receipt's/);
+});
+
+test("a read", async (t) => {
+  const { tag, object, call } = fromBinary(RequestSchema, bytes(vectors.read.request_frame).subarray(4));
+  assert.ok(call.case === "read");
+  const directory = mkdtempSync(join(tmpdir(), "ledgerlock-"));
+  const random = t.mock.method(crypto, "randomBytes", () => call.value.nonce);
+  syncBuiltinESMExports();
+  t.after(() => {
+    random.mock.restore();
+    syncBuiltinESMExports();
+    rmSync(directory, { recursive: true });
+  });
+
+  const reply = fromBinary(ReplySchema, bytes(vectors.read.reply_frame).subarray(4));
+  for (const proof of reply.proofs) Object.assign(proof, { format: 1, certificate: reply.certificates[0] });
+  const nodes: Pick<Nodes, "ask"> = {
+    ask(request: RequestInit) {
+      assert.equal(hex(frame(RequestSchema, { ...create(RequestSchema, request), tag })), vectors.read.request_frame);
+      return Promise.resolve(reply);
+    },
+  };
+  const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust) };
+  const version = await get(new Calls(cluster, object, new Deadline(30_000)), 0n);
+  assert.equal(version.status === "found" && hex(version.contents), vectors.read.contents);
+});
+
+test("no kind of vector goes untested", () => {
+  const tested = ["certificates", "cluster", "signer_id", "hello_frame", "node_hello_frame", "locate", "sealings", "read"];
+  const pairs = ["statements", "proofs", "verdicts"].flatMap((name) => [name, `bad_${name}`]);
+  assert.deepEqual(Object.keys(vectors).sort(), [...tested, ...pairs].sort());
+});
+
+each("statement", vectors.statements, ({ encoded, ...expected }) => {
+  const parsed = parseStatement(bytes(encoded), trust.cluster);
+  const actual = {
+    kind: [...KINDS].find(([, name]) => name === parsed.kind)?.[0],
+    reason: REASONS.indexOf(parsed.reason),
+    object: parsed.object,
+    id: hex(parsed.id),
+    binding: hex(inFull(parsed.binding)),
+    digest: hex(inFull(parsed.digest)),
+    change: hex(inFull(parsed.change)),
+    previous: hex(inFull(parsed.previous)),
+    hash: hex(inFull(parsed.head.hash)),
+    version: String(parsed.head.version),
+    attempt: parsed.attempt,
+    fence: { epoch: parsed.fence.epoch, number: String(parsed.fence.number), nonce: String(parsed.fence.nonce) },
+    key_generation: String(parsed.keyGeneration),
+    shard: parsed.shard,
+    epoch: parsed.epoch,
+    index: String(parsed.index),
+    time_ms: String(parsed.timeMs),
+  };
+  assert.deepEqual(actual, expected);
+});
+
+each("bad statement", vectors.bad_statements, ({ encoded }) => {
+  assert.throws(() => parseStatement(bytes(encoded), trust.cluster), VerificationError);
+});
+
+each("proof", vectors.proofs, ({ exported, statement }) => {
+  const proven = trust.verify(fromBinary(ProofSchema, bytes(exported)));
+  assert.deepEqual(proven.statement, parseStatement(bytes(statement), trust.cluster));
+});
+
+each("bad proof", vectors.bad_proofs, ({ exported }) => {
+  assert.throws(() => trust.verify(fromBinary(ProofSchema, bytes(exported))), VerificationError);
+});
+
+each("verdict", vectors.verdicts, ({ json, outcome, matches_first_sealing }) => {
+  const verdict = verify(json, ca);
+  assert.equal(verdict.outcome, outcome);
+  assert.equal(stringify(verdict), json);
+  assert.equal(matchesContents(verdict, firstContents), matches_first_sealing);
+
+  const reordered = Object.fromEntries(Object.entries(JSON.parse(json) as object).reverse());
+  const resaved = `\uFEFF${JSON.stringify(reordered, null, "\t").replaceAll("\n", "\r\n").replaceAll("é", "\\u00e9")}\r\n`;
+  assert.deepEqual(verify(resaved, ca), verdict);
+});
+
+each("bad verdict", vectors.bad_verdicts, ({ json }) => {
+  assert.throws(() => verify(json, ca), VerificationError);
+});
+
+test("JSON that is no verdict", () => {
+  const repeated = firstVerdict.replace('"version":1,', '"version":1,"version":1,');
+  const quoted = firstVerdict.replace('"version":1,', '"version":"1",');
+  const unknown = stringify({ outcome: "unknown", object: "a", id: "01a2e692-ca4a-7000-a939-248750db694b", cause: "time ran out" });
+  for (const json of ["", "null", "[".repeat(100_000), firstVerdict.slice(0, -1), firstVerdict + firstVerdict, repeated, quoted, unknown]) {
+    assert.throws(() => verify(json, ca), VerificationError);
+  }
+});
+
+test("a longer salt doesn't make the end of the contents match", () => {
+  const verdict = verify(firstVerdict, ca);
+  const proof = fromBinary(ProofSchema, Buffer.from(verdict.proof, "base64"));
+  proof.salt = Buffer.concat([proof.salt, firstContents.subarray(0, 4)]);
+  const altered = { ...verdict, proof: Buffer.from(toBinary(ProofSchema, proof)).toString("base64") };
+  assert.equal(matchesContents(altered, firstContents.subarray(4)), false);
+});
