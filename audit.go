@@ -10,8 +10,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
-// auditCalls is the most reads that an audit has under way. Each may bring over a megabyte.
-const auditCalls = 128
+// An audit has at most this many reads under way, which ask for this many receipts between them.
+// Everybody else's reads queue behind those.
+const (
+	auditCalls    = 256
+	auditReceipts = 4096
+)
 
 // Audit is a check of whole histories. See [Client.Audit].
 type Audit struct {
@@ -56,7 +60,8 @@ func (c *Client) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 
 // audit also writes what it reads to out, unless that is nil.
 func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (AuditCounts, error) {
-	a, objects := &auditor{plan: plan, out: out}, distinct(plan.Objects)
+	objects := distinct(plan.Objects)
+	a := &auditor{plan: plan, objects: len(objects), out: out}
 	a.sweep = sweep{rt: c.rt, width: auditCalls, patience: plan.Patience, tick: a.progress}
 	err := a.sweep.run(ctx, len(objects), func(ctx context.Context, i int) error {
 		k, err := c.begin(ctx, objects[i])
@@ -73,9 +78,10 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 }
 
 type auditor struct {
-	plan  Audit
-	sweep sweep
-	out   *historyWriter
+	plan    Audit
+	objects int
+	sweep   sweep
+	out     *historyWriter
 
 	mu     sync.Mutex
 	counts AuditCounts
@@ -84,7 +90,7 @@ type auditor struct {
 func (a *auditor) object(ctx context.Context, k *call) error {
 	var c *chain
 	for next := Version(1); c == nil || !c.complete(); next = c.last.Head.Version + 1 {
-		p, err := k.read(ctx, &pb.Read{From: uint64(next), Limit: historyPage, Contents: !a.plan.SkipContents, Rotations: true})
+		p, err := k.read(ctx, &pb.Read{From: uint64(next), Limit: a.pageSize(), Contents: !a.plan.SkipContents, Rotations: true})
 		if err == nil && c != nil && len(p.receipts) == 0 {
 			err = k.brokenChain(next)
 		}
@@ -113,6 +119,13 @@ func (a *auditor) object(ctx context.Context, k *call) error {
 		a.sweep.count(0)
 	}
 	return nil
+}
+
+// pageSize shares the receipts among the objects that are being read.
+func (a *auditor) pageSize() uint32 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return uint32(min(historyPage, auditReceipts/min(auditCalls, a.objects-a.counts.Objects)))
 }
 
 func (a *auditor) page(k *call, c *chain, p page) {

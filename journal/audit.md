@@ -32,3 +32,9 @@ In the second, every signed statement is consistent. That is why an audit opens 
 An exported file holds no keys, so `verify` can't repeat that check. The first row finds fewer than the second, which we put down to commits in the rotation's own entry.
 
 The head's statement comes first in a file, so a history that was cut short doesn't verify.
+
+## Sharing the readers
+
+An audit's pages wait in the same queues as everybody's `get`. The first version had 128 reads of 256 receipts under way. It now shares 4,096 receipts among up to 256 reads.
+On 1,000 objects with 523,000 versions, in three alternating runs on a crowded machine, the slowest `get` beside it fell from 331-803 ms to 138-204 ms, and the audit went from 6.1-10.4 s to 9.0-12.6 s.
+Simply keeping 16 reads under way gave 77 ms in another run, but would take a round trip for each 16 objects.
