@@ -35,6 +35,7 @@ only writer. Intents go in a folder under --state, which is then removed.`,
 	rate := flags.Float64("rate", 0, "commits a second; 0 is saturation")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
 	flags.IntVar(&c.Objects, "objects", c.Objects, "how many objects")
+	flags.BoolVar(&c.ReadContents, "read-contents", false, "each read gets the contents too")
 	flags.IntVar(&c.Connections, "connections", c.Connections, "how many clients; each has one connection, and a busy one adds one to each leader")
 	flags.IntVar(&c.Size, "size", c.Size, "`bytes` of contents")
 	flags.BoolVar(&c.HeavyTail, "heavy-tail", false, "draw sizes from 100 B to 1 MiB, with --size as the median; those up to 16 KiB are reported as small")

@@ -167,7 +167,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 	}
 	if r.ReadRate != nil {
 		start(*r.ReadRate, kind(kindReads), func(ctx context.Context, job load.Job) (load.Outcome, error) {
-			return r.objects[job.Object].readHead(ctx)
+			return r.objects[job.Object].read(ctx, r.ReadContents)
 		})
 	}
 	if r.contest != nil {

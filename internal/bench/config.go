@@ -25,6 +25,7 @@ const (
 type Config struct {
 	// Rate and ReadRate are commits and head reads a second. Zero is saturation, and nil is none.
 	Rate, ReadRate *float64
+	ReadContents   bool // with each head
 	Call           Call
 	// Size is that of all contents or, with HeavyTail, their median.
 	Size      int

@@ -126,9 +126,16 @@ func (o *object) settle(ctx context.Context) error {
 	return nil
 }
 
-func (o *object) readHead(ctx context.Context) (load.Outcome, error) {
+func (o *object) read(ctx context.Context, contents bool) (_ load.Outcome, err error) {
 	oldest := o.confirmed.Load()
-	head, err := o.client.Head(ctx, o.name)
+	var head ledgerlock.Head
+	if contents { // which the library checks against their receipt
+		var value ledgerlock.Value
+		value, err = o.client.Get(ctx, o.name)
+		head = value.Head()
+	} else {
+		head, err = o.client.Head(ctx, o.name)
+	}
 	if newest := o.requested.Load(); err == nil && (uint64(head.Version) < oldest || uint64(head.Version) > newest) {
 		err = o.wrong("a read shows version %d, and only %d to %d can be the head", head.Version, oldest, newest)
 	}

@@ -63,10 +63,20 @@ func (l *Ledger) Keys(object string, now time.Time) *pb.Keys {
 	}
 }
 
+// oldKey is a retired generation's key, unwrapped for reading.
+type oldKey struct {
+	generation proof.KeyGeneration
+	*seal.MasterKey
+}
+
 // objectKey returns an object's key in a generation that has been active on this shard.
 func (l *Ledger) objectKey(object string, generation proof.KeyGeneration) (seal.ObjectKey, error) {
 	if s := l.state.Load(); generation == s.generation() {
 		return s.active.ObjectKey(object), nil
+	}
+	slot := &l.oldKeys[uint8(generation)]
+	if old := slot.Load(); old != nil && old.generation == generation {
+		return old.ObjectKey(object), nil
 	}
 	wrapped, err := l.store.Value(keyName(generation))
 	if err != nil {
@@ -79,5 +89,6 @@ func (l *Ledger) objectKey(object string, generation proof.KeyGeneration) (seal.
 	if err != nil {
 		return seal.ObjectKey{}, err
 	}
+	slot.Store(&oldKey{generation, key})
 	return key.ObjectKey(object), nil
 }

@@ -17,10 +17,11 @@ import (
 
 // Ledger is one replica's view of its shard. The replica's task calls Apply; any task may call the rest.
 type Ledger struct {
-	shard uint32
-	store *store.Store
-	roots seal.Roots
-	state atomic.Pointer[state]
+	shard   uint32
+	store   *store.Store
+	roots   seal.Roots
+	state   atomic.Pointer[state]
+	oldKeys [256]atomic.Pointer[oldKey] // by the generation's last byte
 }
 
 // state is never changed, only replaced.

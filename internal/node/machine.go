@@ -142,9 +142,8 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	default:
 		m.decided(&m.result, at.Index)
 		c.reply = m.replyTo(c, m.ledger, &m.result)
-		if c.reply.Status == pb.Reply_OK && request.GetRead().GetLimit() > 0 {
-			n.reads.add(read{c, m.ledger, m.result.Object.Head.Version})
-		} else {
+		history := c.reply.Status == pb.Reply_OK && request.GetRead().GetLimit() > 0
+		if !history || n.reads.add(read{c, m.ledger, m.result.Object.Head}) {
 			m.toSign = append(m.toSign, c)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	readerTasks = 4
+	readerTasks = 8
 	maxReads    = 1 << 15
 )
 
@@ -18,6 +18,7 @@ type readers struct {
 	queues  [readerTasks]*host.Mailbox[read]
 	next    atomic.Uint64
 	waiting atomic.Int64
+	recent  recentHeads
 	lists   atomic.Int64 // under way, each in a task of its own
 }
 
@@ -25,7 +26,7 @@ type readers struct {
 type read struct {
 	*call
 	ledger *ledger.Ledger
-	head   proof.Version
+	head   proof.Head
 }
 
 func (r *readers) start(n *node) {
@@ -43,23 +44,34 @@ func (r *readers) start(n *node) {
 	}
 }
 
-func (r *readers) add(read read) {
-	if r.waiting.Load() >= maxReads {
+// add takes a read over, unless it can complete it at once.
+func (r *readers) add(read read) (complete bool) {
+	switch {
+	case asksForHead(read.request.GetRead()) && !read.unread() && r.recent.complete(read):
+		return true
+	case r.waiting.Load() >= maxReads:
 		read.busy("too many reads are waiting for the disk")
-		return
+	default:
+		r.waiting.Add(1)
+		r.queues[r.next.Add(1)%readerTasks].Put(read)
 	}
-	r.waiting.Add(1)
-	r.queues[r.next.Add(1)%readerTasks].Put(read)
+	return false
 }
 
+// unread reports whether the caller is too far behind with its replies to be given contents.
+func (r read) unread() bool { return r.from.backlog() > 2*maxUnread }
+
 func (r read) run(n *node) {
-	if r.from.backlog() > 2*maxUnread {
+	if r.unread() {
 		r.busy("the connection has too many replies to read")
-	} else if err := r.ledger.History(n.gate.Cluster, r.request.Object, r.request.GetRead(), r.head, r.reply); err != nil {
+	} else if err := r.ledger.History(n.gate.Cluster, r.request.Object, r.request.GetRead(), r.head.Version, r.reply); err != nil {
 		r.group.readFailed(r.call, err)
 	} else if err := r.ledger.Rotations(n.gate.Cluster, r.request, r.reply); err != nil {
 		r.group.readFailed(r.call, err)
 	} else {
+		if asksForHead(r.request.GetRead()) {
+			n.reads.recent.note(r)
+		}
 		n.signing.Put(r.call)
 	}
 }

@@ -30,9 +30,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 	slot, fingerprint := s.seed.slotOf(id, o.locator)
 	var candidates []position
 	for _, t := range s.tables() {
-		if list := t.ids[slot]; list != nil {
-			candidates = appendMatches(candidates, list.entries, fingerprint)
-		}
+		candidates = appendMatches(candidates, t.list(slot), fingerprint)
 	}
 	if o.headAt != 0 && id.Compare(s.retention.Floor) < 0 {
 		candidates = append(candidates, o.headAt) // which stays, though the index may no longer lead to it

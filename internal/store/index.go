@@ -20,6 +20,10 @@ type index struct {
 	// ids has a list for each slot: for each record, 3 bytes of fingerprint and then its position,
 	// as a varint, less that of the one before.
 	ids map[slot]*idList
+	// unfiled are the newest records, which go into those lists in bulk, when the lists are needed.
+	// One at a time, each would wait for memory.
+	unfiled []idEntry
+	filed   int // of unfiled
 	// milestones has every milestoneEvery-th version. Each receipt leads to the one before it.
 	milestones map[milestone]position
 }
@@ -29,6 +33,12 @@ const milestoneEvery = 16
 type milestone struct {
 	object  string
 	version proof.Version
+}
+
+type idEntry struct {
+	slot
+	fingerprint
+	at position
 }
 
 type idList struct {
@@ -77,20 +87,45 @@ func versionPrefix(locator uint64, v proof.Version) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{versionRow}, locator), uint64(v))
 }
 
-func newIndex(s seed) index { return index{s, map[slot]*idList{}, map[milestone]position{}} }
+func newIndex(s seed) *index {
+	return &index{seed: s, ids: map[slot]*idList{}, milestones: map[milestone]position{}}
+}
 
 // add notes a record. Object is the statement's, in a string that may be kept.
-func (x index) add(st *proof.Statement, object string, locator uint64, at position) {
+func (x *index) add(st *proof.Statement, object string, locator uint64, at position) {
 	slot, fingerprint := x.seed.slotOf(st.ID, locator)
-	list := x.ids[slot]
-	if list == nil {
-		list = &idList{first: at}
-		x.ids[slot] = list
-	}
-	list.entries, list.last = binary.AppendUvarint(append(list.entries, fingerprint[:]...), uint64(at-list.last)), at
+	x.unfiled = append(x.unfiled, idEntry{slot, fingerprint, at})
 	if st.Kind == proof.Receipt && st.Head.Version%milestoneEvery == 0 {
 		x.milestones[milestone{object, st.Head.Version}] = at
 	}
+}
+
+// file puts up to so many records in their lists, and reports whether any are left.
+func (x *index) file(limit int) (more bool) {
+	for end := min(x.filed+limit, len(x.unfiled)); x.filed < end; x.filed++ {
+		e := &x.unfiled[x.filed]
+		list := x.ids[e.slot]
+		if list == nil {
+			list = &idList{first: e.at}
+			x.ids[e.slot] = list
+		}
+		list.entries, list.last = binary.AppendUvarint(append(list.entries, e.fingerprint[:]...), uint64(e.at-list.last)), e.at
+	}
+	return x.filed < len(x.unfiled)
+}
+
+// list returns a slot's entries.
+func (x *index) list(s slot) []byte {
+	if x.file(len(x.unfiled)); x.ids[s] == nil {
+		return nil
+	}
+	return x.ids[s].entries
+}
+
+func (x *index) reset() {
+	clear(x.ids)
+	clear(x.milestones)
+	x.unfiled, x.filed = x.unfiled[:0], 0
 }
 
 // appendMatches appends the positions in a list that have a fingerprint.
@@ -105,7 +140,8 @@ func appendMatches(matches []position, entries []byte, want fingerprint) []posit
 	return matches
 }
 
-func (x index) writeTo(b *pebble.Batch) {
+func (x *index) writeTo(b *pebble.Batch) {
+	x.file(len(x.unfiled))
 	_ = b.Set([]byte{seedRow}, x.seed[:], nil)
 	for _, slot := range slices.Sorted(maps.Keys(x.ids)) {
 		_ = b.Set(x.ids[slot].first.appendTo(slot.prefix()), x.ids[slot].entries, nil)

@@ -18,7 +18,7 @@ type table struct {
 
 	records []record // in log order
 	encoded []byte   // the records, as their rows hold them
-	index
+	*index
 	changed []*cached
 	states  []cached // the changed objects as they stood when the table was frozen
 	values  map[string]value
@@ -85,8 +85,7 @@ func (t *table) reset() {
 	clear(t.records)
 	clear(t.changed)
 	clear(t.values)
-	clear(t.ids)
-	clear(t.milestones)
+	t.index.reset()
 	*t = table{records: t.records[:0], encoded: t.encoded[:0], index: t.index, changed: t.changed[:0], states: t.states[:0], values: t.values}
 }
 
@@ -115,6 +114,11 @@ func (t *table) writeRecords(set func(key, row []byte)) {
 
 // save makes a frozen table durable. Its records may go ahead of the rest, since look-ups pass over those beyond the store's index.
 func (s *Store) save(t *table) error {
+	for more := true; more; { // in steps, since look-ups share the index
+		s.mu.Lock()
+		more = t.file(1024)
+		s.mu.Unlock()
+	}
 	sizeHint, bulk := 32*len(t.records)+128*len(t.states), len(t.encoded) > s.bulk
 	if !bulk {
 		sizeHint += len(t.encoded)
