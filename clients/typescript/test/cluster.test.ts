@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { type Reply, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Client, type Verdict, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
@@ -405,6 +406,25 @@ test("an accepted loss fails each call until it is acknowledged", async (t) => {
   client.acknowledgeLoss(object);
   await expectHead(client, object, 1n, ONE);
 });
+
+for (const retention of ["contents", "history"]) {
+  test(`a version that the ${retention} retention has dropped`, { timeout: 90_000 }, async (t) => {
+    const brief = new Cluster();
+    t.after(() => brief.stop());
+    await brief.start("--nodes", "1", "--anchors", "1", `--${retention}-retention`, "2s");
+    const client = await openClient(t, brief.profile);
+    const { receipt } = expectOutcome(await client.commit("app/old", ONE), "committed");
+    expectOutcome(await client.commit("app/old", TWO), "committed");
+    let old = await client.get("app/old", { version: 1n });
+    while (old.status === "found" || (retention === "history" && old.status === "dropped" && old.verdict)) {
+      await sleep(100, undefined, { signal: t.signal });
+      old = await client.get("app/old", { version: 1n });
+    }
+    assert.ok(old.status === "dropped");
+    assert.deepEqual(old.verdict?.receipt, retention === "contents" ? receipt : undefined);
+    await expectHead(client, "app/old", 2n, TWO);
+  });
+}
 
 // Last, because the node stays down.
 test("a paused node, and then a killed one, cost only time", async (t) => {
