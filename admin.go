@@ -137,6 +137,9 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Release: printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
 	}
+	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
+		s.Problem = printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
+	}
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()
 	}

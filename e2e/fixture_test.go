@@ -28,6 +28,7 @@ const fixtures = "testdata/fixtures"
 const (
 	fixtureFacts   = "facts.json"
 	fixtureProfile = "appliance.toml"
+	fixtureRevoked = "revoked.toml"
 	fixtureState   = "appliance-state"
 )
 
@@ -113,6 +114,7 @@ func openFixture(t *testing.T, archive string) {
 		check(t, c.WaitHealthy(patient(t)))
 	}
 	known.checkAppliance(c)
+	newShell(t, c.Path(fixtureRevoked)).run(failed, "get", known.Missed.Object).says("has been revoked")
 
 	c.admin().run(ok, "keys", "rotate")
 	for object := range known.Objects {

@@ -202,6 +202,14 @@ func TestMonitoringShowsTrouble(t *testing.T) {
 	c.reaches(6, "ready")
 	c.admin().run(ok, "status", "--wait", "1m", "--strict")
 
+	// A node that could not start again must hold up a rolling restart.
+	rootKeys := filepath.Join(c.Path("node-3"), "root-keys")
+	kept := read(rootKeys)
+	check(t, os.WriteFile(rootKeys, []byte(c.admin().run(ok, "keys", "root", "new").stdout.String()), 0o600))
+	c.reaches(1, "missing_root_keys")
+	c.admin().run(failed, "status", "--strict").says("node-3: it serves, but could not start again")
+	check(t, os.WriteFile(rootKeys, kept, 0o600))
+
 	// Every copy of a commit is lost, so its shard refuses, until one good disk returns.
 	c.admin().with("one").run(ok, "commit", "a", "-")
 	c.each(c.Nodes(), c.Kill)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -52,6 +54,7 @@ func makeFixture(t *testing.T, archive string) {
 
 	// Contents lie in three places: in the stores, in segments that the stores point to, and in the log alone.
 	a.round("stored")
+	a.reshape()
 	a.awaitCheckpoint()
 	a.admin().run(ok, "keys", "rotate")
 	if *newFixture != "" {
@@ -80,6 +83,20 @@ func makeFixture(t *testing.T, archive string) {
 		check(t, os.Remove(a.LogPath(name)))
 	}
 	tar(t, "-czf", archive, "--owner=0", "--group=0", "--numeric-owner", "-C", dir, ".")
+}
+
+// reshape splits a shard, revokes a client, and replaces a node. Three nodes are left, so no later release has anything to move.
+func (a *author) reshape() {
+	admin := a.admin()
+	admin.run(ok, "shard", "split", "1")
+	admin.run(ok, "enroll", "revoked", "--read", "", "--out", a.Path(fixtureRevoked))
+	admin.run(ok, "revoke", "revoked")
+	admin.run(ok, "node", "add", "--address", deploy.PortsFrom(fixturePort+len(a.Machines()), 1)[0])
+	added := admin.spawn("serve", a.Path("node-4"))
+	admin.run(ok, "node", "remove", "node-3")
+	admin.run(ok, "shard", "list", "--wait")
+	check(a.t, errors.Join(added.Stop(), a.Close(), os.RemoveAll(a.Path("node-3")), os.Remove(a.LogPath("node-3"))))
+	a.cluster = launch(a.t, a.Path(""))
 }
 
 func (a *author) awaitCheckpoint() {

@@ -118,6 +118,9 @@ func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 // Ready says why clients are better off at another node, if they are. A stale replica is no such reason:
 // the node forwards what it does not lead, and one refusing shard must not take every node out of service.
 func (v View) Ready() error {
+	if v.Map().Node(v.node.ID) == nil {
+		return errors.New("it has been removed from the cluster")
+	}
 	if problem := v.Health().Problem; problem != "" {
 		return errors.New(problem)
 	}
