@@ -57,6 +57,7 @@ func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact, error) {
 	request.Object, request.KeyGeneration = k.object, uint64(k.view.keys.Active)
 	for try := 0; ; try++ {
+		request.Seen = nil
 		if k.seen, _ = k.known.heads.Get(); k.seen.Version > 0 {
 			request.Seen = k.seen.Message()
 		}
@@ -80,12 +81,17 @@ func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact,
 // accuse sends the proof of the newest head as evidence. It returns nil if the shard has that head after all.
 func (k *call) accuse(ctx context.Context) error {
 	evidence := k.known.heads.Evidence()
-	if evidence == nil {
+	if proven, _ := k.known.heads.Get(); evidence == nil && proven != k.seen {
+		return nil // the application has acknowledged its loss meanwhile
+	} else if evidence == nil {
 		return fmt.Errorf("%w: it lacks version %d of %q", ErrRolledBack, k.seen.Version, k.object)
 	}
 	reply, err := k.pool.Call(ctx, &pb.Request{Object: k.object, Call: &pb.Request_Evidence{Evidence: evidence}})
 	if err != nil {
 		return fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
+	}
+	if len(reply.Proofs) > 0 {
+		return k.lossOf(reply, evidence)
 	}
 	return statusError(reply)
 }

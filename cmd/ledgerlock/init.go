@@ -20,15 +20,21 @@ type layoutFlags struct {
 const maxLoopback = 1000
 
 func addLayoutFlags(cmd *cobra.Command) *layoutFlags {
+	f, flags := addMachineFlags(cmd), cmd.Flags()
+	flags.IntVar(&f.shards, "shards", 0, "shards (default: one for each node)")
+	flags.DurationVar(&f.rotateEvery, "rotate-every", 10*time.Minute, "time between key rotations")
+	flags.DurationVar(&f.keepContents, "contents-retention", 0, "how long replaced contents stay (default: for ever)")
+	flags.DurationVar(&f.keepHistory, "history-retention", 0, "how long verdicts and replaced versions stay (default: for ever)")
+	return f
+}
+
+// addMachineFlags adds those that restore takes too.
+func addMachineFlags(cmd *cobra.Command) *layoutFlags {
 	f, flags := new(layoutFlags), cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "", "the cluster's `directory`")
 	flags.IntVar(&f.nodes, "nodes", 3, "nodes on loopback")
 	flags.IntVar(&f.anchors, "anchors", 3, "anchors on loopback: 1, 3 or 5")
-	flags.IntVar(&f.shards, "shards", 0, "shards (default: one for each node)")
 	flags.IntVar(&f.replicas, "replicas", 0, "replicas of each shard: 3 or 5 (default 3, or 1 on a single node)")
-	flags.DurationVar(&f.rotateEvery, "rotate-every", 10*time.Minute, "time between key rotations")
-	flags.DurationVar(&f.keepContents, "contents-retention", 0, "how long replaced contents stay (default: for ever)")
-	flags.DurationVar(&f.keepHistory, "history-retention", 0, "how long verdicts and replaced versions stay (default: for ever)")
 	flags.IntVar(&f.basePort, "base-port", 0, "the first node's `port`; the other nodes and then the anchors follow (default: free ports)")
 	flags.StringVar(&f.topology, "topology", "", "a TOML `file` that names real hosts, in place of loopback")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -40,15 +46,24 @@ func addLayoutFlags(cmd *cobra.Command) *layoutFlags {
 
 func (f *layoutFlags) adminProfile() string { return filepath.Join(f.dir, deploy.AdminProfile) }
 
-// create makes the cluster. A flag that was given overrides the topology file.
-func (f *layoutFlags) create(cmd *cobra.Command) (t *deploy.Topology, err error) {
+// create makes the cluster.
+func (f *layoutFlags) create(cmd *cobra.Command) (*deploy.Topology, error) {
+	t, err := f.machines(cmd)
+	if err == nil {
+		_, err = deploy.Init(f.dir, t)
+	}
+	return t, err
+}
+
+// machines describes the cluster. A flag that was given overrides the topology file.
+func (f *layoutFlags) machines(cmd *cobra.Command) (t *deploy.Topology, err error) {
 	given, machines := cmd.Flags().Changed, f.nodes+f.anchors
 	switch {
 	case f.dir == "":
 		return nil, usageErrorf("--dir is empty")
 	case min(f.nodes, f.anchors) < 1 || max(f.nodes, f.anchors) > maxLoopback:
 		return nil, usageErrorf("--nodes and --anchors are 1 to %d", maxLoopback)
-	case f.rotateEvery <= 0:
+	case given("rotate-every") && f.rotateEvery <= 0:
 		return nil, usageErrorf("--rotate-every must be positive")
 	case given("base-port") && (f.basePort < 1 || f.basePort > 65536-machines):
 		return nil, usageErrorf("--base-port is 1 to %d, for %d machines", 65536-machines, machines)
@@ -81,8 +96,7 @@ func (f *layoutFlags) create(cmd *cobra.Command) (t *deploy.Topology, err error)
 	if given("history-retention") {
 		t.HistoryRetention.Duration = f.keepHistory
 	}
-	_, err = deploy.Init(f.dir, t)
-	return t, err
+	return t, nil
 }
 
 func initCommand() *cobra.Command {
@@ -101,15 +115,20 @@ Without --topology it is a development cluster on loopback.`,
 		if err != nil {
 			return err
 		}
-		var table table
-		for _, m := range append(t.Nodes, t.Anchors...) {
-			table.row(quote(filepath.Join(f.dir, m.Name)), m.Address)
-		}
-		next := "Start them all with: " + commandLine("up", nil, []string{"--dir", f.dir})
-		if f.topology != "" {
-			next = "Copy each folder to its host, and start it there with: ledgerlock serve FOLDER"
-		}
-		return printLine(cmd, "%s\n%s\nThe admin's profile is %s. It holds the CA's key.", &table, next, quote(f.adminProfile()))
+		return f.report(cmd, t)
 	}
 	return cmd
+}
+
+// report says what has been made, and what to do next.
+func (f *layoutFlags) report(cmd *cobra.Command, t *deploy.Topology) error {
+	var table table
+	for _, m := range append(t.Nodes, t.Anchors...) {
+		table.row(quote(filepath.Join(f.dir, m.Name)), m.Address)
+	}
+	next := "Start them all with: " + commandLine("up", nil, []string{"--dir", f.dir})
+	if f.topology != "" {
+		next = "Copy each folder to its host, and start it there with: ledgerlock serve FOLDER"
+	}
+	return printLine(cmd, "%s\n%s\nThe admin's profile is %s. It holds the CA's key.", &table, next, quote(f.adminProfile()))
 }

@@ -79,6 +79,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	}
 	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand())
 	group("Administration:", statusCommand(), pageCommand(), keysCommand())
+	group("Storage and disasters:", storageCommands()...)
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), revocationsCommand())
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand())
 	group("Objects:", idCommand(), commitCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())

@@ -2,11 +2,77 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
 )
+
+func retentionCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retention",
+		Short: "Show or change how long replaced versions and verdicts are kept",
+		Long: `Show how long replaced versions and verdicts are kept, or change that while the cluster runs. 0 is for ever.
+
+An ID older than the history retention can't commit, but is "too old to tell": nobody can say whether it did.
+So make that longer than any snapshot that a client may be restored from is old. Nothing dropped comes back.`,
+		Args: arguments(),
+	}
+	f := addClientFlags(cmd)
+	contents := cmd.Flags().Duration("contents", 0, "keep the contents of a replaced version for this long")
+	history := cmd.Flags().Duration("history", 0, "keep verdicts, and replaced versions, for this long")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		given := cmd.Flags().Changed
+		return f.converse(cmd, func(c *conversation) (err error) {
+			var s *ledgerlock.RetentionStatus
+			if !given("contents") && !given("history") {
+				s, err = c.Retention(c.ctx)
+			} else {
+				s, err = c.SetRetention(c.ctx, func(r *ledgerlock.Retention) {
+					if given("contents") {
+						r.Contents = *contents
+					}
+					if given("history") {
+						r.History = *history
+					}
+				})
+			}
+			if err != nil {
+				return err
+			}
+			return f.print(cmd, s, describeRetention(s))
+		})
+	}
+	return cmd
+}
+
+func describeRetention(s *ledgerlock.RetentionStatus) string {
+	period := func(d time.Duration) string {
+		if d == 0 {
+			return "for ever"
+		}
+		return "for " + d.String()
+	}
+	contents := s.Contents
+	if s.History != 0 && (contents == 0 || s.History < contents) {
+		contents = s.History
+	}
+	var t table
+	t.row("SHARD", "IN FORCE", "EPOCH", "FLOOR", "CLOCK")
+	for _, shard := range s.Shards {
+		t.row(shard.ID, shard.InForce, shard.Epoch, date(shard.Floor), date(shard.Clock))
+	}
+	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.\n\n%s", period(s.History), period(contents), &t)
+}
+
+func date(t time.Time) string {
+	if t.IsZero() {
+		return "none"
+	}
+	return t.UTC().Format(time.RFC3339)
+}
 
 // passGap notes that a listing leaves out dropped history, if that is what the error says.
 func passGap(cmd *cobra.Command, err error) bool {

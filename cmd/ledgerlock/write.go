@@ -140,6 +140,7 @@ what committed since this client last knew. Run it after a crash, or a restore f
 		Args: arguments("OBJECT"),
 	}
 	f := addClientFlags(cmd)
+	cmd.Flags().Bool(acknowledgeFlag, false, "go on even if an admin has accepted the loss of a version that this client has proof of")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.converse(cmd, func(c *conversation) error { return c.reconcile(args[0]) })
 	}
@@ -147,7 +148,7 @@ what committed since this client last knew. Run it after a crash, or a restore f
 }
 
 func (c *conversation) reconcile(object string) error {
-	session, err := c.Open(c.ctx, object)
+	session, err := c.acknowledging(object)
 	if err != nil {
 		return err
 	}

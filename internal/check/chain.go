@@ -84,16 +84,22 @@ func (c *checker) origin(t *transaction) *Event {
 // agrees compares two values, either of which may be unknown.
 func agrees(a, b uint64) bool { return a == 0 || b == 0 || a == b }
 
-// heads checks that every head that was read or stated is on the chain, and that an audit saw all of it.
+// heads checks that every head that was read or stated is on the chain.
 func (c *checker) heads(events []*Event, chain []link) {
-	var audit *Event
-	var dropped uint64 // the highest version that a horizon names
 	for _, e := range events {
 		if e.readsHead() || e.Kind == Closure || e.Kind == Horizon {
 			if i, ok := find(chain, e.Version); ok && chain[i].receipt.Hash != e.Hash {
 				c.broke(OneChain, "a head is not on the chain", chain[i].receipt, e)
 			}
 		}
+	}
+}
+
+// wholeChain checks that an audit saw all of the chain.
+func (c *checker) wholeChain(events []*Event, chain []link) {
+	var audit *Event
+	var dropped uint64 // the highest version that a horizon names
+	for _, e := range events {
 		if e.Kind == Horizon {
 			dropped = max(dropped, e.Version)
 		}

@@ -27,6 +27,7 @@ const (
 	Linearized  Rule = "reads are linearizable"
 	Progress    Rule = "every call and every UNKNOWN ends once faults stop"
 	Kept        Rule = "nothing is dropped or too old before its time"
+	Mourned     Rule = "only what an admin has accepted is lost, and it stays lost"
 	WholeRecord Rule = "every chain was read in the end"
 )
 
@@ -123,6 +124,7 @@ type checker struct {
 	latest  map[uint64]LatestCommit // by key generation
 
 	retentions []Event
+	losses     []Event // by rising Epoch
 }
 
 func newChecker(o Options) *checker {
@@ -136,17 +138,20 @@ func newChecker(o Options) *checker {
 func (c *checker) history(h *History) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.calms, c.retired, c.retentions = nil, nil, nil
+	c.calms, c.retired, c.retentions, c.losses = nil, nil, nil, nil
 	for _, e := range h.objects[""] {
 		switch e.Op {
 		case Calm:
 			c.calms = append(c.calms, e)
 		case Retired:
 			c.retired = append(c.retired, e)
+		case Accepted:
+			c.losses = append(c.losses, e)
 		case Retained:
 			c.retentions = append(c.retentions, e)
 		}
 	}
+	slices.SortStableFunc(c.losses, func(a, b Event) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	c.retired = earliestRetirements(c.retired)
 	for _, name := range slices.Sorted(maps.Keys(h.objects)) {
 		if name != "" {
@@ -172,19 +177,34 @@ func (c *checker) object(events []Event) {
 			c.report.Outcomes[e.Outcome]++
 		}
 	}
-	ids := transactions(all)
-	for _, t := range ids {
-		c.verdicts(t)
+	for i := range c.losses {
+		if loss := &c.losses[i]; loss.covers(all[0].Object) {
+			var before []*Event
+			before, all = c.divide(all, loss)
+			c.safety(before)
+		}
 	}
-	chain := c.chain(all, ids)
-	c.fences(all, chain)
-	c.order(all, chain)
-	c.kept(all, chain)
+	ids, chain := c.safety(all)
+	c.wholeChain(all, chain)
+	c.statedLosses(all, chain)
 	if c.Bound > 0 {
 		c.progress(all, ids)
 	}
 	c.report.Objects++
 	c.report.Versions += len(chain)
+}
+
+// safety applies the rules that hold for the history of an epoch, whether or not it was lost.
+func (c *checker) safety(events []*Event) ([]*transaction, []link) {
+	ids := transactions(events)
+	for _, t := range ids {
+		c.verdicts(t)
+	}
+	chain := c.chain(events, ids)
+	c.fences(events, chain)
+	c.order(events, chain)
+	c.kept(events, chain)
+	return ids, chain
 }
 
 func byStart(events []Event) []*Event {

@@ -38,6 +38,8 @@ const (
 	Calm
 	// Retained says that from Start on there may be a history retention. See [RetainedFrom].
 	Retained
+	// Accepted says that between Start and End an admin accepted a loss. See [AcceptedLoss].
+	Accepted
 )
 
 // Outcome is how a call ended.
@@ -64,6 +66,8 @@ const (
 	Halted
 	// Dropped is a Learn that history is gone. It comes with a horizon.
 	Dropped
+	// Lost is a Learn that a version went with an accepted loss. It comes with a statement of that, and its Contents are that version's hash.
+	Lost
 )
 
 // Kind is the type of a statement. Its values are those of the proof format.
@@ -76,6 +80,7 @@ const (
 	Refusal
 	_
 	Horizon
+	Loss
 )
 
 // Reason is why an ID was closed. Its values are those of the proof format.
@@ -121,6 +126,7 @@ type Statement struct {
 	Reason         Reason
 	Shard          uint32
 	Index          uint64 // the position in the shard's log
+	Epoch          uint64
 	Version        uint64
 	Hash, Previous uint64
 	Key, Writer    uint64 // generations
@@ -148,15 +154,15 @@ func (e *Event) IsVerdict() bool { return e.Kind == Receipt || e.Kind == Closure
 func (e *Event) readsHead() bool { return e.Outcome == Answered }
 
 func (o Op) String() string {
-	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained")
+	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained", "accepted")
 }
 
 func (o Outcome) String() string {
-	return name(o, "unknown", "committed", "closed", "reused", "not sent", "no verdict", "too old", "answered", "halted", "dropped")
+	return name(o, "unknown", "committed", "closed", "reused", "not sent", "no verdict", "too old", "answered", "halted", "dropped", "lost")
 }
 
 func (k Kind) String() string {
-	return name(k, "", "receipt", "closure", "refusal", "state", "horizon")
+	return name(k, "", "receipt", "closure", "refusal", "state", "horizon", "loss")
 }
 
 func (r Reason) String() string {
@@ -190,6 +196,7 @@ func (e Event) String() string {
 	if e.Reason != 0 {
 		fmt.Fprintf(&b, " (%s)", e.Reason)
 	}
+	field(" epoch=%d", e.Epoch)
 	field(" version=%d", e.Version)
 	field(" hash=%016x", e.Hash)
 	field(" previous=%016x", e.Previous)

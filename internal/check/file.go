@@ -63,8 +63,8 @@ func (f *File) Close() error {
 	return errors.Join(f.out.Flush(), f.file.Close())
 }
 
-func (e *Event) numbers() [10]*uint64 {
-	return [...]*uint64{&e.Request, &e.Contents, &e.Change, &e.Index, &e.Version, &e.Hash, &e.Previous, &e.Key, &e.Writer, &e.Sum}
+func (e *Event) numbers() [11]*uint64 {
+	return [...]*uint64{&e.Request, &e.Contents, &e.Change, &e.Index, &e.Version, &e.Hash, &e.Previous, &e.Key, &e.Writer, &e.Sum, &e.Epoch}
 }
 
 // Scan calls visit for each event of some record files.

@@ -18,14 +18,14 @@ func (c *checker) passed(r *Event, from, to int64) time.Duration {
 	return (time.Duration(to-from) + c.Skew) / 100 * time.Duration(r.Key)
 }
 
-// kept checks that forgetting is not how the system stays safe. With no retention, nothing is ever too old or dropped.
+// kept checks that forgetting is not how the system stays safe. With no retention and no loss, nothing is ever too old or dropped.
 // With one, an ID is too old only if it is dated a retention ago, and a version goes a retention after it was replaced.
 func (c *checker) kept(events []*Event, chain []link) {
 	for _, e := range events {
 		switch {
 		case e.Outcome == TooOld:
 			dated := time.UnixMilli(int64(binary.BigEndian.Uint64(e.ID[:]) >> 16))
-			if !slices.ContainsFunc(c.retentions, func(r Event) bool {
+			if !slices.ContainsFunc(c.losses, func(l Event) bool { return c.belowFloor(&l, e, dated) }) && !slices.ContainsFunc(c.retentions, func(r Event) bool {
 				return c.passed(&r, r.Start, e.End) >= time.Duration(r.Index) &&
 					dated.Before(time.UnixMilli(int64(r.Version)+1).Add(c.passed(&r, r.Start, e.End)-time.Duration(r.Index)))
 			}) {

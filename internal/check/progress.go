@@ -29,7 +29,7 @@ func (c *checker) settles(t *transaction) {
 	var first *Event
 	tooOld := false
 	for _, e := range t.answers {
-		tooOld = tooOld || e.Outcome == TooOld
+		tooOld = tooOld || e.Outcome == TooOld || e.Outcome == Lost
 		if e.Op == Learn {
 			continue
 		}

@@ -148,14 +148,16 @@ func (p *Proofs) decode(encoded []byte) (*attested, error) {
 	r.bytes(8) // the writer's nonce
 	r.number() // the attempt
 	a.Version = r.number()
-	r.number() // the writer's epoch
+	writersEpoch := r.number()
 	a.Writer, a.Key, a.Shard = r.number(), r.number(), uint32(r.number())
-	r.number() // the shard's epoch
-	a.Index = r.number()
+	a.Epoch, a.Index = r.number(), r.number()
 	r.number() // the time
 	a.object = string(r.rest)
 	if r.short {
 		return nil, errors.New("the statement is cut short")
+	}
+	if a.Kind == Receipt && writersEpoch != a.Epoch {
+		return nil, errors.New("the receipt's writer is of another epoch")
 	}
 	if a.Kind == Receipt {
 		numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.Version), a.Key)

@@ -42,7 +42,7 @@ func TestProofsAgreeWithTheProduct(t *testing.T) {
 		for i, p := range proofs {
 			hash := statements[i].Link()
 			want := Statement{
-				Kind: Receipt, Shard: 9, Index: 10, Version: 300, Hash: cut(hash[:]), Previous: 4 << 56,
+				Kind: Receipt, Epoch: 5, Shard: 9, Index: 10, Version: 300, Hash: cut(hash[:]), Previous: 4 << 56,
 				Key: 8, Writer: 6, Sum: Fingerprint(p.Statement),
 			}
 			a, err := verifier.verify(must(p.MarshalVT()))

@@ -279,5 +279,5 @@ func (d draft) checkRanges() error {
 
 // held reports whether a shard starts a new epoch, and may not serve yet.
 func held(m *pb.ClusterMap, s *pb.ShardInfo) bool {
-	return s.Loss != nil && m.Value(fmt.Sprint("release/", s.Id)) == nil
+	return s.Loss != nil && ReleaseOf(m, s.Id) == nil
 }

@@ -56,8 +56,8 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
 		s.seen, s.due = active, now+min(max(left, period/2), period)
 	}
-	if now >= s.due {
-		s.ask(Group, func() *pb.Request { return Request(Rotation(state.Keyring, s.Roots, false)) })
+	if least := state.Map.Settings.LeastGeneration; now >= s.due || active < least {
+		s.ask(Group, func() *pb.Request { return Request(rotationTo(least, state.Keyring, s.Roots)) })
 	}
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	// What counts is the range that each shard had when it took them: it may have split just before.

@@ -23,7 +23,14 @@ import (
 
 // Init makes a new cluster in dir: a folder for each machine, the CA's certificate and the admin's profile,
 // which alone holds the CA's key. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
-func Init(dir string, t *Topology) (admin *profile.Profile, err error) {
+func Init(dir string, t *Topology) (*profile.Profile, error) {
+	return create(dir, t, func() (newCluster, error) {
+		issuer, err := pki.NewIssuer(time.Now())
+		return newCluster{issuer: issuer, clusterMap: t.clusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
+	})
+}
+
+func create(dir string, t *Topology, begin func() (newCluster, error)) (admin *profile.Profile, err error) {
 	if err := t.complete(); err != nil {
 		return nil, err
 	}
@@ -45,7 +52,7 @@ func Init(dir string, t *Topology) (admin *profile.Profile, err error) {
 			return nil, cmp.Or(err, fmt.Errorf("%s exists already, and init never replaces a cluster's files", path))
 		}
 	}
-	if admin, err = writeCluster(dir, top, t); err != nil {
+	if admin, err = writeCluster(dir, top, t, begin); err != nil {
 		for _, path := range paths {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
@@ -54,12 +61,11 @@ func Init(dir string, t *Topology) (admin *profile.Profile, err error) {
 	return admin, nil
 }
 
-func writeCluster(dir string, top host.Dir, t *Topology) (*profile.Profile, error) {
-	issuer, err := pki.NewIssuer(time.Now())
+func writeCluster(dir string, top host.Dir, t *Topology, begin func() (newCluster, error)) (*profile.Profile, error) {
+	c, err := begin()
 	if err != nil {
 		return nil, err
 	}
-	c := newCluster{issuer, t.clusterMap(), seal.RootKeys{seal.NewRootKey()}}
 	var writers errgroup.Group
 	writers.SetLimit(16) // they mostly wait for fsync
 	for at, m := range t.machines {
@@ -68,13 +74,13 @@ func writeCluster(dir string, top host.Dir, t *Topology) (*profile.Profile, erro
 	if err := writers.Wait(); err != nil {
 		return nil, err
 	}
-	if err := host.WriteFile(top, CAFile, profile.CertificatePEM(issuer.CA.Certificate)); err != nil {
+	if err := host.WriteFile(top, CAFile, profile.CertificatePEM(c.issuer.CA.Certificate)); err != nil {
 		return nil, err
 	}
 	if err := os.Chmod(filepath.Join(dir, CAFile), 0o644); err != nil {
 		return nil, err
 	}
-	admin := &profile.Profile{Addresses: t.Addresses, CAKey: issuer.Key}
+	admin := &profile.Profile{Addresses: t.Addresses, CAKey: c.issuer.Key}
 	if admin.Credentials, err = c.issue(pki.Admin, "admin"); err != nil {
 		return nil, err
 	}

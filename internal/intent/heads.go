@@ -10,7 +10,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-const headSize = 8 + len(proof.Hash{})
+const (
+	headSize = 8 + len(proof.Hash{})
+	// headsSize is that of a record's fields before the proof.
+	headsSize = 2*headSize + 4
+)
 
 // Heads is what a directory keeps of one object. It has a lock of its own, taken after the directory's,
 // so calls on different objects seldom meet.
@@ -25,6 +29,7 @@ type Heads struct {
 	proof    []byte     // a pb.Proof of it, without the certificate
 	cursor   proof.Head // every version up to it has been reported to the application
 	dirty    bool       // it differs from the log
+	losses   uint32     // how often they have been set back
 }
 
 // Heads returns an object's, which stay valid for the life of the directory.
@@ -90,6 +95,18 @@ func (h *Heads) Reported(after, upTo proof.Head) {
 	})
 }
 
+// Forget sets the heads back after an acknowledged loss, unless they have been already.
+func (h *Heads) Forget(lost proof.Head, kept proof.Version) {
+	h.change(func() bool {
+		if h.proven != lost {
+			return false
+		}
+		h.proven, h.proof, h.cursor = proof.Head{}, nil, proof.Head{Version: min(h.cursor.Version, kept)}
+		h.losses++
+		return true
+	})
+}
+
 // change runs f with the lock, and has the heads written if it reports that they moved.
 func (h *Heads) change(f func() (moved bool)) {
 	h.mu.Lock()
@@ -134,20 +151,25 @@ func (d *Directory) addCertificate(signer uint64, certificate []byte) {
 func (h *Heads) appendTo(b []byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var both [2 * headSize]byte
+	var both [headsSize]byte
 	h.dirty = false
-	return appendRecord(b, kindHeads, h.object, appendHead(appendHead(both[:0], h.cursor), h.proven), h.proof)
+	return appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursor), h.proven), h.losses), h.proof)
 }
 
-// apply takes in a record's fields. Heads only rise, so records of them may come in any order.
+// apply takes in a record's fields. Heads only rise between losses, so records of them may come in any order.
 func (h *Heads) apply(fields []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
+		return
+	} else if losses > h.losses {
+		h.proven, h.proof, h.cursor, h.losses = proof.Head{}, nil, proof.Head{}, losses
+	}
 	if cursor := parseHead(fields); cursor.Version > h.cursor.Version {
 		h.cursor = cursor
 	}
 	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
-		h.proven, h.proof = proven, append(h.proof[:0], fields[2*headSize:]...)
+		h.proven, h.proof = proven, append(h.proof[:0], fields[headsSize:]...)
 	}
 }
 

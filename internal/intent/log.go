@@ -29,7 +29,7 @@ type kind byte
 const (
 	kindIntent      kind = iota + 1 // ID, request
 	kindSettled                     // ID
-	kindHeads                       // cursor, proven head (each a version and a hash), that head's proof
+	kindHeads                       // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
 	kindCertificate                 // a signing certificate that proofs name; no object
 )
 

@@ -89,7 +89,7 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		s.save(key{object, proof.ID(fields)}, saved{request: bytes.Clone(fields[idSize:])})
 	case k == kindSettled && len(fields) == idSize:
 		s.settle(key{object, proof.ID(fields)})
-	case k == kindHeads && len(fields) >= 2*headSize:
+	case k == kindHeads && len(fields) >= headsSize:
 		h := d.Heads(object)
 		h.apply(fields)
 		s.count(h, recordOverhead+len(object)+len(fields))

@@ -43,12 +43,13 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))
 	case *pb.Request_Evidence:
 		s, err := gate.Verifier.VerifyExported(call.Evidence)
-		if err == nil && (s.Object != request.Object || s.Epoch != l.state.Load().Epoch) {
-			err = errors.New("the evidence is about another object or epoch")
+		if err == nil && s.Object != request.Object {
+			err = errors.New("the evidence is about another object")
 		}
+		logged.SeenEpoch = s.Epoch
 		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: new(pb.Proof)}
 		return logged, err
-	case *pb.Request_InstallKeys, *pb.Request_Retain:
+	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release:
 		return logged, nil
 	case *pb.Request_Split:
 		return logged, nil

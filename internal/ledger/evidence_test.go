@@ -40,12 +40,11 @@ func TestOnlyVerifiedEvidenceOfALossHaltsTheShard(t *testing.T) {
 		s.want(evidence(v2), "no verdict")
 
 		lost := elsewhere(v1, 3)
-		forged, otherObject, otherEpoch := evidence(lost), lost, lost
+		forged, otherObject := evidence(lost), lost
 		forged.GetEvidence().Signature[0]++
-		otherObject.Object, otherEpoch.Epoch = "other", 1
+		otherObject.Object = "other"
 		s.want(forged, "not admitted: the proof's signature is wrong")
-		s.want(evidence(otherObject), "not admitted: the evidence is about another object or epoch")
-		s.want(evidence(otherEpoch), "not admitted: the evidence is about another object or epoch")
+		s.want(evidence(otherObject), "not admitted: the evidence is about another object")
 
 		withAClaim := evidence(v2)
 		withAClaim.Seen = lost.Head.Message()

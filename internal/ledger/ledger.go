@@ -17,7 +17,8 @@ import (
 
 // Ledger is one replica's view of its shard. The replica's task calls Apply; any task may call the rest.
 type Ledger struct {
-	shard   uint32
+	info    *pb.ShardInfo // as it was when the replica joined
+	shard   uint32        // that statements name
 	store   *store.Store
 	roots   seal.Roots
 	state   atomic.Pointer[state]
@@ -34,12 +35,12 @@ const stateName = "shard"
 
 // Open reads a shard's state from its store. An empty store gives a new shard.
 func Open(info *pb.ShardInfo, s *store.Store, roots seal.Roots) (*Ledger, error) {
-	l := &Ledger{shard: info.Id, store: s, roots: roots}
+	l := &Ledger{info: info, shard: info.Id, store: s, roots: roots}
 	stored, err := s.Value(stateName)
 	if err != nil {
 		return nil, err
 	}
-	shard := &pb.ShardState{First: info.First, Last: info.AsMade().Last}
+	shard := firstState(info)
 	if stored != nil {
 		if shard.Reset(); shard.UnmarshalVT(stored) != nil {
 			return nil, fmt.Errorf("%w: the shard's state is malformed", store.ErrCorrupt)
@@ -79,13 +80,22 @@ type Result struct {
 	Readmit bool
 }
 
-// Apply answers a request at its position. Encoded is the request as it stands in the log, if it is a commit.
+// Apply answers a request at its position. Encoded is the request as it stands in the log, if it is there.
 // An error means that this replica can't go on; it never decides differently from its peers.
 func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result *Result) (err error) {
 	*result = Result{}
+	if loss := l.info.Loss; loss != nil {
+		if early, err := l.enter(loss, l.info.Id, l.info.First, l.info.AsMade().Last, at.Index, encoded != nil); early || err != nil {
+			result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
+			return err
+		}
+	}
 	s := l.state.Load()
 	if keyring := request.GetInstallKeys(); keyring != nil {
 		return l.rotate(s, keyring, at)
+	}
+	if call := request.GetRelease(); call != nil {
+		return l.release(s, call)
 	}
 	if call := request.GetRetain(); call != nil {
 		return l.retain(s, call, at)
@@ -100,6 +110,7 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if result.Object, err = l.store.Object(request.Object); err != nil {
 		return err
 	}
+	s.fence(&result.Object.Fence)
 	d := decision{l, s, request.Object, at, result}
 	holds, err := d.chainHolds(proof.HeadOf(request.Seen))
 	if err != nil {
@@ -129,6 +140,8 @@ func (s *state) refuses(request *pb.Request) (pb.Reply_Status, string) {
 	switch {
 	case s.Alarm != "":
 		return pb.Reply_HALTED, s.Alarm
+	case s.Held:
+		return pb.Reply_UNAVAILABLE, heldDetail
 	case s.Keyring == nil:
 		return pb.Reply_UNAVAILABLE, "the shard has no keys yet"
 	case s.disowns(request):
@@ -146,8 +159,11 @@ func (s *state) owns(object string) bool {
 func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
 	s := l.state.Load()
 	result.Readmit = s.disowns(request)
-	if result.Status, result.Detail = s.refuses(request); result.Status == pb.Reply_OK {
+	if s.Epoch < l.info.Loss.GetEpoch() {
+		result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
+	} else if result.Status, result.Detail = s.refuses(request); result.Status == pb.Reply_OK {
 		result.Object, err = l.store.Object(request.Object)
+		s.fence(&result.Object.Fence)
 	}
 	return err
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -27,34 +29,35 @@ func (c *slowClock) read(rt host.Runtime, vouchedMillis int64) int64 {
 	return c.passed.Milliseconds()
 }
 
-// retain passes the retentions, and the time, into the log of each shard that this node leads.
+// retain passes the retentions, the time and any release into the log of each shard that this node leads.
 func (n *node) retain() {
 	clock := slowClock{at: n.Runtime.Elapsed()}
 	var asking atomic.Int64
 	for ; n.ctx.Err() == nil; host.Sleep(n.ctx, n.Runtime, n.election/2) {
 		settings := n.Map().Settings
-		vouched, earliest := settings.RetentionSetMs, n.earliest.Load()
+		_, earliest := control.LatestLoss(n.Map())
+		vouched := settings.RetentionSetMs
 		for _, g := range n.groups() {
 			if l := g.ledger.Load(); l != nil {
 				vouched, earliest = max(vouched, l.Retention().GetClockMs()), max(earliest, l.Earliest())
 			}
 		}
-		n.earliest.Store(earliest)
+		n.earliest.Store(max(earliest, n.earliest.Load()))
 		now := clock.read(n.Runtime, vouched)
 		if asking.Load() > 0 {
 			continue
 		}
 		for _, g := range n.groups() {
-			if call := g.retention(settings, now); call != nil {
+			if request := cmp.Or(g.release(), g.retention(settings, now)); request != nil {
 				asking.Add(1)
-				n.askWithin(n.election, &pb.Request{Shard: g.Id, Call: &pb.Request_Retain{Retain: call}}, func(*pb.Reply) { asking.Add(-1) })
+				n.askWithin(n.election, request, func(*pb.Reply) { asking.Add(-1) })
 			}
 		}
 	}
 }
 
 // retention returns the call that is due in a shard that this node leads, or nil.
-func (g *group) retention(settings *pb.Settings, nowMillis int64) *pb.Retention {
+func (g *group) retention(settings *pb.Settings, nowMillis int64) *pb.Request {
 	l := g.ledger.Load()
 	if l == nil || !g.leads() {
 		return nil
@@ -67,12 +70,12 @@ func (g *group) retention(settings *pb.Settings, nowMillis int64) *pb.Retention 
 	if !isNews(call, has) {
 		return nil
 	}
-	return call
+	return &pb.Request{Shard: g.Id, Call: &pb.Request_Retain{Retain: call}}
 }
 
 // isNews reports whether a call is worth an entry in the log of a shard.
 func isNews(call, has *pb.Retention) bool {
-	if call.Revision > has.GetRevision() || has == nil && (call.ContentsMs != 0 || call.HistoryMs != 0) {
+	if call.Revision > has.GetRevision() || call.Revision == has.GetRevision() && (call.ContentsMs != has.GetContentsMs() || call.HistoryMs != has.GetHistoryMs()) {
 		return true
 	}
 	step := min(has.GetHistoryMs()/ledger.MarksPerRetention, maxClockStep.Milliseconds())

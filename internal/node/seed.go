@@ -14,9 +14,9 @@ import (
 // seedPatience is how many election time-outs an upload may stand still.
 const seedPatience = 40
 
-// ours reports whether a part of a backup is from this cluster, and not from another life of it.
-func (n *node) ours(part *pb.Part) bool {
-	return bytes.Equal(part.Cluster, n.gate.Cluster[:]) && part.FirstEpoch == n.Map().Settings.FirstEpoch
+// ours reports whether a part of a backup is from this cluster, and whether from this life of it.
+func (n *node) ours(part *pb.Part) (cluster, life bool) {
+	return bytes.Equal(part.Cluster, n.gate.Cluster[:]), part.FirstEpoch == n.Map().Settings.FirstEpoch
 }
 
 // receiveSeed takes a shard's file from an admin, for a replica that is out of its group. The admin names the shard

@@ -92,25 +92,23 @@ const (
 	Reply_UNAVAILABLE Reply_Status = 3 // send it again: here if retry_after_ms is set, and otherwise through another node
 	Reply_INVALID     Reply_Status = 4 // sending the same again won't help
 	Reply_DENIED      Reply_Status = 5
-	Reply_TOO_OLD     Reply_Status = 6  // the ID is below the shard's floor
-	Reply_DIVERGED    Reply_Status = 7  // the chain lacks the seen head: send its proof as evidence
-	Reply_HALTED      Reply_Status = 8  // evidence has shown that the shard was rolled back
-	Reply_LOST        Reply_Status = 60 // answers evidence from before an accepted loss, with a statement of that loss
+	Reply_TOO_OLD     Reply_Status = 6 // the ID is below the shard's floor
+	Reply_DIVERGED    Reply_Status = 7 // the chain lacks the seen head: send its proof as evidence
+	Reply_HALTED      Reply_Status = 8 // evidence has shown that the shard was rolled back
 )
 
 // Enum value maps for Reply_Status.
 var (
 	Reply_Status_name = map[int32]string{
-		0:  "OK",
-		1:  "NOT_LEADER",
-		2:  "BUSY",
-		3:  "UNAVAILABLE",
-		4:  "INVALID",
-		5:  "DENIED",
-		6:  "TOO_OLD",
-		7:  "DIVERGED",
-		8:  "HALTED",
-		60: "LOST",
+		0: "OK",
+		1: "NOT_LEADER",
+		2: "BUSY",
+		3: "UNAVAILABLE",
+		4: "INVALID",
+		5: "DENIED",
+		6: "TOO_OLD",
+		7: "DIVERGED",
+		8: "HALTED",
 	}
 	Reply_Status_value = map[string]int32{
 		"OK":          0,
@@ -122,7 +120,6 @@ var (
 		"TOO_OLD":     6,
 		"DIVERGED":    7,
 		"HALTED":      8,
-		"LOST":        60,
 	}
 )
 
@@ -366,7 +363,8 @@ type Request struct {
 	Shard  uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`  // picks the group, for other calls; 0 is the control group
 	// The newest head that the client has proof of. If the shard's chain lacks it,
 	// the reply is DIVERGED and nothing is decided.
-	Seen *Head `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen      *Head  `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	SeenEpoch uint32 `protobuf:"varint,62,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"` // only in the log: that of the evidence. If it is an earlier one, the answer is a loss.
 	// The active generation of the keys that the client holds for this object, or 0.
 	// If the shard's differs, the reply brings keys.
 	KeyGeneration uint64 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
@@ -458,6 +456,13 @@ func (x *Request) GetSeen() *Head {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Request) GetSeenEpoch() uint32 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 func (x *Request) GetKeyGeneration() uint64 {
@@ -1988,13 +1993,15 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa9\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc8\n" +
 	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12$\n" +
-	"\x04seen\x18\x04 \x01(\v2\x10.ledgerlock.HeadR\x04seen\x12%\n" +
+	"\x04seen\x18\x04 \x01(\v2\x10.ledgerlock.HeadR\x04seen\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18> \x01(\rR\tseenEpoch\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
 	"\achecked\x18F \x01(\x04R\achecked\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
@@ -2066,7 +2073,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xc2\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xb7\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2091,7 +2098,7 @@ const file_client_proto_rawDesc = "" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"\x85\x01\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2104,8 +2111,7 @@ const file_client_proto_rawDesc = "" +
 	"\aTOO_OLD\x10\x06\x12\f\n" +
 	"\bDIVERGED\x10\a\x12\n" +
 	"\n" +
-	"\x06HALTED\x10\b\x12\b\n" +
-	"\x04LOST\x10<\"\xfd\x01\n" +
+	"\x06HALTED\x10\b\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +

@@ -99,6 +99,7 @@ func (m *Request) CloneVT() *Request {
 	r.Object = m.Object
 	r.Shard = m.Shard
 	r.Seen = m.Seen.CloneVT()
+	r.SeenEpoch = m.SeenEpoch
 	r.KeyGeneration = m.KeyGeneration
 	r.Checked = m.Checked
 	if m.Call != nil {
@@ -862,6 +863,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.KeyGeneration != that.KeyGeneration {
+		return false
+	}
+	if this.SeenEpoch != that.SeenEpoch {
 		return false
 	}
 	if this.Checked != that.Checked {
@@ -2168,6 +2172,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.SeenEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KeyGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
@@ -3948,6 +3959,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Call.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.SeenEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
 	}
 	if m.Checked != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checked))
@@ -6160,6 +6174,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_Release{Release: v}
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			m.SeenEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checked", wireType)
@@ -10453,6 +10486,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Release{Release: v}
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			m.SeenEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checked", wireType)

@@ -86,6 +86,7 @@ func (m *ClusterMap) FirstPromises(node uint32) (promises []*Promise) {
 	for _, s := range m.Shards {
 		if member := s.MemberOn(node); member != nil {
 			promises = append(promises, &Promise{Shard: s.Id, Replica: member.Replica, Members: s.AsMade().Members, Parent: s.Parent})
+			s.promiseSeed(promises[len(promises)-1])
 		}
 	}
 	slices.SortFunc(promises, func(a, b *Promise) int { return cmp.Compare(a.Shard, b.Shard) })

@@ -224,12 +224,13 @@ type Loss struct {
 	Last    uint64 `protobuf:"fixed64,7,opt,name=last,proto3" json:"last,omitempty"`
 	Earlier *Loss  `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"` // that shard's own, if no checkpoint had passed it
 	// The nodes of the lost shard's replicas, and those among them that may or may not have had a vote.
-	OldNodes        []uint32 `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
-	MovingNodes     []uint32 `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`
-	DeletedAt       uint64   `protobuf:"varint,11,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"` // the version of the map that deleted those replicas
-	LeastGeneration uint64   `protobuf:"varint,12,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	OldNodes      []uint32 `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
+	MovingNodes   []uint32 `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`
+	DeletedAt     uint64   `protobuf:"varint,11,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`    // the version of the map that deleted those replicas
+	RolledBack    bool     `protobuf:"varint,12,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // the control group may have been too
+	FirstEpoch    uint32   `protobuf:"varint,13,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"` // of the cluster that the log is from
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
@@ -339,9 +340,16 @@ func (x *Loss) GetDeletedAt() uint64 {
 	return 0
 }
 
-func (x *Loss) GetLeastGeneration() uint64 {
+func (x *Loss) GetRolledBack() bool {
 	if x != nil {
-		return x.LeastGeneration
+		return x.RolledBack
+	}
+	return false
+}
+
+func (x *Loss) GetFirstEpoch() uint32 {
+	if x != nil {
+		return x.FirstEpoch
 	}
 	return 0
 }
@@ -550,7 +558,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0escrubbed_bytes\x18\x04 \x01(\x04R\rscrubbedBytes\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
-	"\bunmended\x18\a \x01(\x04R\bunmended\"\xd0\x02\n" +
+	"\bunmended\x18\a \x01(\x04R\bunmended\"\xe7\x02\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\rR\x04lost\x12\x14\n" +
@@ -564,8 +572,11 @@ const file_storage_proto_rawDesc = "" +
 	"\fmoving_nodes\x18\n" +
 	" \x03(\rR\vmovingNodes\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\v \x01(\x04R\tdeletedAt\x12)\n" +
-	"\x10least_generation\x18\f \x01(\x04R\x0fleastGeneration\"a\n" +
+	"deleted_at\x18\v \x01(\x04R\tdeletedAt\x12\x1f\n" +
+	"\vrolled_back\x18\f \x01(\bR\n" +
+	"rolledBack\x12\x1f\n" +
+	"\vfirst_epoch\x18\r \x01(\rR\n" +
+	"firstEpoch\"a\n" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +

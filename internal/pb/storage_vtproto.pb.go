@@ -105,7 +105,8 @@ func (m *Loss) CloneVT() *Loss {
 	r.Last = m.Last
 	r.Earlier = m.Earlier.CloneVT()
 	r.DeletedAt = m.DeletedAt
-	r.LeastGeneration = m.LeastGeneration
+	r.RolledBack = m.RolledBack
+	r.FirstEpoch = m.FirstEpoch
 	if rhs := m.OldNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -328,7 +329,10 @@ func (this *Loss) EqualVT(that *Loss) bool {
 	if this.DeletedAt != that.DeletedAt {
 		return false
 	}
-	if this.LeastGeneration != that.LeastGeneration {
+	if this.RolledBack != that.RolledBack {
+		return false
+	}
+	if this.FirstEpoch != that.FirstEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,8 +618,18 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeastGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastGeneration))
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.RolledBack {
+		i--
+		if m.RolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x60
 	}
@@ -938,8 +952,11 @@ func (m *Loss) SizeVT() (n int) {
 	if m.DeletedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedAt))
 	}
-	if m.LeastGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastGeneration))
+	if m.RolledBack {
+		n += 2
+	}
+	if m.FirstEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1841,9 +1858,9 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeastGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RolledBack", wireType)
 			}
-			m.LeastGeneration = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1853,7 +1870,27 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeastGeneration |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolledBack = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2938,9 +2975,9 @@ func (m *Loss) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeastGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RolledBack", wireType)
 			}
-			m.LeastGeneration = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2950,7 +2987,27 @@ func (m *Loss) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeastGeneration |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolledBack = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -58,7 +58,7 @@ type Config struct {
 	Dial func(node uint32) (conn *wire.Conn, release func(), err error)
 	// Seeds is where a part of a backup may be put, and Ours says whether one is from this cluster.
 	Seeds host.Dir
-	Ours  func(*pb.Part) bool
+	Ours  func(*pb.Part) (cluster, life bool)
 	// Changed is called when Leader changes.
 	Changed func()
 }
@@ -123,6 +123,9 @@ func (r *Replica) Run(ctx context.Context) error {
 	_, _, intact := r.tail.after(r.store.Load().Stored())
 	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer() && !r.unborn()
 	var behind behindError
+	if !r.awaitLoss(ctx) {
+		return nil
+	}
 	for {
 		err := r.enter(ctx, fresh, behind.leader)
 		if err == nil {

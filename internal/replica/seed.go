@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -43,15 +45,17 @@ func (r *Replica) repairFromSeed() (bool, error) {
 
 func (r *Replica) plant(file *backup.Reader, part *pb.Part) error {
 	loss, log := r.Shard().Loss, part.Log
-	inherited := loss != nil && part.Shard.Id == loss.Shard && log.LastIndex == loss.Index
-	if !r.Ours(part) || part.Shard.Id != r.shard && !inherited {
+	inherited := loss != nil && part.Shard.Id == loss.Shard && part.FirstEpoch == loss.FirstEpoch && log.LastIndex == loss.Index
+	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {
 		return sourceError{errForeignSeed}
 	}
+	r.unkept.Store(nil)
 	entries, err := r.receive(r.store.Load().Import(), log, "a backup", file.Read)
 	if err != nil {
 		return err
 	}
-	if !keeps(log, r.promise) {
+	log.LastTerm = lastOf(r.store.Load().Stored(), entries).Term
+	if log.Term = log.LastTerm; !keeps(log, r.promise) {
 		return unfit(log)
 	}
 	for i, e := range entries {
@@ -68,4 +72,15 @@ func (r *Replica) dropSeed() error {
 		return err
 	}
 	return nil
+}
+
+// awaitLoss waits while the node's map is too old to have a shard that was neither there from the start nor split off.
+// Only the map says where in its log the new epoch starts, so without it the replica would decide differently from its peers.
+func (r *Replica) awaitLoss(ctx context.Context) bool {
+	for s := r.Shard(); s.Id != 0 && s.Last == 0 && s.Version == 0 && s.Parent == 0; s = r.Shard() {
+		if r.setProblem("waiting for a map that has its shard"); !host.Sleep(ctx, r.Runtime, r.ElectionTimeout/4) {
+			return false
+		}
+	}
+	return true
 }

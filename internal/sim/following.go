@@ -22,7 +22,7 @@ type follower struct {
 func (s *sim) startFollowers(c *caller) (finish func()) {
 	ctx, stop := context.WithCancel(c.process.Context())
 	var followers []*follower
-	for range pick(s, 0, 0, 1, 1, 3) {
+	for n := pick(s, 0, 0, 1, 1, 3); n > 0 && !s.losing; n-- {
 		f := &follower{object: pick(s, s.names...)}
 		f.at = pick(s, ledgerlock.Head{}, s.heads[f.object], ledgerlock.Head{Version: s.heads[f.object].Version})
 		followers = append(followers, f)
@@ -71,7 +71,7 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 func (s *sim) list(ctx context.Context, c *caller) {
 	prefix, missing := pick(s, "", objectPrefix, pick(s, s.names...)), map[string]ledgerlock.Version{}
 	for _, object := range s.names {
-		if version := s.heads[object].Version; version > 0 && strings.HasPrefix(object, prefix) {
+		if version := s.heads[object].Version; version > 0 && !s.losing && strings.HasPrefix(object, prefix) {
 			missing[object] = version
 		}
 	}

@@ -40,7 +40,7 @@ func (s *sim) recover(c *caller) bool {
 			for start := s.Now(); ctx.Err() == nil; host.Sleep(ctx, c.process, s.election) {
 				if latest, err := c.Status(ctx); err == nil {
 					first, status = cmp.Or(first, latest), latest
-					s.recovered = status.Healthy() && s.reshaped() && caughtUp(first, status)
+					s.recovered = status.Healthy() && s.reshaped() && s.caughtUp(first, status)
 					if p, good = s.diskToReturn(status); s.recovered || p != nil && s.Now()-start > 6*s.election {
 						return
 					}
@@ -63,9 +63,12 @@ func (s *sim) recover(c *caller) bool {
 }
 
 // caughtUp reports whether every replica has applied all that any of its peers had before.
-func caughtUp(before, now *ledgerlock.Status) bool {
+func (s *sim) caughtUp(before, now *ledgerlock.Status) bool {
 	byApplied := func(a, b ledgerlock.ReplicaStatus) int { return cmp.Compare(a.Applied, b.Applied) }
 	for _, shard := range before.Shards {
+		if s.givenUp[shard.ID] && s.current.Shard(shard.ID) == nil {
+			continue
+		}
 		if later := replicasOf(now, shard.ID); later == nil || slices.MinFunc(later, byApplied).Applied < slices.MaxFunc(shard.Replicas, byApplied).Applied {
 			return false
 		}
@@ -93,6 +96,7 @@ func (s *sim) diskToReturn(status *ledgerlock.Status) (needy *program, good *dat
 			joined := func(r ledgerlock.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
 			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
+			case info.Loss != nil && (promise == nil || promise.Stamp.GetIncarnation() == 0): // or for the admin's backup
 			case promise.GetReplica() != member.Replica:
 				return nil, nil
 			case !p.rotted && promise.Stamp.GetIncarnation() == p.incarnation.number:

@@ -65,13 +65,15 @@ func (s *sim) followMap() {
 }
 
 func (s *sim) administer(script func(admin)) *machine.Process {
-	return s.NewMachine("reshaper").Start(pki.Identity{Role: pki.Admin, Name: "reshaper"}, func(p *machine.Process) {
-		var addresses []string
-		for _, n := range s.cluster.Nodes {
-			addresses = append(addresses, n.Address)
-		}
-		script(admin{s, p, connections.New(p, p, addresses, proof.NewVerifier(s.issuer.CA))})
-	})
+	return s.NewMachine("reshaper").Start(pki.Identity{Role: pki.Admin, Name: "reshaper"}, func(p *machine.Process) { script(s.adminOn(p)) })
+}
+
+func (s *sim) adminOn(p *machine.Process) admin {
+	var addresses []string
+	for _, n := range s.cluster.Nodes {
+		addresses = append(addresses, n.Address)
+	}
+	return admin{s, p, connections.New(p, p, addresses, proof.NewVerifier(s.issuer.CA))}
 }
 
 // change reports whether the control group has made a change.

@@ -48,6 +48,7 @@ type sim struct {
 	faults
 	aim
 	reshaping
+	disaster
 	watchers
 }
 

@@ -37,6 +37,7 @@ func (s *sim) logOf(p *pb.Promise) *shardLog {
 			entries: map[point]*entry{}, committed: map[uint64]uint64{}, promises: map[uint64]*pb.Promise{}, firstSent: map[uint64]int{},
 		}
 	}
+	s.sawFirstPromise(p)
 	return s.logs[p.Shard]
 }
 
@@ -99,7 +100,7 @@ func (s *sim) checkRoster(node *member, before, now *pb.Record) {
 		l := s.logs[p.Shard]
 		for _, v := range slices.Backward(l.voters) {
 			if l.committed[v.from.index] == v.from.term {
-				if slices.Contains(v.ids, p.Replica) {
+				if slices.Contains(v.ids, p.Replica) && !s.givenUp[p.Shard] {
 					s.failf("%s has deleted the replica of {%v}, which still votes as of entry %d", node.Name, p, v.from.index)
 				}
 				break

@@ -20,6 +20,7 @@ type requestWatcher struct {
 
 type fenceNumber struct {
 	object string
+	epoch  uint32
 	number uint64
 }
 
@@ -97,7 +98,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 }
 
 func (s *sim) sawStatement(stated *proof.Statement) {
-	number := fenceNumber{stated.Object, stated.Fence.Number}
+	number := fenceNumber{stated.Object, stated.Fence.Epoch, stated.Fence.Number}
 	if other, ok := s.fences[number]; ok && other != stated.Fence {
 		s.failf("%s has had both the fences %+v and %+v", stated.Object, other, stated.Fence)
 	}

@@ -137,6 +137,7 @@ func (s *sim) expect(head ledgerlock.Head) ledgerlock.Head {
 
 // judge fails the run on an error that no fault of the model explains.
 func (s *sim) judge(c *caller, err error) {
+	s.acknowledge(c, err)
 	if errors.Is(err, ledgerlock.ErrBadProof) || errors.Is(err, ledgerlock.ErrRolledBack) || errors.Is(err, ledgerlock.ErrDenied) ||
 		errors.Is(err, ledgerlock.ErrDropped) && s.retention == 0 && s.keepHistory == 0 {
 		s.failf("%s: %w", c.process.Machine.Name, err)
@@ -207,7 +208,7 @@ func (s *sim) mustCommit(ctx context.Context, c *caller, object string) {
 	if err == nil {
 		v, err = c.Put(ctx, check.Change{Object: object, ID: id, Contents: s.contents()})
 	}
-	if errors.Is(v.Cause, ledgerlock.ErrTooOld) && ctx.Err() == nil {
+	if (errors.Is(v.Cause, ledgerlock.ErrTooOld) || s.acknowledge(c, errors.Join(err, v.Cause))) && ctx.Err() == nil {
 		s.mustCommit(ctx, c, object) // a retention here can be shorter than a reconnect; the checker sees that one has passed
 	} else if v.Outcome != ledgerlock.Committed && c.process.Context().Err() == nil {
 		s.failf("%s can't commit: %v, %v", c.process.Machine.Name, v, err)

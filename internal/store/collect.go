@@ -69,6 +69,10 @@ func storedRetention(p *pebble.DB) (r Retention, err error) {
 	if row == nil {
 		return r, err
 	}
+	return parseRetention(row)
+}
+
+func parseRetention(row []byte) (r Retention, err error) {
 	in := wal.NewCursor(row)
 	in.Number()
 	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {

@@ -148,10 +148,13 @@ func (d *Disk) Copy() *Disk {
 }
 
 // CopyFile puts a file on another disk, durably, if it exists. A copy that takes time is made of these.
-func (d *Disk) CopyFile(name string, to *Disk) {
+func (d *Disk) CopyFile(name string, to *Disk) { d.CopyFileAs(name, to, name) }
+
+// CopyFileAs is CopyFile, under another name.
+func (d *Disk) CopyFileAs(name string, to *Disk, as string) {
 	if f := d.files[name]; f != nil {
 		c := &file{visible: f.visible.clone(), durable: f.visible.clone()}
-		to.files[name], to.durable[name] = c, c
+		to.files[as], to.durable[as] = c, c
 	}
 }
 

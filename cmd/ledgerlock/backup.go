@@ -1,0 +1,141 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+)
+
+func storageCommands() []*cobra.Command {
+	backup := &cobra.Command{Use: "backup", Short: "Take or verify a backup, or seed a node's repair with one", Args: cobra.NoArgs}
+	backup.RunE = func(*cobra.Command, []string) error { return usageErrorf("name create, verify or seed") }
+	backup.AddCommand(backupCreateCommand(), backupVerifyCommand(), backupSeedCommand())
+	return []*cobra.Command{retentionCommand(), backup, acceptLossCommand(), restoreCommand()}
+}
+
+// rescue runs work with an admin. The time-out starts afresh whenever that makes progress.
+func (f *clientFlags) rescue(cmd *cobra.Command, work func(*conversation, *rescue.Admin) error) error {
+	return f.converse(cmd, func(c *conversation) error {
+		profile, err := f.loadProfile()
+		if err != nil {
+			return err
+		}
+		shown := time.Now()
+		admin, err := deploy.Rescuer(profile, func(step string) {
+			if c.timer.Reset(f.timeout); time.Since(shown) > 2*time.Second {
+				note(cmd, "%s", step)
+				shown = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		return work(c, admin)
+	})
+}
+
+// backupReport is what the backup commands print.
+type backupReport struct {
+	Cluster string       `json:"cluster"`
+	Taken   time.Time    `json:"taken"`
+	Parts   []partReport `json:"parts"`
+}
+
+type partReport struct {
+	Shard   uint32 `json:"shard"`
+	Index   uint64 `json:"index"`
+	Current bool   `json:"current"` // it holds every verdict that was given before the backup began
+	Bytes   int64  `json:"bytes"`
+	// These leave out the entries after the source's last checkpoint.
+	Objects  int `json:"objects"`
+	Receipts int `json:"receipts"`
+	Closures int `json:"closures"`
+}
+
+func verifyBackup(dir host.Dir, b *pb.Backup) (report backupReport, text string, err error) {
+	report = backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
+	var t table
+	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
+	for _, part := range b.Parts {
+		census, failure := rescue.Verify(dir, part)
+		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, census.Objects, census.Receipts, census.Closures}
+		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
+		t.row(p.Shard, p.Index, p.Objects, p.Receipts, p.Closures, p.Bytes, map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
+	}
+	return report, fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken)), err
+}
+
+func backupCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create DIR",
+		Short: "Copy every shard into a new directory, while the cluster runs",
+		Long: `Copy every shard into a new directory, while the cluster runs, and verify the copy. It holds every verdict
+that was given before the command began. Contents stay sealed: keep the root keys and the admin's profile too.`,
+		Args: arguments("DIR"),
+	}
+	f, scope := addClientFlags(cmd), new(rescue.Scope)
+	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
+	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve, take the best log that is left")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+			dir, err := host.OpenDir(args[0])
+			if err != nil {
+				return err
+			}
+			b, err := admin.Backup(c.ctx, dir, *scope)
+			if err != nil {
+				return err
+			}
+			report, text, err := verifyBackup(dir, b)
+			if err != nil {
+				return err
+			}
+			return f.print(cmd, report, text)
+		})
+	}
+	return cmd
+}
+
+func backupVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify DIR", Short: "Check a backup's files, chains and contents, offline", Args: arguments("DIR")}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir := deploy.ReadOnly(args[0])
+		b, err := rescue.Load(dir)
+		if err != nil {
+			return err
+		}
+		report, text, err := verifyBackup(dir, b)
+		if err != nil {
+			return err
+		}
+		return f.print(cmd, report, text)
+	}
+	return cmd
+}
+
+func backupSeedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "seed DIR FOLDER",
+		Short: "Let a node's stale replicas start their repair from a backup",
+		Long: `Put a backup's shards into a node's folder, on its own machine. Its stale replicas take them in, and copy only
+the rest from their peers. A replica still rejoins only with all that it promised, so this can roll nothing back.`,
+		Args: arguments("DIR", "FOLDER"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			shards, err := deploy.Seed(deploy.ReadOnly(args[0]), args[1])
+			if err != nil {
+				return err
+			}
+			return printLine(cmd, "Seeded the shards %v. Start the node, if it is not running.", shards)
+		},
+	}
+	return cmd
+}

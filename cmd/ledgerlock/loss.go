@@ -1,0 +1,174 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+)
+
+const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.
+Every session is fenced. A client with proof of a lost version gets an error that its application must acknowledge.
+This cannot be undone, even if a good disk turns up.`
+
+func acceptLossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "accept-loss SHARD --from DIR",
+		Short: "End a shard's refusal that no disk will mend, by going on from a backup",
+		Long: `Show what a shard would lose by going on from a backup. With --confirm, do it. To go on from what its replicas
+have left, take that first: ledgerlock backup create DIR --shard SHARD --salvage
+
+` + lossConsequences + `
+If the command is interrupted, run it again.`,
+		Args: arguments("SHARD"),
+	}
+	f := addClientFlags(cmd)
+	from := cmd.Flags().String("from", "", "the backup's `directory`")
+	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
+	cobra.CheckErr(cmd.MarkFlagRequired("from"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		shard, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return usageErrorf("a shard is named by its number, not %s", quote(args[0]))
+		}
+		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+			plan, err := admin.Assess(c.ctx, uint32(shard), deploy.ReadOnly(*from))
+			if err != nil {
+				return err
+			}
+			if *confirm != plan.Token() {
+				return errors.Join(f.print(cmd, planJSON(plan), describePlan(plan)), unconfirmed(*confirm, suggest(cmd, "accept-loss", args, "--from", *from, "--confirm", plan.Token())))
+			}
+			next, err := admin.Accept(c.ctx, plan)
+			if err != nil {
+				return fmt.Errorf("%w\nTo go on, run the command again", err)
+			}
+			return f.print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch},
+				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch))
+		})
+	}
+	return cmd
+}
+
+func unconfirmed(given, command string) error {
+	if given != "" {
+		return fmt.Errorf("%s does not confirm what is shown, so nothing has been changed. To accept that:\n  %s", quote(given), command)
+	}
+	return fmt.Errorf("nothing has been changed. To accept this:\n  %s", command)
+}
+
+func planJSON(p *rescue.Plan) any {
+	return map[string]any{
+		"shard": p.Shard, "problem": p.Problem, "replicas": p.Replicas, "backup_taken": time.UnixMilli(p.Backup.TakenMs).UTC(),
+		"backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised, "begun": p.Begun, "confirm": p.Token(),
+	}
+}
+
+func describePlan(p *rescue.Plan) string {
+	if p.Begun {
+		return fmt.Sprintf("The loss of shard %d has been accepted already.", p.Shard)
+	}
+	var b strings.Builder
+	var t table
+	var best rescue.Replica
+	t.row("REPLICA", "COMMITTED UP TO", "")
+	for _, r := range p.Replicas {
+		if t.row(r.Node, r.Committed, cmp.Or(r.Problem, "joined")); r.Committed > best.Committed {
+			best = r
+		}
+	}
+	kept := p.Part.Log.LastIndex
+	fmt.Fprintf(&b, "Shard %d does not serve: %s\n\n%s\n\n", p.Shard, p.Problem, &t)
+	fmt.Fprintf(&b, "The backup was begun at %s, and ends at entry %d of shard %d.\n", date(time.UnixMilli(p.Backup.TakenMs)), kept, p.Part.Shard.Id)
+	if p.Census.NewestMillis != 0 {
+		fmt.Fprintf(&b, "It has every verdict up to %s, and at least %d versions of %d objects.\n",
+			date(time.UnixMilli(p.Census.NewestMillis)), p.Census.Receipts, p.Census.Objects)
+	}
+	if p.Promised > kept {
+		fmt.Fprintf(&b, "MISSING: entries %d to %d, which replicas have acknowledged, and any later ones that none can tell of.\n", kept+1, p.Promised)
+	} else {
+		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
+	}
+	if best.Committed > kept {
+		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
+	}
+	return harmless(b.String()) + "\n" + lossConsequences
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from DIR --dir D --root-keys FILE",
+		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
+		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
+same CA, so clients keep their profiles, but new nodes and anchors. Stop the old ones for good first.
+
+` + lossConsequences,
+		Args: arguments(),
+	}
+	f, layout := addClientFlags(cmd), addMachineFlags(cmd)
+	from := cmd.Flags().String("from", "", "the backup's `directory`")
+	rootKeys := cmd.Flags().String("root-keys", "", "an old node's root-keys `file`")
+	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+			c.timer.Stop() // nothing here waits for a cluster
+			profile, err := f.loadProfile()
+			if err != nil {
+				return err
+			}
+			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), *rootKeys)
+			if err != nil {
+				return err
+			}
+			if names := admin.Survivors(c.ctx, r.Backup); len(names) > 0 {
+				return fmt.Errorf("the old cluster's %s still run, and could serve beside the new one: stop them for good first", strings.Join(names, ", "))
+			}
+			taken := time.UnixMilli(r.Backup.TakenMs)
+			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation and change of settings.",
+					date(taken), time.Since(taken).Round(time.Second))
+				for _, part := range r.Backup.Parts {
+					if !part.Current {
+						missing += fmt.Sprintf("\nShard %d was salvaged, so it may lack earlier verdicts too.", part.Shard.Id)
+					}
+				}
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token}, missing+"\n\n"+lossConsequences)
+				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
+			}
+			t, err := layout.machines(cmd)
+			if err == nil {
+				err = r.Write(layout.dir, t)
+			}
+			if err != nil {
+				return err
+			}
+			return layout.report(cmd, t)
+		})
+	}
+	return cmd
+}
+
+// acknowledging opens an object, after acknowledging any loss if the flag says so.
+func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error) {
+	session, err := c.Open(c.ctx, object)
+	loss, lost := errors.AsType[*ledgerlock.LossError](err)
+	if acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag); !lost || !acknowledge {
+		return session, err
+	}
+	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
+		return nil, err
+	}
+	note(c.cmd, "acknowledged: versions %d to %d of %q, as this client knew them, are lost", loss.Kept.Version+1, loss.Lost.Version, object)
+	return c.Open(c.ctx, object)
+}
+
+const acknowledgeFlag = "acknowledge-loss"

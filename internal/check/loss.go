@@ -1,0 +1,128 @@
+package check
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// AcceptedLoss is what an admin has given up: all that came after an entry of the log of a range of hashes.
+type AcceptedLoss struct {
+	// Start is before the admin began, and End after the new epoch served.
+	Start, End int64
+	// Safe is when the backup began that the new epoch starts from. It is 0 if that was salvaged.
+	Safe        int64
+	First, Last uint64
+	Epoch       uint32 // the new one
+	Index       uint64
+	Floor       time.Time
+}
+
+// Event is the loss as a history records it.
+func (l AcceptedLoss) Event() Event {
+	return Event{Op: Accepted, Start: l.Start, End: l.End, Request: uint64(l.Safe), Statement: Statement{
+		Epoch: uint64(l.Epoch), Index: l.Index, Previous: l.First, Hash: l.Last, Key: uint64(l.Floor.UnixMilli()),
+	}}
+}
+
+func (e *Event) covers(object string) bool {
+	at := Fingerprint([]byte(object))
+	return e.Previous <= at && at <= e.Hash
+}
+
+func (c *checker) belowFloor(loss, e *Event, dated time.Time) bool {
+	return loss.covers(e.Object) && !c.before(e.End, loss.Start) && dated.UnixMilli() < int64(loss.Key)
+}
+
+// divide makes two histories of an object's events: the one that a loss ended, and the one that goes on. Each must
+// keep every promise. They share what was kept. In the second, a verdict that was lost has become no answer at all.
+//
+// A read or an Open names no epoch. One that overlaps the loss is left out wherever its head doesn't tell.
+func (c *checker) divide(events []*Event, loss *Event) (before, after []*Event) {
+	lost := func(e *Event) bool { return e.Kind != 0 && e.Epoch < loss.Epoch && e.Index > loss.Index }
+	lostIDs, lostHeads, newHeads := map[[16]byte]*Event{}, map[uint64]bool{}, map[uint64]bool{}
+	var kept uint64 // the last version
+	for _, e := range events {
+		if lost(e) && e.ID != [16]byte{} {
+			lostIDs[e.ID] = e
+		}
+		switch {
+		case e.Kind != Receipt:
+		case lost(e):
+			lostHeads[e.Hash] = true
+		case e.Epoch < loss.Epoch:
+			kept = max(kept, e.Version)
+		default:
+			newHeads[e.Hash] = true
+		}
+	}
+	for _, e := range events {
+		earlier, later := c.before(e.End, loss.Start), c.before(loss.End, e.Start)
+		switch {
+		case lost(e):
+			if later {
+				c.broke(Mourned, "a lost statement was given after the loss", e, loss)
+			}
+			if e.IsVerdict() && c.before(e.End, int64(loss.Request)) {
+				c.broke(Mourned, "a verdict from before the backup is not in it", e, loss)
+			}
+			void := *e
+			void.Outcome, void.Statement = Lost, Statement{}
+			before, after = append(before, e), append(after, &void)
+		case e.Kind != 0 && e.Epoch >= loss.Epoch:
+			if first := lostIDs[e.ID]; first != nil {
+				c.broke(Mourned, "an ID was decided in the lost history, and again after it", first, e)
+			}
+			if earlier {
+				c.broke(Mourned, "an epoch served before its loss was accepted", e, loss)
+			}
+			after = append(after, e)
+		case e.readsHead():
+			if earlier || !later && lostHeads[e.Hash] {
+				before = append(before, e)
+			}
+			if later || newHeads[e.Hash] || e.Op != Open && e.Version <= kept {
+				after = append(after, e)
+			}
+		default:
+			before, after = append(before, e), append(after, e)
+		}
+	}
+	return before, after
+}
+
+// statedLosses checks that a client is told of a loss only if its version really is gone.
+func (c *checker) statedLosses(events []*Event, chain []link) {
+	for _, e := range events {
+		if e.Kind != Loss {
+			continue
+		}
+		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch == e.Epoch }) {
+			c.broke(Mourned, "a loss is stated that no admin has accepted", e)
+		}
+		for _, l := range chain {
+			if l.receipt.Hash == e.Contents {
+				c.broke(Mourned, "a version is stated to be lost, and is in the chain", e, l.receipt)
+			}
+			if l.receipt.Version == e.Version && l.receipt.Hash != e.Hash {
+				c.broke(OneChain, "the version that a loss has kept is not on the chain", e, l.receipt)
+			}
+		}
+	}
+}
+
+// AcknowledgeLoss records the statement of a loss, and then does the library's.
+func (c *Client) AcknowledgeLoss(ctx context.Context, loss *ledgerlock.LossError) error {
+	e := c.begin(Learn, loss.Object, ledgerlock.ID{})
+	e.Outcome, e.End = Lost, e.Start
+	a, err := c.witness.Proofs.verify(loss.Proof())
+	if err != nil || a.Kind != Loss || a.object != loss.Object || a.digest != loss.Lost.Hash || a.Version != uint64(loss.Kept.Version) || a.Hash != cut(loss.Kept.Hash[:]) {
+		e.Flaw = "a loss comes without a statement that proves it"
+	} else {
+		e.Statement, e.Contents = a.Statement, cut(a.digest[:])
+	}
+	c.witness.Recorder.Record(e)
+	return c.library.AcknowledgeLoss(ctx, loss)
+}

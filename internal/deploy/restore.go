@@ -1,0 +1,163 @@
+package deploy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// ReadOnly is a directory whose files can only be opened and read, as a backup's on a write-protected disk.
+func ReadOnly(path string) host.Dir { return readOnlyDir{path: path} }
+
+type readOnlyDir struct {
+	host.Dir
+	path string
+}
+
+func (d readOnlyDir) String() string { return d.path }
+
+func (d readOnlyDir) Open(name string) (host.File, error) {
+	f, err := os.Open(filepath.Join(d.path, name))
+	return readOnlyFile{f}, err
+}
+
+type readOnlyFile struct{ *os.File }
+
+func (f readOnlyFile) Size() (int64, error) { return 0, errors.ErrUnsupported }
+
+// Rescuer returns an admin for backups and losses.
+func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin, error) {
+	if who := admin.Credentials.Identity; who.Role != pki.Admin {
+		return nil, fmt.Errorf("permission denied: %s may not administer the cluster", who)
+	}
+	return rescue.New(rescue.Config{
+		Runtime: host.Real, Network: wire.TLS{Credentials: admin.Credentials}, CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
+		As: func(node string) (wire.Network, error) {
+			issuer, err := admin.Issuer()
+			if err != nil {
+				return nil, err
+			}
+			credentials, err := issuer.Issue(pki.Identity{Role: pki.Node, Name: node}, time.Now())
+			return wire.TLS{Credentials: credentials}, err
+		},
+	}), nil
+}
+
+// Seed verifies the parts of a backup that a node had replicas of, puts them in its folder, and returns their shards.
+func Seed(from host.Dir, path string) (shards []uint32, err error) {
+	f, err := readFolder(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := rescue.Load(from)
+	if err != nil {
+		return nil, err
+	}
+	self := f.credentials.Identity
+	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Parts[0].FirstEpoch != f.clusterMap.Settings.GetFirstEpoch() {
+		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
+	}
+	for _, part := range b.Parts {
+		if part.Shard.MemberOn(b.Map.NodeNamed(self.Name).GetId()) == nil {
+			continue
+		}
+		if _, err := rescue.Verify(from, part); err != nil {
+			return shards, err
+		}
+		if err := seed(from, part, path, part.Shard.Id); err != nil {
+			return shards, err
+		}
+		shards = append(shards, part.Shard.Id)
+	}
+	if len(shards) == 0 {
+		return nil, fmt.Errorf("%s had no replica of the backup's shards", self.Name)
+	}
+	return shards, nil
+}
+
+func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
+	log, err := host.OpenDir(filepath.Join(folder, DataDir, logDir))
+	if err != nil {
+		return err
+	}
+	return rescue.Seed(from, part, log, shard)
+}
+
+// Restore is a verified backup, with all that it takes to make a cluster of it.
+type Restore struct {
+	Backup *pb.Backup
+	from   host.Dir
+	newCluster
+}
+
+// PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
+func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) (r *Restore, err error) {
+	r = &Restore{from: from}
+	if r.issuer, err = admin.Issuer(); err != nil {
+		return nil, err
+	}
+	if r.rootKeys, err = parseFile("", rootKeysPath, parseRootKeys); err != nil {
+		return nil, err
+	}
+	if r.Backup, err = rescue.Load(from); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(r.Backup.Parts[0].Cluster, r.issuer.CA.Cluster[:]) {
+		return nil, errors.New("the backup and the profile are of different clusters")
+	}
+	if err := rescue.CheckWhole(r.Backup); err != nil {
+		return nil, err
+	}
+	for _, part := range r.Backup.Parts {
+		census, err := rescue.Verify(from, part)
+		if err != nil {
+			return nil, err
+		}
+		if state := ledger.StateIn(census.Values); state.GetKeyring() != nil {
+			if err := r.rootKeys.Require(append(state.Rewrap.GetRoots(), seal.RootOf(state.Keyring.Secret))...); err != nil {
+				return nil, fmt.Errorf("%s does not open the backup: %w", rootKeysPath, err)
+			}
+		}
+	}
+	return r, nil
+}
+
+// Write makes the cluster in dir, as Init does. Machines with default names are numbered on from the old ones.
+func (r *Restore) Write(dir string, t *Topology) error {
+	old := r.Backup.Map
+	skip := len(old.Nodes) + len(old.FormerNodes) + len(old.Anchors)
+	for at, m := range t.machines {
+		if m.Name == "" || m.Name == defaultName(at.table, at.index) {
+			m.Name = defaultName(at.table, skip+at.index)
+		}
+	}
+	_, err := create(dir, t, func() (c newCluster, err error) {
+		c = r.newCluster
+		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
+			return c, err
+		}
+		for _, shard := range c.clusterMap.Shards[1:] {
+			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
+			for _, m := range shard.Members {
+				if err := seed(r.from, part, filepath.Join(dir, c.clusterMap.Node(m.Node).Name), shard.Id); err != nil {
+					return c, err
+				}
+			}
+		}
+		return c, nil
+	})
+	return err
+}

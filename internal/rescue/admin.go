@@ -1,0 +1,151 @@
+// Package rescue is what an admin does about disasters: take and verify a backup (backup.go, verify.go),
+// accept the loss of one shard (loss.go), and lay out a whole cluster to be restored (restore.go).
+// It runs on a host.Runtime, so the simulator can stop it at any step.
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/link"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// Config is what an admin runs on.
+type Config struct {
+	Runtime   host.Runtime
+	Network   wire.Network
+	CA        *pki.CA
+	Addresses []string
+	// As returns a network on which the admin is a node, to speak to its anchors in its place.
+	As func(node string) (wire.Network, error)
+	// Progress is called whenever the work has moved on.
+	Progress func(step string)
+}
+
+// Admin speaks to one cluster.
+type Admin struct {
+	Config
+	pool     *link.Pool
+	election time.Duration // known after the first status
+}
+
+// New returns an admin, which must be closed.
+func New(c Config) *Admin {
+	return &Admin{Config: c, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
+}
+
+// Close ends its connections.
+func (a *Admin) Close() { a.pool.Close() }
+
+func (a *Admin) call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
+	reply, err := a.pool.Call(ctx, request)
+	if err == nil && reply.Status != pb.Reply_OK {
+		err = refusal(reply.Detail)
+	}
+	return reply, err
+}
+
+// refusal is a node's answer, which asking again won't change.
+type refusal string
+
+func (r refusal) Error() string { return fmt.Sprintf("the cluster refuses: %q", string(r)) }
+
+// view is the cluster at one moment.
+type view struct{ *pb.ClusterStatus }
+
+// look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
+func (a *Admin) look(ctx context.Context) (view, error) {
+	for {
+		reply, err := a.call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+		if err != nil {
+			return view{}, err
+		}
+		v := view{reply.ClusterStatus}
+		if v.GetMap().GetSettings() == nil {
+			return view{}, wire.ErrProtocol
+		}
+		a.election = time.Duration(v.Map.Settings.ElectionTimeoutMs) * time.Millisecond
+		if !v.shard(0).GetServing() {
+			return v, nil
+		}
+		if m, err := a.change(ctx, new(pb.MapChange)); err != nil || m.Version == v.Map.Version {
+			return v, err
+		}
+	}
+}
+
+func (v view) shard(id uint32) *pb.ShardStatus { return byID(v.Shards, id) }
+
+// answers reports whether a node has reported on itself.
+func (v view) answers(node uint32) bool { return byID(v.Nodes, node).GetIncarnation() != 0 }
+
+func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
+	for _, r := range byID(v.Nodes, node).GetReplicas() {
+		if r.Shard == shard {
+			return r
+		}
+	}
+	return nil
+}
+
+func byID[M interface{ GetId() uint32 }](list []M, id uint32) (none M) {
+	for _, m := range list {
+		if m.GetId() == id {
+			return m
+		}
+	}
+	return none
+}
+
+func (a *Admin) change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	reply, err := a.call(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
+	return reply.GetControl().GetMap(), err
+}
+
+func (a *Admin) pause(ctx context.Context, waitingFor string) error {
+	if !host.Sleep(ctx, a.Runtime, a.election) {
+		return fmt.Errorf("waiting for %s: %w", waitingFor, context.Cause(ctx))
+	}
+	return nil
+}
+
+// These are in election time-outs.
+const dialPatience, framePatience = 4, 40
+
+// peer is a connection to one node, which ends if it stands still.
+type peer struct {
+	*wire.Conn
+	hello *pb.Hello
+	alive func()
+	close func()
+}
+
+func (a *Admin) dial(ctx context.Context, node *pb.NodeInfo, purpose pb.Hello_Purpose) (*peer, error) {
+	if node == nil {
+		return nil, errors.New("it has been removed")
+	}
+	conn, err := wire.DialMachine(ctx, a.Runtime, a.Network, node.Address, pki.Identity{Role: pki.Node, Name: node.Name}, purpose, dialPatience*a.election)
+	if err != nil {
+		return nil, err
+	}
+	progress, stop := wire.Watch(ctx, a.Runtime, conn, a.election)
+	p := &peer{Conn: conn, alive: func() { progress(framePatience * a.election) }, close: func() { stop(); conn.Close() }}
+	progress(dialPatience * a.election)
+	if p.hello, err = conn.ReceiveHello(); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *peer) receive(m wire.Incoming) error {
+	p.alive()
+	return p.Receive(m, wire.MaxFrame)
+}

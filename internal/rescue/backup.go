@@ -1,0 +1,226 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// Scope says what a backup is of.
+type Scope struct {
+	// Shard is the only one to copy, or 0 for all.
+	Shard uint32
+	// Salvage takes the best that is left of a shard that does not serve. Otherwise the backup waits for it.
+	Salvage bool
+}
+
+// Backup copies a committed prefix of each shard's log into an empty directory, while the cluster runs.
+// Unless it is salvaged, that holds every verdict that was given before the call.
+func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Backup, err error) {
+	if names, err := dir.List(); err != nil || len(names) > 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s is not empty, and a backup replaces nothing", dir))
+	}
+	for {
+		if b, err = a.copyAll(ctx, dir, scope); err == nil {
+			return b, nil
+		}
+		names, _ := dir.List()
+		for _, name := range names {
+			_ = dir.Remove(name) // without a manifest, what is left is no backup
+		}
+		if !errors.Is(err, errReshaped) {
+			return nil, err
+		}
+	}
+}
+
+var errReshaped = errors.New("the shard was split or replaced while it was copied")
+
+func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Backup, err error) {
+	b = &pb.Backup{TakenMs: a.Runtime.Now().UnixMilli()}
+	v, shards, err := a.ready(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	b.Map, b.KeyGeneration = v.Map, v.KeyGeneration
+	for _, shard := range shards {
+		part, err := a.copyShard(ctx, dir, v, shard, scope.Salvage)
+		if err == nil {
+			_, err = a.lookAt(ctx, shard)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard.Id, err)
+		}
+		b.Parts = append(b.Parts, part)
+		for _, m := range shard.Members {
+			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
+		}
+	}
+	w, err := backup.Create(dir, backup.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Abandon()
+	if err = w.Write(b); err == nil {
+		_, _, err = w.Finish()
+	}
+	return b, err
+}
+
+// doubt says why a shard's part might lack verdicts, or nothing.
+func (v view) doubt(shard uint32) string {
+	switch child := v.Map.UnbornChild(shard); {
+	case !v.shard(shard).GetServing():
+		return fmt.Sprintf("shard %d, which does not serve (%q)", shard, v.shard(shard).GetProblem())
+	case child != nil:
+		return fmt.Sprintf("the split of shard %d", shard)
+	case !v.shard(0).GetServing():
+		return "the control group, without which the shards are not known for sure"
+	}
+	return ""
+}
+
+func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, error) {
+	for {
+		v, err := a.look(ctx)
+		if err != nil {
+			return v, nil, err
+		}
+		shards := slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Unborn || scope.Shard != 0 && s.Id != scope.Shard })
+		if len(shards) == 0 {
+			return v, nil, fmt.Errorf("there is no shard %d", scope.Shard)
+		}
+		i := slices.IndexFunc(shards, func(s *pb.ShardInfo) bool { return v.doubt(s.Id) != "" })
+		if i < 0 || scope.Salvage {
+			return v, shards, nil
+		}
+		if err := a.pause(ctx, v.doubt(shards[i].Id)); err != nil {
+			return v, nil, fmt.Errorf("%w; --salvage takes what is left", err)
+		}
+	}
+}
+
+// lookAt makes sure that a shard still has its range. A replica need not have the rows of one that it has given up.
+func (a *Admin) lookAt(ctx context.Context, shard *pb.ShardInfo) (view, error) {
+	v, err := a.look(ctx)
+	if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last != shard.Last) {
+		err = errReshaped
+	}
+	return v, err
+}
+
+// offer is what one replica has.
+type offer struct {
+	node *pb.NodeInfo
+	*pb.Offer
+}
+
+// ask asks a replica for its log, which it sends only if that is committed up to an index.
+func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, shard uint32, committed uint64) (*peer, *pb.Offer, error) {
+	p, err := a.dial(ctx, node, pb.Hello_TRANSFER)
+	if err != nil {
+		return nil, nil, err
+	}
+	wanted := &pb.Promise{Shard: shard, LastIndex: committed, LastTerm: math.MaxUint64}
+	p.Send(&pb.TransferRequest{Promise: wanted, Unhurried: committed != math.MaxUint64})
+	var frame pb.Transfer
+	if err = p.Receive(&frame, wire.MaxFrame); err == nil && frame.Offer == nil {
+		err = wire.ErrProtocol
+	}
+	if err != nil {
+		p.close()
+		return nil, nil, err
+	}
+	return p, frame.Offer, nil
+}
+
+// offers returns those of the replicas that answer, the most committed first.
+func (a *Admin) offers(ctx context.Context, m *pb.ClusterMap, shard *pb.ShardInfo) (offers []offer) {
+	for _, member := range shard.Members {
+		if p, log, err := a.ask(ctx, m.Node(member.Node), shard.Id, math.MaxUint64); err == nil {
+			p.close()
+			offers = append(offers, offer{m.Node(member.Node), log})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Commit, a.Commit) })
+	return offers
+}
+
+func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.ShardInfo, salvage bool) (*pb.Part, error) {
+	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: v.Map.Settings.FirstEpoch, Shard: shard}
+	for now := v; ; {
+		offers, failure := a.offers(ctx, now.Map, now.Map.Shard(shard.Id)), errors.New("its leader does not answer")
+		// The node that has committed an entry since the backup began knows of all before, if it still leads.
+		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
+		if led >= 0 {
+			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // which has enough to do
+				part.Current = v.doubt(shard.Id) == ""
+				var saved *pb.Part
+				if saved, failure = a.copyFrom(ctx, dir, o.node, part, offers[led].Commit); !errors.As(failure, new(sourceError)) {
+					return saved, failure
+				}
+			}
+		}
+		for i := 0; salvage && i < len(offers); i++ {
+			part.Current = false
+			var saved *pb.Part
+			if saved, failure = a.copyFrom(ctx, dir, offers[i].node, part, offers[i].Commit); !errors.As(failure, new(sourceError)) {
+				return saved, failure
+			}
+		}
+		err := a.pause(ctx, fmt.Sprintf("a replica that can be copied (%v)", failure))
+		if err == nil {
+			now, err = a.lookAt(ctx, shard)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// sourceError is one replica's failure. Another may do.
+type sourceError struct{ error }
+
+// copyFrom saves a replica's log as far as it is known to be committed. An entry beyond that may have been replaced
+// by one that closed its IDs, and must never be applied.
+func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, part *pb.Part, committed uint64) (*pb.Part, error) {
+	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", node.Name, err)} }
+	p, log, err := a.ask(ctx, node, part.Shard.Id, committed)
+	if err != nil {
+		return nil, failed(err)
+	}
+	defer p.close()
+	if log.Commit < committed {
+		return nil, failed(errors.New("it is behind"))
+	}
+	// The term of the last entry is in the manifest only, since it is not known yet.
+	part.Log = &pb.Offer{Commit: log.Commit, LastIndex: log.Commit, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}
+	term, size := log.StoreTerm, 0
+	saved, err := backup.SavePart(dir, backup.PartName(part.Shard.Id), part, func(frame *pb.Transfer) error {
+		if err := p.receive(frame); err != nil {
+			return failed(err)
+		}
+		if frame.Damaged {
+			return failed(errors.New("its store is damaged"))
+		}
+		frame.Progress, frame.Entries = nil, slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
+		for _, e := range frame.Entries {
+			term = e.Term
+		}
+		size += p.Received()
+		a.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, node.Name))
+		return nil
+	})
+	if err == nil {
+		saved.Log.LastTerm = term
+	}
+	return saved, err
+}

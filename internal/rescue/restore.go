@@ -1,0 +1,91 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// epochZero dates the epochs of restored clusters, which count seconds. No counter that a backup holds could tell
+// whether it, or a later one, has been restored before.
+var epochZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
+// Every shard starts a new epoch from its part. The old nodes and anchors have no place in it.
+func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.ClusterMap, error) {
+	old := b.Map
+	if now.UnixMilli() < b.TakenMs {
+		return nil, fmt.Errorf("this machine's clock is behind the backup's date, %s", time.UnixMilli(b.TakenMs).UTC().Format(time.RFC3339))
+	}
+	m := &pb.ClusterMap{Version: old.Version + 1, Anchors: machines.Anchors, Settings: old.Settings.CloneVT(), Values: slices.Clone(old.Values)}
+	for _, n := range slices.Concat(old.FormerNodes, old.Nodes) {
+		m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name})
+	}
+	for i, n := range machines.Nodes {
+		m.Nodes = append(m.Nodes, n.CloneVT())
+		m.Nodes[i].Id = uint32(len(m.FormerNodes) + i + 1)
+		if m.Removed(n.Name) {
+			return nil, errOldName(n.Name)
+		}
+	}
+	for _, a := range m.Anchors {
+		if old.Anchor(a.Name) != nil {
+			return nil, errOldName(a.Name)
+		}
+	}
+	epoch, floor := control.LatestLoss(old)
+	s := m.Settings
+	s.FirstEpoch = max(epoch+1, uint32(max(now.Sub(epochZero)/time.Second, 0)))
+	s.LeastGeneration = max(b.KeyGeneration, s.LeastGeneration) + generationGap + uint64(now.UnixMilli()-b.TakenMs)/1000
+	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
+	s.Development = machines.Settings.Development
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: floorPast(max(floor, now.UnixMilli())), KeyGeneration: s.LeastGeneration}
+
+	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
+	for i, part := range b.Parts {
+		shard := m.Shards[i+1]
+		shard.Id, shard.First, shard.Last = control.NextShard(old)+uint32(i), part.Shard.First, part.Shard.Last
+		shard.Loss = lossOf(part, s.FirstEpoch, part.Shard.Id)
+		m.Values = append(m.Values, control.ReleaseValue(shard.Id, release))
+	}
+	slices.SortFunc(m.Values, func(a, b *pb.Value) int { return strings.Compare(a.Name, b.Name) })
+	return m, CheckWhole(b)
+}
+
+// CheckWhole makes sure that a backup's parts cover every hash.
+func CheckWhole(b *pb.Backup) error {
+	var next uint64
+	for _, part := range b.Parts {
+		if part.Shard.GetFirst() != next {
+			break
+		}
+		if next = part.Shard.GetLast() + 1; next == 0 {
+			return nil
+		}
+	}
+	return errors.New("the backup is not of every shard")
+}
+
+func errOldName(name string) error {
+	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
+}
+
+// Survivors returns the names of a backup's nodes that still run. They must be stopped for good before it is restored:
+// with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
+func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
+	a.election = cmp.Or(a.election, time.Duration(b.Map.Settings.ElectionTimeoutMs)*time.Millisecond)
+	for _, node := range b.Map.Nodes {
+		if p, err := a.dial(ctx, node, pb.Hello_REQUESTS); err == nil {
+			p.close()
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,113 @@
+package rescue
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/store"
+)
+
+// Load reads a backup's manifest.
+func Load(dir host.Dir) (*pb.Backup, error) {
+	b := new(pb.Backup)
+	r, err := backup.Open(dir, backup.Manifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a finished backup: it has no %s", dir, backup.Manifest)
+	}
+	if err == nil {
+		err = errors.Join(r.Read(b), r.Close())
+	}
+	if err == nil && (len(b.Parts) == 0 || b.Map.GetSettings() == nil) {
+		err = backup.ErrDamaged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the manifest of %s: %w", dir, err)
+	}
+	return b, nil
+}
+
+// Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
+// and all contents against their receipts. It needs no key and no cluster.
+// The census leaves out the entries after the source's last checkpoint, which only a replica can apply.
+func Verify(dir host.Dir, part *pb.Part) (census store.Census, err error) {
+	name := backup.PartName(part.GetShard().GetId())
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s in %s: %w", name, dir, err)
+		}
+	}()
+	var readers [2]rowReader
+	for i := range readers {
+		r, _, err := backup.OpenPart(dir, name)
+		if err != nil {
+			return census, err
+		}
+		defer r.Close()
+		readers[i] = rowReader{Reader: r, index: part.Log.GetStoreIndex()}
+	}
+	if len(part.Cluster) != len(pki.ClusterID{}) {
+		return census, backup.ErrDamaged
+	}
+	census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
+		request := new(pb.Request)
+		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
+			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
+	})
+	if err != nil {
+		return census, err
+	}
+	if s := ledger.StateIn(census.Values); s != nil && s.Last < part.Shard.GetLast() && s.Heir == 0 {
+		return census, errors.New("it lacks a part of the range, which had been split off")
+	}
+	digest, err := readers[0].Digest()
+	if err == nil && (!bytes.Equal(digest, part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
+		err = errors.New("it is not the file that the manifest names")
+	}
+	return census, err
+}
+
+type rowReader struct {
+	*backup.Reader
+	frame pb.Transfer
+	index uint64 // of the last entry so far
+}
+
+func (r *rowReader) next() (*pb.Transfer_Row, error) {
+	for len(r.frame.Rows) == 0 {
+		if r.frame.End {
+			return nil, io.EOF
+		}
+		r.frame.Reset()
+		if err := r.Read(&r.frame); err != nil {
+			return nil, err
+		}
+		for _, e := range r.frame.Entries {
+			if r.index++; e.Index != r.index {
+				return nil, fmt.Errorf("it lacks entry %d", r.index)
+			}
+		}
+	}
+	row := r.frame.Rows[0]
+	r.frame.Rows = r.frame.Rows[1:]
+	return row, nil
+}
+
+// Seed puts a part where a node's replica of a shard looks for one. The node may be running.
+func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
+	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	_, err = backup.SavePart(log, backup.SeedName(shard), header, func(frame *pb.Transfer) error { return r.Read(frame) })
+	return err
+}

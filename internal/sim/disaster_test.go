@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// disasters runs seeds with an admin of their own. It takes -seeds, -first and -seed as TestSeeds and TestReplay do.
+func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
+	from, count, total := *first, max(*seeds, 3+seedsPerProcessor/8), map[string]int{}
+	var out io.Writer
+	if *replay != 0 {
+		from, count, out = *replay, 1, os.Stdout
+	} else if *seeds != 0 {
+		count = *seeds
+	}
+	for seed := from; seed < from+count; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			s := newSim(t, seed, out)
+			shape(s)
+			s.begin()
+			s.startFaults()
+			start(s)
+			s.RunFor(s.storm)
+			add(total, s.finish().Counts)
+		})
+	}
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		if strings.HasPrefix(name, "rescue") || slices.Contains(expected, name) {
+			t.Logf("%8d  %s", total[name], name)
+		}
+	}
+	for _, name := range expected {
+		if count >= 30 && total[name] == 0 {
+			t.Errorf("%d seeds never reached %q", count, name)
+		}
+	}
+}
+
+func TestBackupsSeedRepairs(t *testing.T) {
+	disasters(t, func(*sim) {}, func(s *sim) {
+		s.startReshaper()
+		s.startSeeder()
+	}, "rescue: backups", "fault: node seeded from a backup")
+}
+
+func TestALossIsAccepted(t *testing.T) {
+	disasters(t, func(s *sim) {
+		s.nodeCount, s.replicas, s.shards, s.objects, s.reshapes, s.losing = 5, 3, 4, 6, false, true
+		s.storm = s.elections(70, 150)
+		s.think, s.maxContents, s.minContents = max(s.think, s.election), min(s.maxContents, 24<<10), min(s.minContents, s.maxContents)
+	}, func(s *sim) {
+		s.gap *= time.Duration(pick(s, 1, 3, 10))
+		s.startRescuer()
+	}, "rescue: losses accepted", "rescue: losses acknowledged", "rescue: deletions in a node's name")
+}

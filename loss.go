@@ -1,0 +1,65 @@
+package ledgerlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+// ErrLost means that an admin has accepted the loss of a version that this client has proof of. See [LossError].
+var ErrLost = errors.New("a proven version has been lost")
+
+// LossError is the authority's signed statement that versions of an object are gone for good. It matches ErrLost.
+// Every call on the object fails with one, and decides nothing, until the application passes it to [Client.AcknowledgeLoss].
+type LossError struct {
+	Object string
+	// Lost is the newest head that this client has proof of.
+	Lost Head
+	// Kept is the last version before it that has come through. Any that follow it now were made after the loss.
+	Kept Head
+	// Epoch is the shard's new one.
+	Epoch uint32
+
+	statement *fact
+}
+
+func (e *LossError) Error() string {
+	return fmt.Sprintf("an admin has accepted the loss of what followed version %d of %q, and this client has proof of version %d; "+
+		"the application must acknowledge that, as reconcile --acknowledge-loss does", e.Kept.Version, e.Object, e.Lost.Version)
+}
+
+// Is makes it match ErrLost.
+func (e *LossError) Is(target error) bool { return target == ErrLost }
+
+// Proof returns the signed statement, in the form of [Verdict.Proof].
+func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
+
+// AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.
+// Their IDs are too old to tell, and can never commit again, so a change that is still wanted needs a new ID.
+// Every session from before the loss is fenced. The next one's Missed starts after the version that was kept.
+func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
+	if loss == nil || loss.statement == nil {
+		return errors.New("only a loss that the authority has stated can be acknowledged")
+	}
+	k, err := c.begin(ctx, loss.Object)
+	if err == nil {
+		k.known.heads.Forget(loss.Lost, loss.Kept.Version)
+	}
+	return err
+}
+
+// lossOf verifies the answer to evidence from an earlier epoch.
+func (k *call) lossOf(reply *pb.Reply, evidence *pb.Proof) error {
+	facts, err := k.accept(reply)
+	if err != nil {
+		return err
+	}
+	proven, err := proof.Parse(evidence.Statement, k.cluster)
+	if f := &facts[0]; err == nil && f.Kind == proof.Loss && f.Digest == proven.Head.Hash && f.Epoch > proven.Epoch {
+		return &LossError{k.object, proven.Head, f.Head, f.Epoch, f}
+	}
+	return fmt.Errorf("%w: it does not state the loss of version %d of %q", ErrBadProof, proven.Head.Version, k.object)
+}
