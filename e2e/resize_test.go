@@ -55,6 +55,8 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	c.resize(failed, "node", "remove", "node-1").says("add a node first")
 	c.resize(failed, "node", "remove", "node-9").says(`no node "node-9"`)
 
+	c.resize(failed, "node", "add", "--root-keys", file(t, []byte(strings.Repeat("ab", 32)))).says("which those at hand lack")
+
 	c.addNode()
 	if groups := c.balanced(); !slices.Contains(slices.Concat(groups...), "node-4") {
 		t.Fatalf("nothing has moved to the new node: %v", groups)

@@ -56,7 +56,7 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 				note(cmd, "added %s, %d of %d", nodes[i].Name, i+1, len(nodes))
 			}
 		}
-		return r.printFolders(nodes, "To follow the moves: "+commandLine("shard list", nil, []string{"--wait", "--profile", r.profile}))
+		return r.printFolders(nodes, "To follow the moves: "+commandLine("shard", nil, []string{"list", "--wait", "--profile", r.profile}))
 	})
 }
 

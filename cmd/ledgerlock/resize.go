@@ -84,10 +84,14 @@ func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb
 	var version uint64
 	for detailAt := time.Now().Add(detailEvery); ; host.Sleep(r.ctx, host.Real, pause) {
 		m, err := r.resizer.Change(r.ctx, nil)
-		if err != nil && r.ctx.Err() != nil && told != nil {
-			return nil, fmt.Errorf("%w. The cluster carries on with:\n  %s", context.Cause(r.ctx), strings.Join(told, "\n  "))
-		} else if err != nil {
+		switch {
+		case err == nil:
+		case r.ctx.Err() == nil || version == 0:
 			return nil, err
+		case len(told) == 0:
+			return nil, fmt.Errorf("%w, with nothing under way. A move or a split waits until its nodes are up: see ledgerlock status", context.Cause(r.ctx))
+		default:
+			return nil, fmt.Errorf("%w. The cluster carries on, as soon as it can, with: %s", context.Cause(r.ctx), strings.Join(told, "; "))
 		}
 		if done, err := step(m); done || err != nil {
 			return m, err

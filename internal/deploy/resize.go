@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
@@ -27,6 +28,7 @@ type Resizer struct {
 	path    string // of the profile
 	profile *profile.Profile
 	pool    *link.Pool
+	root    string // the ID of the root key in use, once it is known
 }
 
 // NewResizer takes the path of an admin's profile.
@@ -35,7 +37,7 @@ func NewResizer(path string) (*Resizer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Resizer{path, p, link.New(host.Real, wire.TLS{Credentials: p.Credentials}, p.Addresses, proof.NewVerifier(p.Credentials.CA))}, nil
+	return &Resizer{path: path, profile: p, pool: link.New(host.Real, wire.TLS{Credentials: p.Credentials}, p.Addresses, proof.NewVerifier(p.Credentials.CA))}, nil
 }
 
 // Close ends its connections.
@@ -65,6 +67,9 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 		return err
 	}
 	if c.rootKeys, err = findRootKeys(dir, m, rootKeysPath); err != nil {
+		return err
+	}
+	if err := r.checkRootKeys(ctx, c.rootKeys); err != nil {
 		return err
 	}
 	info, err := completeNode(m, node)
@@ -138,6 +143,21 @@ func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, err
 		}
 	}
 	return nil, fmt.Errorf("%s has no node's folder to take the root keys from: give --root-keys, with a copy of any node's %s", dir, rootKeysFile)
+}
+
+// checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
+func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
+	if r.root == "" { // a status is costly, so it is asked for once
+		reply, err := r.pool.Call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+		if err != nil {
+			return err
+		}
+		r.root = strings.Clone(reply.ClusterStatus.GetKeyring().GetRoot())
+	}
+	if r.root != "" && keys.Named(r.root) == nil {
+		return fmt.Errorf("the cluster uses the root key %s, which those at hand lack: give --root-keys, with a copy of a running node's %s", r.root, rootKeysFile)
+	}
+	return nil
 }
 
 // topologyOf describes a running cluster's machines, so that a new one meets the checks of init.

@@ -43,7 +43,7 @@ func (l *Ledger) retain(s *state, call *pb.Retention, at Position) error {
 	r.ClockMs, kept.Contents = max(r.ClockMs, call.ClockMs), time.Duration(r.ContentsMs)*time.Millisecond
 	if r.HistoryMs == 0 {
 		r.Marks = nil
-	} else if reached := mark(r, at); reached != nil && shard.Heir == 0 { // an heir copies the history as it was at the split
+	} else if reached := mark(r, at); reached != nil {
 		floor := floorAt(r.ClockMs - r.HistoryMs)
 		raiseFloor(shard, floor)
 		if kept.Horizon = reached.Index; floor.Compare(kept.Floor) > 0 {

@@ -25,6 +25,9 @@ func (n *node) status() *pb.NodeStatus {
 func (n *node) health() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID}
 	n.anchors.Describe(status)
+	if n.peer(n.ID) == nil {
+		status.Problem = "it has been removed from the cluster, and can be switched off"
+	}
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
 	}
