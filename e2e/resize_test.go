@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,6 +64,11 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	}
 	c.resize(ok, "node", "remove", "node-1").says("replicas left on node-1", "node-1 is removed")
 	eventually(t, "node-1 has no store", func() bool { return len(must(os.ReadDir(c.Path("node-1/data/store")))) == 0 })
+	eventually(t, "node-1 takes no connection", func() bool {
+		conn, err := net.Dial("tcp", c.AdminProfile().Addresses[0])
+		return err != nil || conn.Close() != nil
+	})
+	check(t, c.Restart("node-1")) // which must do no harm
 	l.progress()
 
 	check(t, c.Kill("node-2"))

@@ -5,7 +5,7 @@
 ## The problem
 
 With one shard, one node does all of the leader's work. With many, each batch is smaller, and each batch has fixed costs: Raft messages and a signature.
-The count is fixed by `init`, so the default matters.
+Shards never merge, so the default matters.
 
 ## Measurements
 

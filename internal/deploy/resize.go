@@ -262,7 +262,7 @@ func (c newCluster) install(dir string, role pki.Role, m *Machine) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
+	defer func() { _ = os.RemoveAll(scratch) }()
 	if err := c.writeMachine(filepath.Join(scratch, m.Name), role, m); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 	if err != nil {
 		return err
 	}
-	bequest := &pb.Bequest{First: call.First, KeyGeneration: s.Keyring.Active, Values: []*pb.Value{{Name: stateName, Data: encoded}}}
+	bequest := &pb.Bequest{First: call.First, Values: []*pb.Value{{Name: stateName, Data: encoded}}}
 	return cmp.Or(l.store.Bequeath(call.Child, bequest), l.save(parent))
 }
 

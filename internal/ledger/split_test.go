@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,8 +75,27 @@ func TestChildGoesOnWhereItsParentStopped(t *testing.T) {
 			reply := new(pb.Reply)
 			must.Do(c.History(gate.Cluster, object, &pb.Read{From: 1, Limit: 1, Contents: true}, 1, reply))
 			must.Equal(t, string(reply.Contents[0].Transaction.Ciphertext), string(first.GetCommit().Ciphertext))
-			must.Equal(t, len(must.Get(c.store.Value(keyName(3)))), 0) // that was the parent's own
 		}
+	})
+}
+
+// A child once took its parent's later rotations for its own, so its replicas differed by when they had copied.
+func TestChildIsTheSameWheneverItIsCopied(t *testing.T) {
+	rowsOf := func(c *shard) (rows []*pb.Transfer_Row) {
+		cut := must.Get(c.store.Cut(0, nil))
+		defer cut.Close()
+		for !cut.Done() {
+			rows = append(rows, must.Get(cut.Next(1<<10))...)
+		}
+		return rows
+	}
+	opened(t, func(s *shard) {
+		s.versions(1, 3)
+		s.splitOff(false)
+		soon := s.child(s.emptyStore())
+		s.rotate(false)
+		s.tick(100, 0)
+		must.Equal(t, slices.EqualFunc(rowsOf(soon), rowsOf(s.child(s.emptyStore())), (*pb.Transfer_Row).EqualVT), true)
 	})
 }
 

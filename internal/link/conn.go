@@ -112,6 +112,11 @@ func (p *Pool) read(c *conn) {
 			err = fmt.Errorf("%w: the node says %q", wire.ErrProtocol, reply.Detail)
 			break
 		}
+		if len(reply.Addresses) > 0 {
+			p.mu.Lock()
+			p.search.learn(reply.Addresses)
+			p.mu.Unlock()
+		}
 		for _, certificate := range reply.Certificates {
 			_ = p.verifier.Learn(certificate) // a bad one fails the proofs that name it
 		}

@@ -130,6 +130,10 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 
 func (s *search) succeeded(advertised []string) {
 	s.dials, s.failures, s.nextDial, s.failure, s.refused = 0, 0, 0, nil, nil
+	s.learn(advertised)
+}
+
+func (s *search) learn(advertised []string) {
 	others := slices.DeleteFunc(shuffled(advertised), func(a string) bool { return slices.Contains(s.stable, a) })
 	if len(others) > 0 {
 		s.learned = slices.Clone(others[:min(len(others), maxLearned)])

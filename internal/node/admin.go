@@ -25,7 +25,7 @@ func (n *node) status() *pb.NodeStatus {
 func (n *node) health() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID}
 	n.anchors.Describe(status)
-	if n.peer(n.ID) == nil {
+	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
 	}
 	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
@@ -201,5 +202,19 @@ func (n *node) awaitReplicas() {
 func (n *node) closeReplicas() {
 	for _, h := range n.replicas {
 		h.Close()
+	}
+}
+
+// sayFarewell tells this node's clients of other nodes once it is being removed. One that has been connected
+// for long may know of none that is left.
+func (n *node) sayFarewell(old, latest *pb.ClusterMap) {
+	if old != nil && !old.Node(n.ID).GetLeaving() && latest.Node(n.ID).GetLeaving() {
+		n.Runtime.Go(func() {
+			for _, owner := range n.conns.Owners() {
+				if c := owner.(*client); c.who.Role != pki.Node && c.serving.Load() {
+					c.conn.Send(&pb.Reply{Addresses: n.otherAddresses()})
+				}
+			}
+		})
 	}
 }

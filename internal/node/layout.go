@@ -63,6 +63,8 @@ func withID[T any](list []*T, id uint32, element *T) []*T {
 	return list
 }
 
+func (n *node) removed() bool { return n.peer(n.ID) == nil }
+
 // peerWho returns the node that holds a certificate, or nil.
 func (n *node) peerWho(who pki.Identity) *peer {
 	if who.Role != pki.Node {

@@ -165,6 +165,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		Anchored: n.log.Anchored, Superseded: n.stop,
 	})
 	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
+	n.onMap(n.sayFarewell)
 	return n, nil
 }
 

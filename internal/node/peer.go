@@ -97,8 +97,12 @@ func (p *peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*wire.Con
 	})
 }
 
-// dismiss ends the links to and from a node that has been removed.
+// dismiss ends the links to and from a node that has been removed. If that is this one, it stops listening,
+// so that clients and load balancers treat it as switched off.
 func (p *peer) dismiss() {
+	if p.Id == p.node.ID {
+		_ = p.node.Listener.Close()
+	}
 	p.inquiry.keep(nil)
 	p.mu.Lock()
 	for _, l := range []*link{&p.raft, &p.requests} {

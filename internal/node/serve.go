@@ -75,10 +75,11 @@ func (n *node) otherAddresses() (addresses []string) {
 
 // client is a connection that carries requests, from a client, an admin or a node that forwards.
 type client struct {
-	node *node
-	conn *wire.Conn
-	who  pki.Identity
-	told atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
+	node    *node
+	conn    *wire.Conn
+	who     pki.Identity
+	told    atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
+	serving atomic.Bool   // its Hello has asked for that
 
 	watches map[uint64]*watcher // by tag; guarded by the node's watches
 	checked uint64              // what its requests are vouched for with
@@ -89,6 +90,7 @@ type client struct {
 
 func (c *client) serve() error {
 	n := c.node
+	c.serving.Store(true)
 	n.clients.Add(1)
 	defer n.clients.Add(-1)
 	defer n.watches.unwatchAll(c)

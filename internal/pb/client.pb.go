@@ -1428,7 +1428,7 @@ func (x *Read) GetRotations() bool {
 
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation, or of a protocol error
+	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation or addresses, or of a protocol error
 	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.Reply_Status" json:"status,omitempty"`
 	Detail       string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -1449,6 +1449,7 @@ type Reply struct {
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
 	Revision      uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
+	Addresses     []string       `protobuf:"bytes,51,rep,name=addresses,proto3" json:"addresses,omitempty"`                    // in a notice from a node that is being removed: others that the client may try
 	LastOwned     uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1615,6 +1616,13 @@ func (x *Reply) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Reply) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
 }
 
 func (x *Reply) GetLastOwned() uint64 {
@@ -2073,7 +2081,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xb7\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xd5\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2096,7 +2104,8 @@ const file_client_proto_rawDesc = "" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
-	"\brevision\x18F \x01(\x04R\brevision\x12\x1d\n" +
+	"\brevision\x18F \x01(\x04R\brevision\x12\x1c\n" +
+	"\taddresses\x183 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
 	"\x06Status\x12\x06\n" +

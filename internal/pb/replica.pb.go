@@ -222,10 +222,9 @@ type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of the entry that made it
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Values        []*Value               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`                                     // that the child starts with, in place of its parent's
-	Spent         bool                   `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`                                      // the child needs it no more
-	First         uint64                 `protobuf:"fixed64,5,opt,name=first,proto3" json:"first,omitempty"`                                     // of the child's range
-	KeyGeneration uint64                 `protobuf:"varint,6,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // that was active
+	Values        []*Value               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // that the child starts with, in place of its parent's
+	Spent         bool                   `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`  // the child needs it no more
+	First         uint64                 `protobuf:"fixed64,5,opt,name=first,proto3" json:"first,omitempty"` // of the child's range
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,13 +290,6 @@ func (x *Bequest) GetSpent() bool {
 func (x *Bequest) GetFirst() uint64 {
 	if x != nil {
 		return x.First
-	}
-	return 0
-}
-
-func (x *Bequest) GetKeyGeneration() uint64 {
-	if x != nil {
-		return x.KeyGeneration
 	}
 	return 0
 }
@@ -751,14 +743,13 @@ const file_replica_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12\x18\n" +
-	"\areached\x18\x05 \x01(\bR\areached\"\xb1\x01\n" +
+	"\areached\x18\x05 \x01(\bR\areached\"\x8a\x01\n" +
 	"\aBequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\x12%\n" +
-	"\x0ekey_generation\x18\x06 \x01(\x04R\rkeyGeneration\"\x81\x02\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\x81\x02\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +

@@ -89,7 +89,6 @@ func (m *Bequest) CloneVT() *Bequest {
 	r.Term = m.Term
 	r.Spent = m.Spent
 	r.First = m.First
-	r.KeyGeneration = m.KeyGeneration
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Value, len(rhs))
 		for k, v := range rhs {
@@ -364,9 +363,6 @@ func (this *Bequest) EqualVT(that *Bequest) bool {
 		return false
 	}
 	if this.First != that.First {
-		return false
-	}
-	if this.KeyGeneration != that.KeyGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -816,11 +812,6 @@ func (m *Bequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.KeyGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.First != 0 {
 		i -= 8
@@ -1379,9 +1370,6 @@ func (m *Bequest) SizeVT() (n int) {
 	}
 	if m.First != 0 {
 		n += 9
-	}
-	if m.KeyGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2237,25 +2225,6 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.First = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
-			}
-			m.KeyGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3982,25 +3951,6 @@ func (m *Bequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.First = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
-			}
-			m.KeyGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

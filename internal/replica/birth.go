@@ -139,7 +139,7 @@ func (m *member) hasten() {
 	}
 	status := m.raft.BasicStatus()
 	m.age++
-	if m.newborn = status.Lead == 0 && m.age < electionTicks; m.newborn && status.RaftState != raft.StateCandidate &&
+	if m.newborn = status.Lead == 0 && m.age < electionTicks; m.newborn && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
 		m.age > 2*slices.Index(m.members.Voters, m.id) {
 		_ = m.raft.Campaign() // only a pre-vote
 	}

@@ -81,7 +81,7 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 		return err
 	}
 	r.setProblem("")
-	if m.preferred() == r.id {
+	if m.preferred() == r.id && m.votes(r.id) {
 		_ = m.raft.Campaign() // only a pre-vote, which can't disturb a leader
 	}
 	return m.leave(ctx, m.run(ctx))

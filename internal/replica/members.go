@@ -145,7 +145,8 @@ func (m *member) proposeChange(kind raftpb.ConfChangeType, replica, version uint
 	}
 	if kind == raftpb.ConfChangeAddNode {
 		next.Voters = append(next.Voters, replica)
-	} else if kind == raftpb.ConfChangeAddLearnerNode {
+	}
+	if kind == raftpb.ConfChangeAddLearnerNode {
 		next.Learners = append(next.Learners, replica)
 	}
 	encoded, err := next.MarshalVT()

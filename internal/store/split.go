@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -158,20 +157,12 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 		row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
 		return left > 0, err
 	case valueRow:
-		return !c.forHeir || c.inherit(row), nil
+		return !c.forHeir || c.inherits(row), nil
 	}
 	return true, nil
 }
 
-// inherit reports whether a child gets one of its parent's values, and dates it no later than the split.
-// A name that ends in a number is about that key generation.
-func (c *Cut) inherit(row *pb.Transfer_Row) bool {
-	name, in := string(row.Key[1:]), wal.NewCursor(row.Value)
-	if in.Number() > c.Index {
-		if generation, err := strconv.ParseUint(name[strings.LastIndex(name, "/")+1:], 10, 64); err == nil && generation > c.Bequest.GetKeyGeneration() {
-			return false
-		}
-		row.Value = ValueRow(c.Point, name, in.Rest()).Value
-	}
-	return !strings.HasPrefix(name, bequestPrefix)
+// inherits reports whether a child gets one of its parent's values. While it has an heir, a parent overwrites none that the heir needs.
+func (c *Cut) inherits(row *pb.Transfer_Row) bool {
+	return wal.NewCursor(row.Value).Number() <= c.Index && !strings.HasPrefix(string(row.Key[1:]), bequestPrefix)
 }
