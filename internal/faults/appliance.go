@@ -49,6 +49,7 @@ type memory struct {
 	known   ledgerlock.Version // the highest that it has seen of its object
 	pending *change
 	done    [4]check.Change // some that committed
+	commits int
 }
 
 // change is under way. Its ID is zero if that was lost or closed.
@@ -132,6 +133,8 @@ func (a *appliance) work() {
 	case a.pending != nil:
 	case a.fleet.Mixed:
 		a.call(a.anyCall)
+	case a.fleet.Replays && a.random.IntN(replayEvery) == 0:
+		a.call(a.replay)
 	default:
 		a.call(a.commitInSession)
 	}
@@ -199,6 +202,8 @@ func (a *appliance) conclude(v ledgerlock.Verdict, err error) {
 		a.known = max(a.known, v.Receipt.Version)
 		if a.fleet.Mixed {
 			a.done[a.random.IntN(len(a.done))] = a.pending.Change
+		} else if a.fleet.Replays {
+			a.remember(a.pending.Change)
 		}
 		a.pending = nil
 	case v.Outcome == ledgerlock.Closed:

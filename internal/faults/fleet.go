@@ -31,6 +31,8 @@ type FleetConfig struct {
 	Seed           uint64
 	// Mixed makes every kind of call. Otherwise each appliance commits 1 KiB at a time in one session.
 	Mixed bool
+	// Replays sends some old changes again, between those commits.
+	Replays bool
 	// Victims are the ones that a storm hits.
 	Victims bool
 	// Timeout limits one call, and Patience the start and the finish.

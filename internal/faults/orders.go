@@ -69,7 +69,7 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 func (f *fleet) obey(o order) {
 	switch o.Do {
 	case pace:
-		f.setRate(o.Rate * float64(f.Clients))
+		f.setRate(o.Rate * float64(f.Clients) * f.busyness())
 	case abuse:
 		f.abuse(o.Gap)
 	case spare:

@@ -130,7 +130,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 		c, err := startChild(command, FleetConfig{
 			Profile: r.cluster.Path("admin.toml"), Record: filepath.Join(r.Dir, fmt.Sprint("fleet-", first, recordSuffix)),
 			StateDir: r.StateDir, First: first, Clients: end - first, Seed: r.Seed,
-			Victims: first < r.victims, Mixed: s.mixed, Timeout: s.timeout, Patience: patience, Aliases: r.cluster.aliases(),
+			Victims: first < r.victims, Mixed: s.mixed, Replays: s.replays, Timeout: s.timeout, Patience: patience, Aliases: r.cluster.aliases(),
 		})
 		if r.must(err) {
 			r.fleets = append(r.fleets, c)

@@ -21,6 +21,7 @@ type Scenario struct {
 	timeout     time.Duration // of one call
 	victims     float64       // the share of the clients that a storm hits
 	mixed       bool          // every kind of call
+	replays     bool          // of old requests
 	proxied     bool          // the links between machines can fail
 }
 
@@ -80,6 +81,11 @@ var Scenarios = []Scenario{
 		Name: "partition-storm", About: "a fifth of the clients are cut off in doubt, and reconcile at once",
 		Size:   Size{Clients: fleetSize, Rate: peakRate, Duration: 2 * time.Minute},
 		script: partitionStorm, victims: 0.2, timeout: usualTimeout,
+	},
+	{
+		Name: "collection", About: "old requests are replayed while a retention drops history, and then four fifths of the clients reconcile at once",
+		Size:   Size{Clients: 15000, Rate: peakRate, Duration: time.Hour},
+		script: collection, victims: 0.8, timeout: usualTimeout, replays: true,
 	},
 	{
 		Name: "rotation-storm", About: "scheduled and emergency rotations at full load",
