@@ -319,9 +319,15 @@ func (v vectors) fact(p *pb.Proof) *fact {
 
 func (v vectors) goodVerdicts(proofs []*pb.Proof) (all []fields) {
 	other := contents{digest: Hash(counting(0xe0, 32))}
+	// A commit of longer contents, whose start has been moved into the salt. It must not match the rest.
+	longer := v.fact(proofs[0]).Statement
+	salt := v.keys.Secret.Salt(vectorObject, longer.ID)
+	longer.Digest = salt.Digest([]byte("# " + vectorContents))
+	shifted := v.fact(v.attest(longer)[0])
+	shifted.secret, shifted.proof.Salt = seal.ObjectSecret{}, append(salt[:], "# "...)
 	for _, verdict := range []Verdict{
 		v.fact(proofs[0]).verdict(), v.fact(proofs[1]).verdict(), v.fact(proofs[2]).verdict(), v.fact(proofs[3]).verdict(),
-		v.fact(proofs[0]).verdictOn(other), v.fact(proofs[4]).verdictOn(other),
+		v.fact(proofs[0]).verdictOn(other), v.fact(proofs[4]).verdictOn(other), shifted.verdict(),
 	} {
 		text := must.Get(json.Marshal(verdict))
 		verified := must.Get(Verify(text, []byte(v.certificates.CA)))
