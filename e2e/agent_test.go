@@ -191,7 +191,7 @@ func TestAgentWritesNoOlderVersionThoughTheWholeClusterIsRolledBack(t *testing.T
 			check(t, os.Remove(filepath.Join(a.state, entry.Name())))
 		}
 	}
-	a.agent("").willSay("rolled back").terminate()
+	a.agent("").willSay("has lost version 2").terminate()
 	if a.ran("2=two"); textOf(a.file) != "two" {
 		t.Errorf("the file holds %q", textOf(a.file))
 	}

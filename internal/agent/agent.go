@@ -7,7 +7,7 @@
 //  3. The hook runs (hook.go).
 //  4. The record says done.
 //
-// So the file is never newer than the record, and no version below the record's is ever written. The hook's
+// So the file is never newer than the record, and no version older than the record's is ever written. The hook's
 // last run is always after the file's last change, and is repeated only if step 4 was not reached.
 package agent
 
@@ -52,6 +52,7 @@ type Version struct {
 	ledgerlock.Head
 	Previous ledgerlock.Hash `json:"previous"`
 	ID       ledgerlock.ID   `json:"id"`
+	Epoch    uint32          `json:"epoch"` // of the shard, when the version was committed
 }
 
 const (
@@ -87,7 +88,7 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	var following sync.WaitGroup
 	defer following.Wait()
-	f := &follower{Config: c, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
+	f := &follower{Config: a.Config, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
 	following.Go(func() { f.run(ctx) })
 
 	for pause := lookEvery; ctx.Err() == nil; {
@@ -137,10 +138,12 @@ func (a *agent) resume() error {
 
 func (a *agent) adopt(value ledgerlock.Value) {
 	a.contents, a.placed = value.Contents, false
-	a.record = record{
-		Version: Version{a.Object, a.File, value.Head(), value.Verdict.Receipt.Previous, value.Verdict.ID},
-		Cluster: a.Cluster, Contents: sha256.Sum256(value.Contents),
-	}
+	a.record = record{Version: a.versionOf(value), Cluster: a.Cluster, Contents: sha256.Sum256(value.Contents)}
+}
+
+func (c *Config) versionOf(value ledgerlock.Value) Version {
+	r := value.Verdict.Receipt
+	return Version{c.Object, c.File, r.Head(), r.Previous, value.Verdict.ID, r.Epoch}
 }
 
 // converge takes whichever of the four steps are still to be taken.

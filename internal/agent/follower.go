@@ -31,7 +31,9 @@ func (f *follower) run(ctx context.Context) {
 		if f.trouble == nil {
 			pause = time.Second
 		}
-		f.report(err)
+		if !errors.Is(err, ledgerlock.ErrLost) { // the next round deals with that
+			f.report(err)
+		}
 		limit := f.Heartbeat // a refusal is not about to end
 		if errors.Is(err, context.DeadlineExceeded) {
 			limit /= 4
@@ -56,16 +58,13 @@ func (f *follower) report(cause error) {
 }
 
 func (f *follower) follow(ctx context.Context) error {
-	limited, cancel := context.WithTimeout(ctx, contactTimeout)
-	head, err := f.Client.Head(limited, f.Object)
-	cancel()
+	head, err := f.head(ctx)
 	after := f.had.Head
 	switch {
 	case err != nil:
 		return err
 	case head.Version < after.Version || head.Version == after.Version && head != after:
-		return fmt.Errorf("%w: its head is version %d (%.12s), and %s has had version %d (%.12s)",
-			ledgerlock.ErrRolledBack, head.Version, head.Hash, f.File, after.Version, after.Hash)
+		return f.outlastLoss(ctx)
 	case head.Version == 0:
 		f.Note("%q has no version yet: %s stays as it is until then", f.Object, f.File)
 	case head != after && after.Version > 0:
@@ -77,13 +76,45 @@ func (f *follower) follow(ctx context.Context) error {
 	if head == after { // otherwise the next value shows that all is well
 		f.report(nil)
 	}
+	if err = f.watch(ctx, after, 0); errors.Is(err, ledgerlock.ErrNotFound) {
+		return f.outlastLoss(ctx)
+	}
+	return err
+}
+
+// head acknowledges any loss. What the file may be given after one is up to the agent's record.
+func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	head, err := f.Client.Head(ctx, f.Object)
+	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
+		f.Note("an admin has accepted the loss of what followed version %d of %q", loss.Kept.Version, f.Object)
+		if err = f.Client.AcknowledgeLoss(ctx, loss); err == nil {
+			return f.Client.Head(ctx, f.Object)
+		}
+	}
+	return head, err
+}
+
+// outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.
+func (f *follower) outlastLoss(ctx context.Context) error {
+	f.report(fmt.Errorf("the cluster has lost version %d of %q: %s stays as it is until an admin has accepted that, and a new version is committed",
+		f.had.Version, f.Object, f.File))
+	return f.watch(ctx, ledgerlock.Head{}, f.had.Epoch+1)
+}
+
+// watch passes on each newest version that was committed in an epoch or later.
+func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
 	for value, err := range f.Client.Watch(ctx, f.Object, after, options...) {
 		if err != nil {
 			return err
 		}
+		if value.Verdict.Receipt.Epoch < epoch {
+			continue
+		}
 		f.report(nil)
-		f.had.Head, f.lacksContents = value.Head(), false
+		f.had, f.lacksContents = f.versionOf(value), false
 		select {
 		case <-f.newest:
 		default:
