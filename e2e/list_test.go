@@ -27,12 +27,12 @@ func fill(t *testing.T, client *ledgerlock.Client, names []string) {
 	writers.Wait()
 }
 
-func TestListingIsCompleteAndInOrderThoughNodesDieBetweenItsPages(t *testing.T) {
+func TestListingIsCompleteAndInOrderThoughShardsSplitAndANodeDiesBetweenItsPages(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Shards: 3})
+	c := start(t, local.Options{Shards: 2})
 	client := c.client()
 	var names, listed []string
-	for i := range 2400 { // with names so long, each shard has two pages
+	for i := range 2400 { // with names so long, each shard has three pages
 		names = append(names, fmt.Sprintf("site/%04d/%0490d", i, 0))
 	}
 	fill(t, client, append([]string{"site", "site.", "site0"}, names...))
@@ -41,6 +41,7 @@ func TestListingIsCompleteAndInOrderThoughNodesDieBetweenItsPages(t *testing.T) 
 	for entry, err := range client.List(patient(t), "site/") {
 		check(t, err)
 		if listed = append(listed, entry.Object); len(listed) == 1 {
+			c.resize(ok, "shard", "split", "--to", "5")
 			check(t, c.Kill("node-1"))
 		}
 		if len(listed)%500 == 0 && entry.Head != must(client.Head(patient(t), entry.Object)) {
