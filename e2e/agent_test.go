@@ -169,32 +169,57 @@ func TestAgentRepeatsAHookThatFailsOrHangsUntilItSucceeds(t *testing.T) {
 	a.ran("1=one 1=one 1=one 2=two")
 }
 
+// rollBack commits "kept" and then some more, shows the last to an agent, and restores every machine to before those.
+func (a *appliance) rollBack(lost ...string) (agent *command) {
+	c, saved := a.cluster, map[string]string{}
+	a.commit("kept")
+	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
+	c.each(c.Machines(), c.restart)
+	a.commit(lost...)
+	a.run(ok, "get", a.object)
+	agent = a.agent("")
+	a.ran(fmt.Sprint(len(lost)+1, "=", lost[len(lost)-1]))
+	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
+	a.operator = c.client()
+	return agent
+}
+
 func TestAgentWritesNoOlderVersionThoughTheWholeClusterIsRolledBack(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
 	a := c.appliance("config")
-	a.commit("one")
-	saved := map[string]string{}
-	c.each(c.Machines(), c.Kill)
-	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
+	a.rollBack("two").terminate()
+	proofs := must(filepath.Glob(filepath.Join(a.state, "agent", "*", "proofs"))) // which the library does not sync
+	check(t, os.RemoveAll(proofs[0]))
 	c.each(c.Machines(), c.restart)
-	a.commit("two")
-	agent := a.agent("")
-	a.ran("2=two")
-	agent.terminate()
-
-	c.each(c.Machines(), c.Kill)
-	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
-	c.each(c.Machines(), c.restart)
-	for _, entry := range must(os.ReadDir(a.state)) { // the library's own proofs, which it does not sync
-		if !entry.IsDir() {
-			check(t, os.Remove(filepath.Join(a.state, entry.Name())))
-		}
-	}
+	a.agent("").willSay("has lost version 2").terminate()
+	a.commit("forked two", "forked three")
 	a.agent("").willSay("has lost version 2").terminate()
 	if a.ran("2=two"); textOf(a.file) != "two" {
 		t.Errorf("the file holds %q", textOf(a.file))
 	}
+}
+
+func TestAgentGoesOnAfterAnAcceptedLossWithTheNextCommit(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	a, admin, backup := c.appliance("config"), c.admin(), t.TempDir()
+	agent := a.rollBack("two", "three")
+	c.each(c.Machines(), c.restart)
+	agent.willSay("rolled back")
+	admin.run(ok, "backup", "create", backup, "--salvage")
+	accept := []string{"accept-loss", "1", "--from", backup}
+	admin.run(ok, append(accept, "--confirm", admin.token(accept...))...)
+	agent.willSay("accepted the loss of what followed version 1").willSay("has lost version 3").terminate()
+
+	agent = a.agent("")
+	eventually(t, "the next agent knows it too", func() bool { return agent.said("has lost version 3") || textOf(a.file) != "three" })
+	agent.says("has lost version 3")
+	a.commit("anew")
+	a.ran("3=three 2=anew")
+	a.run(failed, "watch", "config").says("accepted the loss") // the agent has acknowledged it only for itself
 }
 
 func TestAgentRefusesWhatCanNeverWork(t *testing.T) {

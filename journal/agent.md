@@ -20,6 +20,12 @@ That is the same as having been switched off. Two ways to tell them apart were r
 
 So the message names both causes, and the agent acts alike on them.
 
+## After an accepted loss
+
+The file may hold a version that the cluster no longer has. Following the head would put older contents on the appliance, and waiting for an
+acknowledgement on each one would strand a fleet. So the agent waits for a version from a later epoch, which must have been committed since the loss.
+It first shared the application's state directory for its proofs. Its acknowledgement would then have hidden the loss from `reconcile`, so it now keeps its own.
+
 ## Memory
 
 The limit is 30 MB, and the agent is the same binary as the server. These are peak resident sizes after 200 versions of 1 MiB (`benchmarks/agent-memory.sh`).

@@ -59,7 +59,7 @@ func (c *conversation) runAgent(config agent.Config) error {
 			return fmt.Errorf("the state directory: %w", err)
 		}
 	}
-	config.Client, config.Cluster, config.Trouble = c.Client, profile.Credentials.CA.Cluster.String(), c.trouble
+	config.Profile, config.Trouble = profile, c.trouble
 	config.Note = func(format string, args ...any) { note(c.cmd, format, args...) }
 	config.Installed = func(v agent.Version) {
 		// A full log must not stop the configuration.

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -27,10 +28,10 @@ import (
 
 // Config says what an agent keeps.
 type Config struct {
-	Client                *ledgerlock.Client
-	Cluster, Object, File string
-	StateDir              string
-	Heartbeat             time.Duration
+	Profile      *ledgerlock.Profile
+	Object, File string
+	StateDir     string
+	Heartbeat    time.Duration
 
 	Hook        string // for the shell; empty for none
 	HookTimeout time.Duration
@@ -63,6 +64,7 @@ const (
 
 type agent struct {
 	Config
+	cluster string
 	target  target
 	records *records
 
@@ -73,7 +75,7 @@ type agent struct {
 
 // Run runs an agent until ctx ends, and lets a hook that is running finish. It fails only at the start.
 func Run(ctx context.Context, c Config) (err error) {
-	a := &agent{Config: c}
+	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
 	if a.target, err = findTarget(c.File); err != nil {
 		return err
 	}
@@ -86,9 +88,15 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 
+	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
+	client, err := ledgerlock.New(c.Profile, ledgerlock.WithStateDir(filepath.Join(a.records.path, "proofs")))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
 	var following sync.WaitGroup
 	defer following.Wait()
-	f := &follower{Config: a.Config, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
+	f := &follower{Config: a.Config, client: client, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
 	following.Go(func() { f.run(ctx) })
 
 	for pause := lookEvery; ctx.Err() == nil; {
@@ -123,7 +131,7 @@ func (a *agent) resume() error {
 		a.Note("%v; starting afresh", err)
 	case err != nil:
 		return err
-	case r.Cluster != a.Cluster || r.Object != a.Object: // the file is new to this object
+	case r.Cluster != a.cluster || r.Object != a.Object: // the file is new to this object
 	case sum == r.Contents:
 		a.record, a.contents, a.placed = r, found.Bytes(), r.Done
 	default:
@@ -138,7 +146,7 @@ func (a *agent) resume() error {
 
 func (a *agent) adopt(value ledgerlock.Value) {
 	a.contents, a.placed = value.Contents, false
-	a.record = record{Version: a.versionOf(value), Cluster: a.Cluster, Contents: sha256.Sum256(value.Contents)}
+	a.record = record{Version: a.versionOf(value), Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
 }
 
 func (c *Config) versionOf(value ledgerlock.Value) Version {

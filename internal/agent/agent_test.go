@@ -23,9 +23,8 @@ func TestMain(m *testing.M) {
 	if !isAgent {
 		os.Exit(m.Run())
 	}
-	client := must.Get(ledgerlock.New(must.Get(ledgerlock.LoadProfile(os.Args[1])), ledgerlock.WithStateDir("state")))
 	must.Do(Run(context.Background(), Config{
-		Client: client, Object: os.Args[2], File: "etc/config", StateDir: "state", Heartbeat: time.Minute,
+		Profile: must.Get(ledgerlock.LoadProfile(os.Args[1])), Object: os.Args[2], File: "etc/config", StateDir: "state", Heartbeat: time.Minute,
 		Hook: `echo "$LEDGERLOCK_VERSION=$(cat "$LEDGERLOCK_FILE")" >>hooks`, HookTimeout: time.Minute, HookOutput: os.Stderr,
 		Installed: func(Version) {}, Trouble: func(error) {},
 		Note: func(format string, args ...any) { fmt.Printf(format+"\n", args...) },

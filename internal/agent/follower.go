@@ -16,6 +16,7 @@ const contactTimeout = 5 * time.Second
 // follower watches the object, whatever the hook is doing, and never gives up.
 type follower struct {
 	Config
+	client        *ledgerlock.Client
 	newest        chan ledgerlock.Value // holds the newest that the agent has not taken
 	had           Version               // the last that it was given, or found in its record
 	lacksContents bool                  // of that version
@@ -86,11 +87,11 @@ func (f *follower) follow(ctx context.Context) error {
 func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	head, err := f.Client.Head(ctx, f.Object)
+	head, err := f.client.Head(ctx, f.Object)
 	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
 		f.Note("an admin has accepted the loss of what followed version %d of %q", loss.Kept.Version, f.Object)
-		if err = f.Client.AcknowledgeLoss(ctx, loss); err == nil {
-			return f.Client.Head(ctx, f.Object)
+		if err = f.client.AcknowledgeLoss(ctx, loss); err == nil {
+			return f.client.Head(ctx, f.Object)
 		}
 	}
 	return head, err
@@ -106,7 +107,7 @@ func (f *follower) outlastLoss(ctx context.Context) error {
 // watch passes on each newest version that was committed in an epoch or later.
 func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
-	for value, err := range f.Client.Watch(ctx, f.Object, after, options...) {
+	for value, err := range f.client.Watch(ctx, f.Object, after, options...) {
 		if err != nil {
 			return err
 		}
