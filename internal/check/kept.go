@@ -8,7 +8,7 @@ import (
 
 // RetainedFrom is the event for a history retention that is set at a moment of the recorders' clock, whose true date
 // is given. Percent is the speed of the fastest monotonic clock of any node. If the retention is changed, each
-// setting has its event, and what any of them allows is allowed.
+// setting has its event, from when the first was set, and what any of them allows is allowed.
 func RetainedFrom(at int64, date time.Time, retention time.Duration, percent uint64) Event {
 	return Event{Op: Retained, Start: at, End: at, Statement: Statement{Version: uint64(date.UnixMilli()), Index: uint64(retention), Key: percent}}
 }

@@ -53,9 +53,6 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 	b.Map, b.KeyGeneration = v.Map, v.KeyGeneration
 	for _, shard := range shards {
 		part, err := a.copyShard(ctx, dir, v, shard, scope.Salvage)
-		if err == nil {
-			_, err = a.lookAt(ctx, shard)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard.Id, err)
 		}
@@ -63,6 +60,9 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 		for _, m := range shard.Members {
 			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
 		}
+	}
+	if _, err := a.lookAt(ctx, shards...); err != nil {
+		return nil, err
 	}
 	w, err := backup.Create(dir, backup.Manifest)
 	if err != nil {
@@ -108,11 +108,13 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 	}
 }
 
-// lookAt makes sure that a shard still has its range. A replica need not have the rows of one that it has given up.
-func (a *Admin) lookAt(ctx context.Context, shard *pb.ShardInfo) (view, error) {
+// lookAt makes sure that shards still have their ranges. A replica need not have the rows of one that it has given up.
+func (a *Admin) lookAt(ctx context.Context, shards ...*pb.ShardInfo) (view, error) {
 	v, err := a.look(ctx)
-	if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last != shard.Last) {
-		err = errReshaped
+	for _, shard := range shards {
+		if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last != shard.Last) {
+			err = errReshaped
+		}
 	}
 	return v, err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
@@ -46,8 +47,9 @@ type Plan struct {
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	dir    host.Dir
-	change *pb.MapChange
+	dir     host.Dir
+	change  *pb.MapChange
+	copying map[uint32]string // what each new replica has last said of its progress
 }
 
 // Replica is what is known of one of the lost shard's.
@@ -93,15 +95,14 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Backup: b, Begun: lost == nil, dir: dir}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Backup: b, Begun: lost == nil, dir: dir, copying: map[uint32]string{}}
 	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, heir)); err != nil {
 		return nil, err
 	}
 	if p.Begun && (p.Part.Shard.Id != heir.Loss.Shard || p.Part.Log.LastIndex != heir.Loss.Index) {
 		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", heir.Id, shard, heir.Loss.Index)
 	}
-	a.Progress("verifying the backup")
-	if p.Census, err = Verify(dir, p.Part); err != nil || p.Begun {
+	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil || p.Begun {
 		return p, err
 	}
 	offers, halted := a.offers(ctx, v.Map, lost), false
@@ -218,6 +219,12 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 
 // seed sends the backup to a new replica, if none has it or is getting it.
 func (a *Admin) seed(ctx context.Context, v view, shard *pb.ShardInfo, p *Plan) (err error) {
+	for _, m := range shard.Members {
+		if problem := v.replica(m.Node, shard.Id).GetProblem(); strings.Contains(problem, "copying") && problem != p.copying[m.Node] {
+			p.copying[m.Node] = problem
+			a.Progress(fmt.Sprintf("shard %d on %s: %q", shard.Id, v.Map.Node(m.Node).GetName(), problem))
+		}
+	}
 	offers := a.offers(ctx, v.Map, shard)
 	if slices.ContainsFunc(offers, func(o offer) bool { return o.Unkept == nil && !shard.MemberOn(o.node.Id).Joining }) {
 		return nil

@@ -38,7 +38,9 @@ func Load(dir host.Dir) (*pb.Backup, error) {
 // Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
 // and all contents against their receipts. It needs no key and no cluster.
 // The census leaves out the entries after the source's last checkpoint, which only a replica can apply.
-func Verify(dir host.Dir, part *pb.Part) (census store.Census, err error) {
+func Verify(dir host.Dir, part *pb.Part) (store.Census, error) { return verify(dir, part, func() {}) }
+
+func verify(dir host.Dir, part *pb.Part, progress func()) (census store.Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	defer func() {
 		if err != nil {
@@ -52,7 +54,7 @@ func Verify(dir host.Dir, part *pb.Part) (census store.Census, err error) {
 			return census, err
 		}
 		defer r.Close()
-		readers[i] = rowReader{Reader: r, index: part.Log.GetStoreIndex()}
+		readers[i] = rowReader{Reader: r, progress: progress, index: part.Log.GetStoreIndex()}
 	}
 	if len(part.Cluster) != len(pki.ClusterID{}) {
 		return census, backup.ErrDamaged
@@ -77,8 +79,9 @@ func Verify(dir host.Dir, part *pb.Part) (census store.Census, err error) {
 
 type rowReader struct {
 	*backup.Reader
-	frame pb.Transfer
-	index uint64 // of the last entry so far
+	progress func()
+	frame    pb.Transfer
+	index    uint64 // of the last entry so far
 }
 
 func (r *rowReader) next() (*pb.Transfer_Row, error) {
@@ -86,6 +89,7 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 		if r.frame.End {
 			return nil, io.EOF
 		}
+		r.progress()
 		r.frame.Reset()
 		if err := r.Read(&r.frame); err != nil {
 			return nil, err

@@ -50,6 +50,13 @@ func TestBackupsSeedRepairs(t *testing.T) {
 	}, "rescue: backups", "fault: node seeded from a backup")
 }
 
+func TestRetentionsChangeInAStorm(t *testing.T) {
+	disasters(t, func(s *sim) { s.keepHistory = s.elections(2, 10) }, func(s *sim) {
+		s.startReshaper()
+		s.startRetainer()
+	}, "retentions changed", "calls: too old")
+}
+
 func TestALossIsAccepted(t *testing.T) {
 	disasters(t, func(s *sim) {
 		s.nodeCount, s.replicas, s.shards, s.objects, s.reshapes, s.losing = 5, 3, 4, 6, false, true

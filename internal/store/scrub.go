@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -64,6 +65,9 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 			}
 			return err
 		})
+		if errors.Is(err, syscall.EIO) { // here that is a bad sector
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		if err != nil && kind < versionRow {
 			next = []byte{kind + 1}
 		}

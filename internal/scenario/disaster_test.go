@@ -1,0 +1,261 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// desk is the admin's machine, with a disk for one backup.
+type desk struct {
+	*machine.Machine
+	cluster *cluster
+	disk    *machine.Disk
+}
+
+func (c *cluster) newDesk() *desk { return &desk{c.NewMachine("desk"), c, c.NewDisk("backup")} }
+
+func (d *desk) run(command func(context.Context, *machine.Process, *rescue.Admin) error) (err error) {
+	err = errors.New("the command never ended")
+	d.Do(adminID, 6*patience, func(p *machine.Process) {
+		ctx, cancel := p.WithTimeout(5 * patience)
+		defer cancel()
+		err = command(ctx, p, rescue.New(rescue.Config{
+			Runtime: p, Network: p, CA: d.cluster.issuer.CA, Addresses: []string{"a", "b", "c"}, Progress: func(string) {},
+			As: func(node string) (wire.Network, error) {
+				return d.Start(pki.Identity{Role: pki.Node, Name: node}, func(p *machine.Process) { p.NewSignal().Wait(ctx, time.Hour) }), nil
+			},
+		}))
+	})
+	return err
+}
+
+func (d *desk) backUp(salvage bool) (b *pb.Backup) {
+	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
+		b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: salvage})
+		return err
+	}))
+	return b
+}
+
+func (d *desk) acceptLoss() error {
+	return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
+		plan, err := admin.Assess(ctx, 1, p.Dir(d.disk))
+		if err == nil {
+			_, err = admin.Accept(ctx, plan)
+		}
+		return err
+	})
+}
+
+// seeded is a wiped disk with the backup of a shard, for the same or another.
+func (d *desk) seeded(shard, as uint32) data {
+	wiped := d.cluster.empty()
+	d.disk.CopyFileAs(backup.PartName(shard), wiped.disk, backup.SeedName(as))
+	return wiped
+}
+
+// controlOnA lets the control group do without b and c.
+func controlOnA(m *pb.ClusterMap) { m.Shards[0].Members = m.Shards[0].Members[:1] }
+
+func (k *client) head() (ledgerlock.Head, error) {
+	return begin(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }).wait()
+}
+
+func TestABackupOnEveryDiskRollsNothingBack(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 30)
+	d := c.newDesk()
+	d.backUp(false)
+	c.fill(31, 31)
+	c.RunFor(time.Second)
+	good := c.c.save()
+	each(c.nodes, func(s *server) { s.restore(d.seeded(1, 1)) })
+	c.refuses()
+	must.Equal(t, c.a.replica().Joined, false)
+	c.c.restore(good)
+	c.leadsWith(c.a, 31)
+}
+
+func TestASeedOfAnotherShardIsNotTaken(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: proof.Locate(object) + 1, Last: m.Shards[1].Last, Members: m.Shards[1].Members})
+		m.Shards[1].Last = proof.Locate(object)
+	})
+	c.fill(1, 30)
+	d := c.newDesk()
+	d.backUp(false)
+	each(c.nodes, func(s *server) { s.restore(d.seeded(1, 2)) })
+	c.RunFor(patience)
+	must.Equal(t, c.a.replica().Shard == 2 && !c.a.replica().Joined, true)
+}
+
+// The admin can't reach b and c, and takes the shard for lost. But they still have their anchors, and a client.
+func TestTheOldEpochStopsBeforeTheNewOneServes(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.fill(1, 3)
+	d, beyond := c.newDesk(), c.newClient()
+	d.backUp(false)
+	c.Part(c.a.Machine, c.b.Machine, c.c.Machine, beyond.Machine)
+	c.Part(d.Machine, c.b.Machine, c.c.Machine)
+	c.awaitLeader(c.b, c.c)
+	ahead := proof.NewID(machine.Epoch.Add(c.Now() + 9*time.Minute))
+	c.ends(beyond.put("v4", ledgerlock.WithID(ahead)), "v4")
+
+	must.Do(d.acceptLoss())
+	c.ends(beyond.put("v5"), "unknown")
+	each([]*server{c.b, c.c}, (*server).restart)
+	c.ends(beyond.put("v5"), "unknown")
+
+	near := c.newClient()
+	c.Part(near.Machine, c.b.Machine, c.c.Machine)
+	must.Equal(t, errors.Is(c.ends(near.put("v4", ledgerlock.WithID(ahead)), "unknown").Cause, ledgerlock.ErrTooOld), true)
+	c.ends(near.put("v4"), "v4")
+}
+
+// A deposed leader's last entry commits an ID that the rest of its group has closed since.
+func TestASalvageLeavesOutWhatIsNotKnownToBeCommitted(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	near, d, id := c.connected(), c.newDesk(), c.newID()
+	session := near.open()
+	c.Part(c.a.Machine, c.b.Machine, c.c.Machine)
+	for _, m := range []*machine.Machine{near.Machine, d.Machine} {
+		c.Part(m, c.b.Machine, c.c.Machine)
+	}
+	c.send(applianceID, c.a, &pb.Request{Object: object, Call: &pb.Request_Commit{Commit: sealedBy(near, session, id)}})
+	c.awaitLeader(c.b, c.c)
+	must.Equal(t, c.a.replica().Last > c.a.replica().Applied, true)
+	must.Equal(t, c.send(applianceID, c.b, resolveRequest(id)).statement().Kind, proof.Closure)
+
+	d.backUp(true)
+	must.Do(d.acceptLoss())
+	must.Equal(t, errors.Is(c.ends(near.resolve(id), "unknown").Cause, ledgerlock.ErrTooOld), true)
+}
+
+func sealedBy(k *client, session *ledgerlock.Session, id ledgerlock.ID) *pb.Transaction {
+	request := get(k, func(ctx context.Context) (*ledgerlock.Request, error) {
+		return session.Prepare(ctx, session.Head(), []byte("v2"), ledgerlock.WithID(id))
+	})
+	saved, t := must.Get(request.MarshalBinary()), new(pb.Transaction)
+	must.Do(t.UnmarshalVT(saved[1+len(pki.ClusterID{})+2+len(object) : len(saved)-4]))
+	return t
+}
+
+// lose has the shard go on from version 1, and returns a client with proof of version 2.
+func (c *cluster) lose() (*client, *ledgerlock.Session) {
+	k, d := c.connected(), c.newDesk()
+	session := k.open()
+	d.backUp(false)
+	c.ends(k.commit(session, "lost"), "v2")
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Do(d.acceptLoss())
+	return k, session
+}
+
+func TestALossStopsAClientUntilItIsAcknowledged(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	k, session := c.lose()
+	c.fill(2, 3)
+	for range 2 {
+		v, err := k.put("blind").wait()
+		must.Equal(t, v.Outcome == ledgerlock.Unknown && errors.Is(errors.Join(err, v.Cause), ledgerlock.ErrLost), true)
+	}
+	_, err := k.head()
+	loss, _ := errors.AsType[*ledgerlock.LossError](err)
+	must.Equal(t, [...]ledgerlock.Version{loss.Kept.Version, loss.Lost.Version}, [...]ledgerlock.Version{1, 2})
+	get(k, func(ctx context.Context) (any, error) { return nil, k.AcknowledgeLoss(ctx, loss) })
+	c.ends(k.commit(session, "v3"), "closed fenced")
+	get(k, func(context.Context) (any, error) { return nil, k.Close() })
+
+	restarted := c.newClientOn(applianceID, k.disk)
+	opened := restarted.open()
+	must.Equal(t, get(restarted, func(ctx context.Context) (missed string, _ error) {
+		for v, err := range opened.Missed(ctx) {
+			if err != nil {
+				return "", err
+			}
+			missed += fmt.Sprint("v", v.Receipt.Version)
+		}
+		return missed, nil
+	}), "v2v3")
+	c.holds(3)
+}
+
+// The simulator found this: only the map says where the new epoch starts.
+func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	k, d := c.connected(), c.newDesk()
+	d.backUp(false)
+	restoreAll := saveAll(c.servers())
+	c.ends(k.put("lost"), "v2")
+	restoreAll()
+	_, err := k.head()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
+	must.Do(d.acceptLoss())
+	c.fill(2, 2)
+
+	c.a.kill()
+	for _, s := range []*server{c.b, c.c} {
+		s.kill()
+		s.disk.Delete("0-map")
+		s.start()
+	}
+	c.refuses()
+	c.a.start()
+	c.fill(3, 3)
+	c.a.kill()
+	c.awaitLeader(c.b, c.c)
+	c.holds(3)
+}
+
+func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
+	for step := range 10 {
+		c := newCluster(t)
+		k, d := c.connected(), c.newDesk()
+		c.fill(2, 20)
+		b := d.backUp(false)
+		lost := c.ends(k.put("lost"), "v21")
+		each(c.servers(), (*server).kill)
+
+		machines := c.layout.CloneVT()
+		machines.Settings.Replicas = 3
+		anchors := []string{"anchor-4", "anchor-5", "anchor-6"}
+		for i, name := range anchors {
+			machines.Anchors[i], machines.Nodes[i].Name, machines.Nodes[i].Anchors = &pb.AnchorInfo{Name: name, Address: name}, fmt.Sprint("new-", i), anchors
+		}
+		c.layout = must.Get(rescue.Restored(b, machines, machine.Epoch.Add(c.Now())))
+		for i, info := range c.layout.Nodes {
+			c.anchors[i] = c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
+			c.anchors[i].register(c.layout)
+			c.nodes[i] = c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info))
+			c.nodes[i].Machine.Name, c.nodes[i].data = info.Address, d.seeded(1, 2)
+		}
+		each(c.servers(), (*server).start)
+		c.RunFor(time.Duration(step*step*step) * time.Millisecond)
+		if step%2 == 0 {
+			each(c.servers(), (*server).losePower)
+		} else {
+			c.nodes[step%3].restore(c.empty())
+		}
+
+		c.holds(20)
+		_, err := k.head()
+		must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
+		other := c.newClient()
+		must.Equal(t, errors.Is(c.ends(other.put("lost", ledgerlock.WithID(lost.ID)), "unknown").Cause, ledgerlock.ErrTooOld), true)
+		next := c.ends(other.put("v21"), "v21").Receipt
+		must.Equal(t, next.Epoch > 0 && next.KeyGeneration > lost.Receipt.KeyGeneration+1, true)
+	}
+}
