@@ -10,7 +10,9 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -36,7 +38,10 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Ba
 		for _, name := range names {
 			_ = dir.Remove(name) // without a manifest, what is left is no backup
 		}
-		if !errors.Is(err, errReshaped) {
+		if errors.Is(err, errReshaped) {
+			err = a.pause(ctx, "the end of a split")
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -88,13 +93,27 @@ func (v view) doubt(shard uint32) string {
 	return ""
 }
 
+// owners returns the shards, each with the range that it owns. A child may own its own before the map says so.
+func (v view) owners() (shards []*pb.ShardInfo) {
+	for _, s := range v.Map.Shards[1:] {
+		if !s.Unborn {
+			shards = append(shards, s.CloneVT())
+		} else if slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return v.replica(m.Node, s.Id).GetJoined() }) {
+			parent := shards[len(shards)-1]
+			parent.Origin, parent.Last = parent.AsMade(), s.First-1
+			shards = append(shards, s.CloneVT())
+		}
+	}
+	return shards
+}
+
 func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, error) {
 	for {
 		v, err := a.look(ctx)
 		if err != nil {
 			return v, nil, err
 		}
-		shards := slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Unborn || scope.Shard != 0 && s.Id != scope.Shard })
+		shards := slices.DeleteFunc(v.owners(), func(s *pb.ShardInfo) bool { return scope.Shard != 0 && s.Id != scope.Shard })
 		if len(shards) == 0 {
 			return v, nil, fmt.Errorf("there is no shard %d", scope.Shard)
 		}
@@ -112,7 +131,7 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 func (a *Admin) lookAt(ctx context.Context, shards ...*pb.ShardInfo) (view, error) {
 	v, err := a.look(ctx)
 	for _, shard := range shards {
-		if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last != shard.Last) {
+		if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last < shard.Last) {
 			err = errReshaped
 		}
 	}
@@ -205,7 +224,7 @@ func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, p
 	}
 	// The term of the last entry is in the manifest only, since it is not known yet.
 	part.Log = &pb.Offer{Commit: log.Commit, LastIndex: log.Commit, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}
-	term, size := log.StoreTerm, 0
+	term, size, values := log.StoreTerm, 0, map[string][]byte{}
 	saved, err := backup.SavePart(dir, backup.PartName(part.Shard.Id), part, func(frame *pb.Transfer) error {
 		if err := p.receive(frame); err != nil {
 			return failed(err)
@@ -217,12 +236,19 @@ func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, p
 		for _, e := range frame.Entries {
 			term = e.Term
 		}
+		for _, row := range frame.Rows {
+			store.NoteValue(values, row)
+		}
 		size += p.Received()
 		a.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, node.Name))
 		return nil
 	})
-	if err == nil {
-		saved.Log.LastTerm = term
+	if err != nil {
+		return nil, err
 	}
-	return saved, err
+	if s := ledger.StateIn(values); s != nil && s.Last < part.Shard.Last && s.Heir == 0 {
+		return nil, errReshaped
+	}
+	saved.Log.LastTerm = term
+	return saved, nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -66,9 +65,6 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census store.Census, 
 	})
 	if err != nil {
 		return census, err
-	}
-	if s := ledger.StateIn(census.Values); s != nil && s.Last < part.Shard.GetLast() && s.Heir == 0 {
-		return census, errors.New("it lacks a part of the range, which had been split off")
 	}
 	digest, err := readers[0].Digest()
 	if err == nil && (!bytes.Equal(digest, part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {

@@ -50,15 +50,22 @@ func Check(rows, again Rows, matches func(receipt *proof.Statement, request []by
 			r, err = parseRetention(row.Value)
 			horizon = firstOf(r.Horizon)
 		case row.Key[0] == valueRow:
-			in := wal.NewCursor(row.Value)
-			in.Number()
-			c.Values[string(row.Key[1:])] = bytes.Clone(in.Rest())
+			NoteValue(c.Values, row)
 		}
 		if err != nil {
 			return c.Census, err
 		}
 	}
 	return c.Census, c.err
+}
+
+// NoteValue adds a row to the state machine's values, if it is one.
+func NoteValue(values map[string][]byte, row *pb.Transfer_Row) {
+	if len(row.Key) > 0 && row.Key[0] == valueRow {
+		in := wal.NewCursor(row.Value)
+		in.Number()
+		values[string(row.Key[1:])] = bytes.Clone(in.Rest())
+	}
 }
 
 type checker struct {

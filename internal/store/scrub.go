@@ -50,7 +50,10 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 		} else {
 			from, _ = get(p, []byte{scrubRow}) // if that is damaged, the scan will say so
 		}
-		kind := append(slices.Clip(from), appliedRow)[0]
+		if len(from) == 0 {
+			from = []byte{appliedRow}
+		}
+		kind := from[0]
 		err = scan(p, from, nil, func(key, row []byte) error {
 			if step.Bytes >= size {
 				next = bytes.Clone(key)
