@@ -93,6 +93,7 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("cannot read the log: %w", err)
 	}
 	defer disk.Close()
+	c.LogDir = beside{c.LogDir}
 	stores := store.Config{
 		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
 		Elapsed: c.Runtime.Elapsed,
@@ -168,6 +169,12 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	n.onMap(n.sayFarewell)
 	return n, nil
 }
+
+// beside is the log's directory, for files that can be fetched again. Only the log syncs it: a failed sync may lose
+// every new name in it, and reports that once. If another task got that error, the log would go on in a lost segment.
+type beside struct{ host.Dir }
+
+func (beside) SyncDir() error { return nil }
 
 // start runs a task whose failure stops the node.
 func (n *node) start(task func() error) {
