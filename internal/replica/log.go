@@ -22,11 +22,12 @@ import (
 // A write is durable only after the fsync, and then a majority of anchors has stored its promise.
 // The order matters: an anchor that is ahead of an honest disk can't be told from a rollback.
 // One fsync and one record cover every replica that is waiting, and a record is anchored while
-// the next fsync runs.
+// the next fsync runs, or gathers.
 type Log struct {
-	rt    host.Runtime
-	wal   *wal.Log
-	queue *host.Mailbox[*write]
+	rt       host.Runtime
+	wal      *wal.Log
+	queue    *host.Mailbox[*write]
+	caughtUp host.Signal // a record has been anchored
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
 	// mapVersion is that of the newest record that a majority of anchors holds.
@@ -50,7 +51,7 @@ type write struct {
 
 // NewLog wraps a write-ahead log.
 func NewLog(rt host.Runtime, w *wal.Log) *Log {
-	return &Log{rt: rt, wal: w, queue: host.NewMailbox[*write](rt)}
+	return &Log{rt: rt, caughtUp: rt.NewSignal(), wal: w, queue: host.NewMailbox[*write](rt)}
 }
 
 // submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
@@ -96,10 +97,37 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		}
 		l.release()
 		l.mu.Unlock()
+		took := l.rt.Elapsed() - started
+		if l.Syncs.Observe(took); heavy(records) {
+			l.gather(ctx, counter, took)
+		}
 		clear(records)
-		l.Syncs.Observe(l.rt.Elapsed() - started)
 	}
 	return nil
+}
+
+func heavy(records []*wal.Record) bool {
+	size := 0
+	for _, r := range records {
+		for _, e := range r.Entries {
+			size += len(e.Data)
+		}
+	}
+	return size >= 128<<10
+}
+
+// gather lets writes collect until a record is anchored, for at most so long. Under a heavy load, each fsync
+// that this saves is worth more than the wait: it costs one on every anchor too.
+func (l *Log) gather(ctx context.Context, counter uint64, patience time.Duration) {
+	const longest = 5 * time.Millisecond
+	for end := l.rt.Elapsed() + min(patience, longest); ; {
+		l.mu.Lock()
+		anchored := l.anchored >= counter
+		l.mu.Unlock()
+		if anchored || !l.caughtUp.Wait(ctx, max(end-l.rt.Elapsed(), 0)) {
+			return
+		}
+	}
 }
 
 // Anchored notes that a majority of anchors holds the record with this counter.
@@ -107,6 +135,7 @@ func (l *Log) Anchored(counter uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.anchored = counter
+	l.caughtUp.Notify()
 	l.release()
 }
 
