@@ -1,0 +1,37 @@
+# Changing a group's members
+
+**A node's replicas are those of the newest map that it has anchored. A group's own leader walks Raft's configuration to what the map asks.**
+
+## The problem
+
+A restored disk must never bring back a deleted replica: it could form a majority with one that never heard of its removal.
+So creation and deletion must be anchored, and nothing that a node may learn again after a restore can be allowed to undo them.
+
+## Options
+
+None of these was measured against another. They differ in what must be proven, not in speed.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does the record remember a deletion? | A tombstone for each replica, which grows for ever and is sent with every write; or one number, the map's version | The version. Maps form one history in which a replica never returns, so ignoring older maps is enough. |
+| Who drives a move? | The control group's leader sends each step; or the group's leader compares its log with the map | The group's leader. It alone knows whether a learner keeps up, and a new leader needs no memory of the last. |
+| Where are the members? | In the promise; or in the store, as applied state | The store, so that a repair takes them in one cut with the log and its commit index. The promise keeps only the founders, for a replay from the first entry. |
+| Joint consensus? | One joint change; or add, promote, drop | Single steps. For a moment a group has four voters, which survives one failure as three do. |
+| How does a follower find a leader that it has not heard of? | Look it up in a map that may be old; or put the node in the replica's ID | In the ID, under the version of the map that added it. That also makes reuse impossible. |
+| How does the map spread? | Every node polls the control group; all pairs compare; the leader pushes, and each node compares with one other now and then | The last. Its cost grows with the nodes, not with their square, and a wiped node finds its peers with no control group. |
+
+## Two traps that the design avoids
+
+- **A leader with an old map** could add a learner that was given up and deleted. So each change in the log names the version that it follows, and a leader with an older one does nothing.
+  The last step of a move changes nobody. It records the version, and tells the followers that the removal is committed before any file goes.
+- **An anchor at a new address** is not just a wiped one. The old process may live on, never suspect. A node with a restored disk knows only that address,
+  and would take its old record together with a lagging second anchor's. So claims carry the moves, and the other anchors answer with them.
+
+## What failed
+
+| Guess | What showed it | Now |
+|---|---|---|
+| The map can be saved beside the log like any file | One seed in 3,000 with many changes. The sync of the directory after the map failed, and lost the name of a new segment. The log's own sync then succeeded, and the node anchored a promise that its disk lacked. | Only the log syncs that directory |
+| `init` places replicas as the planner would | A test of 960 layouts. In about a third of them the planner began to move replicas at once. | `init` makes those moves on paper |
+| A removed node can go on telling clients to try elsewhere | With a profile that named only that node, the slowest call took 3.4 s when it closed each connection, and 17 s when it answered "unavailable". It kept winning the clients' dials. | It stops listening |
+| Clients learn enough addresses when they connect | With the node no longer listening, those that had connected before it had any successors never found one | A leaving node tells its clients of others. The slowest call then took 19 ms. |
