@@ -36,8 +36,41 @@ calls that in a real fleet would each have a machine.
 What is left is a spike after each rotation, when every object's first commit fetches keys. Announcing two generations ahead would remove it,
 but a leaked key would then be good for three periods, and a real fleet, idle between rotations, would gain nothing. We left it.
 
-## Where the rest goes
+## The first profile
 
 One node at 150,000/s, by `perf`: reading requests 14%, checking seals 11%, applying 13%, sending 10%, receiving entries 4%, the log 7%, Pebble 10%,
 proposing 3%, signing 3%, and 17% in the scheduler, waking and parking threads. No item is large. The cost falls as batches grow:
 about 350 µs a commit at 20,000/s, 58 at 160,000, and 41 to 48 at saturation.
+
+## A second pass: waiting for memory
+
+A flat profile looked like the end. Then we timed a cache line's trip between two cores of this VM: 170 ns, for every pair. So what a step costs is mostly
+the lines that it is the first to touch, and 100-byte contents saturated only a quarter higher than 1 KiB. The figures are µs a commit over all three nodes,
+from profiles on 8 cores of a busy machine.
+
+| Change | Before | After |
+|---|--:|--:|
+| A commit is decoded into one allocation, and admitted into another | Admitting 6.5, decoding 1.1 | With the next row: 4.1, 0.4 |
+| The salt is HKDF-Extract with the secret as input, not an HMAC keyed by the secret, so its HMAC is set up once | 0.8 to 1.5 | 0.3 |
+| An entry lists its requests' sizes first, and a replica touches all headers and objects before it decides, so those waits overlap | Finding the object 1.7 | 0.3, and 0.9 for the touching |
+| The leader's checksum of each request travels in the entry, so a checkpoint doesn't read the contents again | 0.5 | 0 |
+| A large checkpoint's records go to Pebble as a finished file | A fifth of a node's CPU in the store | A seventh |
+| IDs are filed in bulk | 0.8 to 1.0 | Not profiled again |
+
+| Change | Effect |
+|---|---|
+| An entry of 192 KiB is proposed at once, however many wait | Saturated on 12 cores: 173,000 and 191,000/s before, 188,000 and 200,000 after |
+| Memory keeps the last 96 MiB of the log, not that much before each checkpoint | A node's live heap: 380 to 240 MB |
+| Nodes that share a host divide its cores | With 5 threads in place of 12: 7 to 9% less CPU a commit, in four pairs of runs |
+| After a heavy write, the log waits for its anchors before the next | Saturated: 5% less CPU a commit, and higher in six pairs of six. For light writes too, it added 0.5 ms at 20,000/s, so those don't wait. |
+
+What didn't help:
+
+| Guess | Result |
+|---|---|
+| Profile-guided optimization | Within the noise, and a slower build |
+| Proposing on a grid of 1, 2 or 3 ms, or one fsync a millisecond, to cut the 290 µs a commit at 20,000/s | At best 223 µs, for a p50 of 4.4 ms in place of 2.8 |
+| CUBIC in place of BBR on loopback | No difference |
+
+**What is left.** At saturation a commit spends 15 ms in its node, and 8.6 of those waiting for the log and the anchors. All six servers share one disk here,
+which takes 1.7 to 1.9 GB/s from three synced writers, and a commit puts about 5 KB on it. With the data on tmpfs, p50 at 170,000/s was 6 to 7 ms in place of 14 and more.
