@@ -48,7 +48,8 @@ func TestAHistoryRetentionIsSetOnARunningCluster(t *testing.T) {
 	admin.put("config", "two")
 	last := admin.put("config", "three")
 	admin.run(ok, "retention").says("kept for ever")
-	admin.run(failed, "retention", "--history", "-1h").says("at least")
+	admin.run(usage, "retention", "--history", "-1h")
+	admin.run(ok, "retention", "--contents", "90d").says("contents for 2160h")
 	admin.run(ok, "retention", "--history", "2s").says("kept for 2s")
 
 	eventually(t, "the first version is dropped", func() bool { return admin.spawn("get", "config", "--version", "1").code() == failed })

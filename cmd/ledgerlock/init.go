@@ -13,7 +13,8 @@ import (
 type layoutFlags struct {
 	dir, topology                              string
 	nodes, anchors, shards, replicas, basePort int
-	rotateEvery, keepContents, keepHistory     time.Duration
+	rotateEvery                                time.Duration
+	keepContents, keepHistory                  period
 }
 
 // maxLoopback bounds the nodes, and the anchors, of a cluster on one machine.
@@ -23,8 +24,8 @@ func addLayoutFlags(cmd *cobra.Command) *layoutFlags {
 	f, flags := addMachineFlags(cmd), cmd.Flags()
 	flags.IntVar(&f.shards, "shards", 0, "shards (default: one for each node)")
 	flags.DurationVar(&f.rotateEvery, "rotate-every", 10*time.Minute, "time between key rotations")
-	flags.DurationVar(&f.keepContents, "contents-retention", 0, "how long replaced contents stay (default: for ever)")
-	flags.DurationVar(&f.keepHistory, "history-retention", 0, "how long verdicts and replaced versions stay (default: for ever)")
+	flags.Var(&f.keepContents, "contents-retention", "how long replaced contents stay (default: for ever)")
+	flags.Var(&f.keepHistory, "history-retention", "how long verdicts and replaced versions stay (default: for ever)")
 	return f
 }
 
@@ -91,10 +92,10 @@ func (f *layoutFlags) machines(cmd *cobra.Command) (t *deploy.Topology, err erro
 		t.RotateEvery.Duration = f.rotateEvery
 	}
 	if given("contents-retention") {
-		t.ContentsRetention.Duration = f.keepContents
+		t.ContentsRetention.Duration = f.keepContents.Duration()
 	}
 	if given("history-retention") {
-		t.HistoryRetention.Duration = f.keepHistory
+		t.HistoryRetention.Duration = f.keepHistory.Duration()
 	}
 	return t, nil
 }

@@ -97,6 +97,9 @@ func describePlan(p *rescue.Plan) string {
 	} else {
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
+	if p.Child != 0 {
+		fmt.Fprintf(&b, "MISSING TOO: all that shard %d has decided, which is being split from it, and does not serve.\n", p.Child)
+	}
 	if best.Committed > kept {
 		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
 	}

@@ -21,8 +21,9 @@ So make that longer than any snapshot that a client may be restored from is old.
 		Args: arguments(),
 	}
 	f := addClientFlags(cmd)
-	contents := cmd.Flags().Duration("contents", 0, "keep the contents of a replaced version for this long")
-	history := cmd.Flags().Duration("history", 0, "keep verdicts, and replaced versions, for this long")
+	var contents, history period
+	cmd.Flags().Var(&contents, "contents", "keep the contents of a replaced version for this long, such as 12h or 30d")
+	cmd.Flags().Var(&history, "history", "keep verdicts, and replaced versions, for this long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		given := cmd.Flags().Changed
 		return f.converse(cmd, func(c *conversation) (err error) {
@@ -32,10 +33,10 @@ So make that longer than any snapshot that a client may be restored from is old.
 			} else {
 				s, err = c.SetRetention(c.ctx, func(r *ledgerlock.Retention) {
 					if given("contents") {
-						r.Contents = *contents
+						r.Contents = contents.Duration()
 					}
 					if given("history") {
-						r.History = *history
+						r.History = history.Duration()
 					}
 				})
 			}
@@ -48,8 +49,20 @@ So make that longer than any snapshot that a client may be restored from is old.
 	return cmd
 }
 
+// period is a lifetime, or 0 for ever.
+type period struct{ lifetime }
+
+func (p *period) Duration() time.Duration { return time.Duration(p.lifetime) }
+
+func (p *period) Set(text string) error {
+	if p.lifetime = 0; text == "0" {
+		return nil
+	}
+	return p.lifetime.Set(text)
+}
+
 func describeRetention(s *ledgerlock.RetentionStatus) string {
-	period := func(d time.Duration) string {
+	span := func(d time.Duration) string {
 		if d == 0 {
 			return "for ever"
 		}
@@ -64,7 +77,7 @@ func describeRetention(s *ledgerlock.RetentionStatus) string {
 	for _, shard := range s.Shards {
 		t.row(shard.ID, shard.InForce, shard.Epoch, date(shard.Floor), date(shard.Clock))
 	}
-	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.\n\n%s", period(s.History), period(contents), &t)
+	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.\n\n%s", span(s.History), span(contents), &t)
 }
 
 func date(t time.Time) string {

@@ -113,7 +113,10 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 		if err != nil {
 			return v, nil, err
 		}
-		shards := slices.DeleteFunc(v.owners(), func(s *pb.ShardInfo) bool { return scope.Shard != 0 && s.Id != scope.Shard })
+		shards := v.owners()
+		if scope.Shard != 0 { // with the range that an accepted loss would give its successor
+			shards = slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Id != scope.Shard })
+		}
 		if len(shards) == 0 {
 			return v, nil, fmt.Errorf("there is no shard %d", scope.Shard)
 		}

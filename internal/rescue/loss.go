@@ -38,6 +38,7 @@ const (
 type Plan struct {
 	Shard    uint32
 	Problem  string // why it does not serve
+	Child    uint32 // that is being split from it, and is lost with it; or 0
 	Replicas []Replica
 	Backup   *pb.Backup
 	Part     *pb.Part // that the new epoch starts from
@@ -95,7 +96,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Backup: b, Begun: lost == nil, dir: dir, copying: map[uint32]string{}}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UnbornChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copying: map[uint32]string{}}
 	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, heir)); err != nil {
 		return nil, err
 	}
@@ -177,8 +178,8 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 		return nil, errors.New("no node can take the new replicas")
 	}
 	change := &pb.MapChange{IfVersion: &m.Version, DropShards: []uint32{lost.Id}, Shards: []*pb.ShardInfo{shard}}
-	if child := m.UnbornChild(lost.Id); child != nil {
-		change.DropShards = append(change.DropShards, child.Id)
+	if p.Child != 0 {
+		change.DropShards = append(change.DropShards, p.Child)
 	}
 	return change, nil
 }
