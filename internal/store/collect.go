@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
-// Collection drops three things, after a checkpoint and never on the path of a commit:
+// Collection drops three things, at a checkpoint and never on the path of a commit:
 //   - A refusal, once its ID has a later record. No request can hit it.
 //   - With a contents retention, replaced contents (retention.go).
 //   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
@@ -90,9 +90,14 @@ func (s *Store) loadCollection(p *pebble.DB) (err error) {
 
 // Supersede says that the next record has the ID of an earlier refusal, which may be none.
 func (s *Store) Supersede(refusal *Found) {
-	if refusal.Kind == proof.Refusal {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	if refusal.Kind != proof.Refusal {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.active; len(t.records) > 0 && refusal.position >= t.records[0].position { // as most are, so they are never written
+		t.holes = append(t.holes, refusal.position)
+	} else {
 		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
 	}
 }
@@ -131,27 +136,28 @@ func (s *Store) dropSuperseded() error {
 		return nil
 	}
 	slices.Sort(dead)
-	stays := func(at position) bool {
-		_, isDead := slices.BinarySearch(dead, at)
-		return !isDead
-	}
 	return s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
-		for i, at := range dead {
-			if i > 0 && dead[i-1].chunk() == at.chunk() {
-				continue
-			}
-			key := at.chunk().key(recordsRow)
+		for len(dead) > 0 {
+			key := dead[0].chunk().key(recordsRow)
 			row, err := get(p, key)
 			if err != nil {
 				return err
 			}
-			if row != nil {
-				row, _ = withHoles(key, row, stays)
+			if row, dead = punch(key, row, dead); row != nil {
 				_ = b.Set(key, row, nil)
 			}
 		}
 		return nil
 	})
+}
+
+// punch makes holes in a row of records, at the first of some rising positions, and returns those beyond it.
+func punch(key, row []byte, holes []position) (punched []byte, rest []position) {
+	n, _ := slices.BinarySearch(holes, positionIn(key)+chunkRecords)
+	if n > 0 {
+		row, _ = withHoles(key, row, func(at position) bool { return !slices.Contains(holes[:n], at) })
+	}
+	return row, holes[n:]
 }
 
 // withHoles returns a row of records without those that don't stay, and how many are left.

@@ -16,8 +16,9 @@ type table struct {
 	after   uint64 // the run starts after this index
 	through Point  // its last entry; zero if it has none
 
-	records []record // in log order
-	encoded []byte   // the records, as their rows hold them
+	records []record   // in log order
+	encoded []byte     // the records, as their rows hold them
+	holes   []position // records that later ones here have superseded
 	*index
 	changed []*cached
 	states  []cached // the changed objects as they stood when the table was frozen
@@ -107,8 +108,12 @@ func (t *table) chunks(yield func([]record, []byte) bool) {
 }
 
 func (t *table) writeRecords(set func(key, row []byte)) {
+	slices.Sort(t.holes)
+	holes := t.holes
 	for chunk, row := range t.chunks {
-		set(chunk[0].chunk().key(recordsRow), row)
+		key := chunk[0].chunk().key(recordsRow)
+		row, holes = punch(key, row, holes)
+		set(key, row)
 	}
 }
 
