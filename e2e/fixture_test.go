@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"testing"
@@ -76,7 +77,14 @@ func holdFixturePorts(t *testing.T) {
 func launch(t *testing.T, dir string) cluster {
 	t.Helper()
 	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
-	t.Cleanup(func() { check(t, c.Close()) })
+	t.Cleanup(func() {
+		for _, name := range c.Nodes() {
+			if t.Failed() {
+				t.Logf("--- %s\n%s", name, c.Log(name))
+			}
+		}
+		check(t, c.Close())
+	})
 	check(t, c.WaitHealthy(patient(t)))
 	return c
 }
@@ -97,6 +105,11 @@ func openFixture(t *testing.T, archive string) {
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "renew", dir)
 	c := launch(t, dir)
+	defer func() { // as a failure, so that the machines' logs are shown
+		if cause := recover(); cause != nil {
+			t.Errorf("%v\n%s", cause, debug.Stack())
+		}
+	}()
 
 	// A node that could not read its disk would copy its peers', and hide it.
 	for _, name := range c.Machines() {
