@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ const (
 	fixtureFacts   = "facts.json"
 	fixtureProfile = "appliance.toml"
 	fixtureRevoked = "revoked.toml"
+	fixtureBackup  = "backup"
 	fixtureState   = "appliance-state"
 )
 
@@ -104,6 +106,7 @@ func openFixture(t *testing.T, archive string) {
 	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "renew", dir)
+	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	c := launch(t, dir)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
@@ -136,6 +139,7 @@ func openFixture(t *testing.T, archive string) {
 			t.Errorf("%q does not go on: %s", object, v)
 		}
 	}
+	known.checkBackup(c)
 }
 
 // same requires the verdict that the fixture's release gave, whose proof must still verify.
@@ -201,4 +205,14 @@ func (f *facts) checkAppliance(c cluster) {
 	if v := must(appliance.Submit(ctx, request)); v.Outcome != ledgerlock.Committed {
 		t.Errorf("the saved request, whose fence and keys still hold, gave %s", v)
 	}
+}
+
+// checkBackup makes a new cluster from the backup, which must give the same answers.
+func (f *facts) checkBackup(old cluster) {
+	t, dir := old.t, old.t.TempDir()
+	check(t, old.Close())
+	restore := []string{"restore", "--from", old.Path(fixtureBackup), "--dir", dir, "--root-keys", filepath.Join(old.Path("node-1"), "root-keys")}
+	token := regexp.MustCompile(`--confirm[ =]\S+`).FindString(old.admin().run(failed, restore...).stderr.String())
+	old.admin().run(ok, append(restore, strings.Fields(token)...)...)
+	f.checkAll(launch(t, dir))
 }

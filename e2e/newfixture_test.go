@@ -68,6 +68,7 @@ func makeFixture(t *testing.T, archive string) {
 	a.admin().run(ok, "keys", "rotate", "--emergency")
 	a.round("logged")
 	a.appliance()
+	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
 	a.KeyGeneration = must(a.writer.Status(patient(t))).Keys.Active
 
 	eventually(t, "every replica has all of its shard's log", func() bool {
