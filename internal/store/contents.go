@@ -143,8 +143,31 @@ func (p pin) key() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{pinRow}, p.segment.Incarnation), p.segment.Number)
 }
 
-// writeContents puts the requests of one chunk in a batch, or pointers to them.
-func (s *Store) writeContents(b *pebble.Batch, chunk []record, scratch *pointers) {
+// copies are records whose requests go into Pebble.
+type copies struct {
+	chunks [][]record
+	size   int
+}
+
+func (c *copies) add(chunk []record) {
+	for i := range chunk {
+		c.size += len(chunk[i].request.Data)
+	}
+	c.chunks = append(c.chunks, chunk)
+}
+
+func (c *copies) write(set func(key, row []byte)) {
+	for _, chunk := range c.chunks {
+		for i := range chunk {
+			if data := chunk[i].request.Data; data != nil {
+				set(chunk[i].key(contentsRow), data)
+			}
+		}
+	}
+}
+
+// writePointers puts pointers to the requests of one chunk in a batch, or returns the records if they must be copied.
+func (s *Store) writePointers(b *pebble.Batch, chunk []record, scratch *pointers) []record {
 	*scratch = pointers{list: scratch.list[:0]}
 	for i := range chunk {
 		r := &chunk[i]
@@ -154,18 +177,14 @@ func (s *Store) writeContents(b *pebble.Batch, chunk []record, scratch *pointers
 			scratch.segment = request.Place.Segment
 			scratch.list = append(scratch.list, pointer{r.position, int(request.Place.Offset), len(request.Data), request.Checksum})
 		default:
-			for j := i; j < len(chunk); j++ {
-				if data := chunk[j].request.Data; data != nil {
-					_ = b.Set(chunk[j].key(contentsRow), data, nil)
-				}
-			}
-			return
+			return chunk[i:]
 		}
 	}
 	if len(scratch.list) > 0 {
 		s.pins[len(s.pins)-1].last = scratch.list[len(scratch.list)-1].position
 		_ = b.Set(chunk[0].chunk().key(pointersRow), scratch.appendTo(make([]byte, 0, 512)), nil)
 	}
+	return nil
 }
 
 // pinned reports whether a segment is, or has just become, the last of the pins.

@@ -13,23 +13,34 @@ import (
 // incoming is a file that Pebble has yet to take over. One that a crash leaves is replaced by the next.
 const incoming = "incoming.tmp"
 
-// ingest makes rows with rising keys durable, as a file of their own. If they follow all others of their kind,
-// it joins the last level, so they are written once, where a batch's are copied, sorted, flushed and compacted.
-func (d *db) ingest(fill func(set func(key, row []byte))) error {
-	return d.use(func(p *pebble.DB) error {
-		fs, path := d.options.FS, d.options.FS.PathJoin(d.dir, incoming)
-		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, p.TableFormat()))
-		fill(func(key, row []byte) { _ = w.Set(key, row) }) // Close reports the first error
-		if err = w.Close(); err == nil {
-			err = p.Ingest(context.Background(), []string{path})
-		}
-		if err != nil {
-			return errors.Join(err, fs.RemoveAll(path))
-		}
-		return nil
-	})
+// rows passes on rows with positions, all of one kind and in order.
+type rows func(set func(key, row []byte))
+
+// writeRows puts rows of some size in a batch or, if they are many, makes them durable ahead of it.
+// That is safe, since look-ups pass over those beyond the store's index.
+func (s *Store) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) error {
+	if size > s.bulk {
+		return s.db.ingest(p, all)
+	}
+	all(func(key, row []byte) { _ = b.Set(key, row, nil) })
+	return nil
+}
+
+// ingest gives rows a file of their own. If they follow all others of their kind, it joins the last level.
+// So they are written once, where a batch's are copied, sorted, flushed and compacted.
+func (d *db) ingest(p *pebble.DB, all rows) error {
+	fs, path := d.options.FS, d.options.FS.PathJoin(d.dir, incoming)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, p.TableFormat()))
+	all(func(key, row []byte) { _ = w.Set(key, row) }) // Close reports the first error
+	if err = w.Close(); err == nil {
+		err = p.Ingest(context.Background(), []string{path})
+	}
+	if err != nil {
+		return errors.Join(err, fs.RemoveAll(path))
+	}
+	return nil
 }

@@ -117,29 +117,26 @@ func (t *table) writeRecords(set func(key, row []byte)) {
 	}
 }
 
-// save makes a frozen table durable. Its records may go ahead of the rest, since look-ups pass over those beyond the store's index.
+// save makes a frozen table durable.
 func (s *Store) save(t *table) error {
 	for more := true; more; { // in steps, since look-ups share the index
 		s.mu.Lock()
 		more = t.file(1024)
 		s.mu.Unlock()
 	}
-	sizeHint, bulk := 32*len(t.records)+128*len(t.states), len(t.encoded) > s.bulk
-	if !bulk {
-		sizeHint += len(t.encoded)
-	} else if err := s.db.ingest(t.writeRecords); err != nil {
-		return err
-	}
-	return s.db.write(sizeHint, true, func(_ *pebble.DB, b *pebble.Batch) error {
-		if s.writeTable(b, t); !bulk {
-			t.writeRecords(func(key, row []byte) { _ = b.Set(key, row, nil) })
+	sizeHint := 32*len(t.records) + 128*len(t.states)
+	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
+		copies := s.writeTable(b, t)
+		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
+			return err
 		}
-		return nil
+		return s.writeRows(p, b, len(t.encoded), t.writeRecords)
 	})
 }
 
-// writeTable puts all of a frozen table but its records in a batch. Batch.Set fails only on an indexed batch.
-func (s *Store) writeTable(b *pebble.Batch, t *table) {
+// writeTable puts a frozen table in a batch, but for its records and the requests that it returns.
+// Batch.Set fails only on an indexed batch.
+func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
 	s.writeMark(b, t.through.Index)
 	var key, row []byte
@@ -152,7 +149,7 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) {
 	var scratch pointers
 	touched := max(len(s.pins)-1, 0)
 	for chunk := range t.chunks {
-		s.writeContents(b, chunk, &scratch)
+		c.add(s.writePointers(b, chunk, &scratch))
 	}
 	for _, p := range s.pins[touched:] {
 		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
@@ -161,4 +158,5 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) {
 		v := t.values[name]
 		_ = b.Set(namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...), nil)
 	}
+	return c
 }
