@@ -45,3 +45,11 @@ The server renders everything with `html/template`, and a short script swaps the
 
 The first version listed problems as `status` does. In a made-up cluster of 100 nodes and 400 shards, one dead node's 12 replicas pushed the one refusing shard out of sight.
 Now refusing shards come first, and what only follows from a node's problem is left out.
+
+## What real faults showed
+
+The rules passed their `promtool` tests, and were then run in Prometheus 2.42 against real clusters with real faults. That, and following the runbook, found three mistakes:
+
+- An alert on 70% of the open-file limit stayed quiet on a node with a limit of 400. A node with a small limit keeps half for itself, so it never gets there.
+- `status` showed a shard with an overdue key as ok, while the alert rightly fired. Such a shard refuses commits, but answers the probe.
+- `status --strict` passed while a node's folder lacked its root key, so a rolling restart would have stopped that node for good.

@@ -114,11 +114,14 @@ groups:
         annotations:
           summary: "Some shards keep over twice the history that the retention asks for: {{ $value }}."
       - alert: LedgerlockOpenFiles
-        expr: ledgerlock_info * on (job, instance) group_left process_open_fds / on (job, instance) group_left process_max_fds > 0.7
+        # A node keeps up to 1,024 for itself, and turns clients away at 7/8 of the rest.
+        expr: |
+          ledgerlock_info * on (job, instance) group_left
+          (process_open_fds / (process_max_fds - clamp_max(process_max_fds / 2, 1024))) > 0.7
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.machine }} uses {{ $value | humanizePercentage }} of its open files, and will soon turn clients away."
+          summary: "{{ $labels.machine }} uses {{ $value | humanizePercentage }} of the open files that it has for connections, and will soon turn clients away."
 
       # Service is slow.
       - alert: LedgerlockSlowCommits

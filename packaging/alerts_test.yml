@@ -97,7 +97,7 @@ tests:
       - {series: 'ledgerlock_disk_free_bytes{machine="filling"}', values: 450-1x20}
       - {series: 'ledgerlock_start_time_seconds{machine="full"}', values: 0+60x20}
       - {series: 'ledgerlock_info{machine="full", instance="n1"}', values: 1x20}
-      - {series: 'process_open_fds{instance="n1"}', values: 800x20}
+      - {series: 'process_open_fds{instance="n1"}', values: 400x20}
       - {series: 'process_max_fds{instance="n1"}', values: 1000x20}
       - {series: 'ledgerlock_commit_duration_seconds_bucket{le="0.05"}', values: 0+980x20}
       - {series: 'ledgerlock_commit_duration_seconds_count', values: 0+1000x20}
