@@ -49,7 +49,7 @@ func TestAHistoryRetentionIsSetOnARunningCluster(t *testing.T) {
 	last := admin.put("config", "three")
 	admin.run(ok, "retention").says("kept for ever")
 	admin.run(usage, "retention", "--history", "-1h")
-	admin.run(ok, "retention", "--contents", "90d").says("contents for 2160h")
+	admin.run(ok, "retention", "--contents", "90d").says("contents for 90d")
 	admin.run(ok, "retention", "--history", "2s").says("kept for 2s")
 
 	eventually(t, "the first version is dropped", func() bool { return admin.spawn("get", "config", "--version", "1").code() == failed })
@@ -146,6 +146,7 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	c.each(c.Nodes(), c.restart)
 	c.admin().run(failed, "get", "config", "--timeout", "3s")
 	admin.run(failed, "accept-loss", "1", "--from", backup).says("restore the whole cluster")
+	admin.run(ok, "backup", "create", t.TempDir(), "--salvage").says("salvaged")
 
 	dir := filepath.Join(t.TempDir(), "restored")
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", filepath.Join(c.Path("node-1"), "root-keys")}
@@ -209,7 +210,9 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	admin.run(failed, "backup", "create", backup, "--timeout", "2s").says("--salvage")
 	admin.run(ok, "backup", "create", backup, "--salvage").says("salvaged")
 	accept := []string{"accept-loss", "1", "--from", backup}
-	admin.run(failed, append(accept, "--confirm", "yes")...).says("does not confirm")
+	if shown := admin.run(failed, append(accept, "--confirm", "yes")...).says("does not confirm"); shown.said("STILL HAS") {
+		t.Errorf("a halted shard has nothing more to salvage: %s", shown)
+	}
 	accept = append(accept, "--confirm", admin.token(accept...))
 	admin.run(ok, accept...).says("Shard 2 serves in place of shard 1, in epoch 1")
 	admin.run(ok, accept...)

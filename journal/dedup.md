@@ -14,7 +14,7 @@ Tens of millions of records must cost no memory, and next to no time on the comm
 | Expire by age. FoundationDB's [automatic idempotency](https://apple.github.io/foundationdb/automatic-idempotency.html) is of this kind, and Bigtable [rejects requests that start too long ago](https://cloud.google.com/dotnet/docs/reference/Google.Cloud.Bigtable.V2/latest/Google.Cloud.Bigtable.V2.Idempotency) | A snapshot can be older than any window. NATS replicas that expired by their own clocks disagreed†. |
 | Drop what the client has acknowledged | A restore takes the acknowledgement back. |
 | One sequence number for each client | The counter goes back with the disk, and operators write to the same objects. |
-| **Keep every verdict** | Chosen. The verdict table has a floor for a later, opt-in history retention; nothing raises it yet. |
+| **Keep every verdict** | Chosen. An operator who can bound the age of snapshots may set a [history retention](history-retention.md). |
 
 ## Making it cheap
 

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,22 +56,28 @@ type partReport struct {
 	Current bool   `json:"current"` // it holds every verdict that was given before the backup began
 	Bytes   int64  `json:"bytes"`
 	// These leave out the entries after the source's last checkpoint.
-	Objects  int `json:"objects"`
-	Receipts int `json:"receipts"`
-	Closures int `json:"closures"`
+	Objects   int    `json:"objects"`
+	Receipts  int    `json:"receipts"`
+	Closures  int    `json:"closures"`
+	Uncounted uint64 `json:"uncounted_entries"`
 }
 
 func verifyBackup(dir host.Dir, b *pb.Backup) (report backupReport, text string, err error) {
 	report = backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
 	var t table
-	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
+	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "ENTRIES NOT COUNTED", "BYTES", "")
 	for _, part := range b.Parts {
 		census, failure := rescue.Verify(dir, part)
-		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, census.Objects, census.Receipts, census.Closures}
+		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, census.Objects, census.Receipts, census.Closures,
+			part.Log.GetLastIndex() - part.Log.GetStoreIndex()}
 		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
-		t.row(p.Shard, p.Index, p.Objects, p.Receipts, p.Closures, p.Bytes, map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
+		t.row(p.Shard, p.Index, p.Objects, p.Receipts, p.Closures, p.Uncounted, p.Bytes, map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
 	}
-	return report, fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken)), err
+	text = fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken))
+	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.Uncounted > 0 }) {
+		text += "\nIt holds more than the counts say: the entries that no checkpoint had reached may each have many verdicts."
+	}
+	return report, text, err
 }
 
 func backupCreateCommand() *cobra.Command {

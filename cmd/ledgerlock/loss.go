@@ -81,12 +81,12 @@ func describePlan(p *rescue.Plan) string {
 	var best rescue.Replica
 	t.row("REPLICA", "COMMITTED UP TO", "")
 	for _, r := range p.Replicas {
-		if t.row(r.Node, r.Committed, cmp.Or(r.Problem, "joined")); r.Committed > best.Committed {
+		if t.row(r.Node, map[bool]any{true: r.Committed, false: "-"}[r.Committed > 0], cmp.Or(r.Problem, "joined")); r.Committed > best.Committed {
 			best = r
 		}
 	}
 	kept := p.Part.Log.LastIndex
-	fmt.Fprintf(&b, "Shard %d does not serve: %s\n\n%s\n\n", p.Shard, p.Problem, &t)
+	fmt.Fprintf(&b, "Shard %d does not serve: %s\n\n%s\n", p.Shard, p.Problem, &t)
 	fmt.Fprintf(&b, "The backup was begun at %s, and ends at entry %d of shard %d.\n", date(time.UnixMilli(p.Backup.TakenMs)), kept, p.Part.Shard.Id)
 	if p.Census.NewestMillis != 0 {
 		fmt.Fprintf(&b, "It has every verdict up to %s, and at least %d versions of %d objects.\n",

@@ -66,6 +66,9 @@ func describeRetention(s *ledgerlock.RetentionStatus) string {
 		if d == 0 {
 			return "for ever"
 		}
+		if d%day == 0 {
+			return fmt.Sprintf("for %dd", d/day)
+		}
 		return "for " + d.String()
 	}
 	contents := s.Contents

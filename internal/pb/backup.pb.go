@@ -101,6 +101,7 @@ type Part struct {
 	Log        *Offer                 `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"` // its last entry is committed
 	// Current is set if it holds every verdict that was given before the backup began. Otherwise the shard had no leader.
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Halted  bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"` // the shard had halted before the backup began, so its later entries decide nothing
 	// In the manifest only:
 	Sha256        []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the file
 	Bytes         int64  `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -173,6 +174,13 @@ func (x *Part) GetCurrent() bool {
 	return false
 }
 
+func (x *Part) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
 func (x *Part) GetSha256() []byte {
 	if x != nil {
 		return x.Sha256
@@ -197,7 +205,7 @@ const file_backup_proto_rawDesc = "" +
 	"\btaken_ms\x18\x01 \x01(\x03R\atakenMs\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12&\n" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
-	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\"\xdb\x01\n" +
+	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\"\xf3\x01\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -205,6 +213,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\v2\x15.ledgerlock.ShardInfoR\x05shard\x12#\n" +
 	"\x03log\x18\x04 \x01(\v2\x11.ledgerlock.OfferR\x03log\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
+	"\x06halted\x18\b \x01(\bR\x06halted\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytesB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -93,6 +94,10 @@ func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
 		}
 	}
 	return nil
+}
+
+func (v view) halted(shard *pb.ShardInfo) bool {
+	return slices.ContainsFunc(shard.Members, func(m *pb.Member) bool { return v.replica(m.Node, shard.Id).GetFigures().GetHalted() })
 }
 
 func byID[M interface{ GetId() uint32 }](list []M, id uint32) (none M) {

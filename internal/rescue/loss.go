@@ -85,8 +85,9 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	}
 	lost, heir := v.Map.Shard(shard), successor(v.Map, shard)
 	switch child := v.Map.UnbornChild(shard); {
-	case shard == control.Group, !v.shard(control.Group).GetServing():
-		return nil, errors.New("the way out of a lost control group is to restore the whole cluster from a backup")
+	case !v.shard(control.Group).GetServing():
+		return nil, errors.New("the control group does not serve. If it is lost, restore the whole cluster: " +
+			"take what is left with `backup create DIR --salvage`, and then see `restore --help`")
 	case lost == nil && heir == nil:
 		return nil, fmt.Errorf("there is no shard %d", shard)
 	case v.shard(shard).GetServing():
@@ -106,16 +107,19 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil || p.Begun {
 		return p, err
 	}
-	offers, halted := a.offers(ctx, v.Map, lost), false
+	offers := a.offers(ctx, v.Map, lost)
 	for _, m := range lost.Members {
 		status := v.replica(m.Node, shard)
 		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), byID(v.Nodes, m.Node).GetProblem())}
 		if i := slices.IndexFunc(offers, func(o offer) bool { return o.node.Id == m.Node }); i >= 0 {
 			r.Committed, p.Promised = offers[i].Commit, max(p.Promised, offers[i].LastIndex, offers[i].Unkept.GetLastIndex())
 		}
-		p.Replicas, halted = append(p.Replicas, r), halted || status.GetFigures().GetHalted()
+		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.Shard.Id == shard {
+			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
+		}
+		p.Replicas = append(p.Replicas, r)
 	}
-	p.change, err = replacement(v, lost, p, halted)
+	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
 }
 

@@ -1,0 +1,40 @@
+# Accepting a loss: a new shard, from a file
+
+## The problem
+
+A shard with no log that keeps its promises refuses for ever. An admin needs a way out that can't be taken by accident, and that gives no wrong verdict,
+even if the "lost" replicas are alive behind a partition, or their disks come back later. We reasoned about the options below, and built the last of each table.
+
+| The new epoch is | Outcome |
+|---|---|
+| The same replicas, with lower promises | A promise that can fall protects nothing. |
+| New replicas of the same shard | A restored disk brings back a store that is a committed prefix of the old epoch, longer than the new promise, and repair would adopt it. |
+| **A new shard, whose log continues the old indexes** | Stores, logs and promises are apart by name. Its founders promise the backup's last entry, so ordinary repair starts it. |
+
+| It starts from | Outcome |
+|---|---|
+| The old replicas, copied directly | They must outlive their own deletion, and a backup needs a second path. |
+| **A backup's file, always** | One path serves a seed, a loss and a whole restore. The admin holds a verified copy before anything is deleted. It costs a second transfer. |
+
+## Only what is known to be committed
+
+The last entries of a surviving log may have been acknowledged to clients, so keeping them looks generous. But they may be a deposed leader's, whose IDs the rest of the group then closed.
+Applying them would commit a change that a client has proof can never commit. A salvage stops at the commit index, and the rest becomes "too old to tell".
+
+## Nodes that are gone
+
+A dead node can't anchor its replica's deletion, and two dead nodes are the usual reason for a loss. The admin has the CA's key, so it claims their anchors as they would.
+That needed no new anchor protocol, and it fences a node that is only cut off.
+
+## A floor in the future
+
+A leader admits IDs up to 10 minutes ahead, so the floor has to be that far ahead too. Waiting it out would add 11 minutes to an outage. Instead nodes tell clients the least date
+for a new ID, and measure the 10 minutes from that. IDs then crowd into one second of the index for a while. We did not measure what that costs a busy shard.
+
+## What went wrong
+
+- A node that was restored to before the loss had an old map, which did not say where the new epoch starts. Its replica repaired itself, joined, and decided differently from its peers.
+  The simulator's comparison of stores found it in 1 of the first 240 seeds. Such a replica now waits for its map.
+- One call acknowledged a loss while another was about to send the same proof as evidence. The second found no proof, and reported a rollback.
+- A backup that was taken during a split copied a parent that had already let its child's rows go.
+- We meant to skip key generations by the date, as a restored cluster's epoch does. A change of root key walks every generation's number, so the gap is 10,000 and the backup's age in seconds.
