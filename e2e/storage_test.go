@@ -167,6 +167,7 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	}
 	admin.profile = restored.Path("admin.toml")
 	admin.learnsOfLoss("config", lost)
+	restored.admin().run(ok, "audit")
 }
 
 // learnsOfLoss is for a shell with proof of the lost version 2 of an object, whose version 1 is "kept".
@@ -185,7 +186,6 @@ func (s shell) learnsOfLoss(object string, lost verdict) {
 	if v := s.put(object, "again"); v.Receipt.Version != 3 {
 		s.t.Errorf("want version 3: %+v", v)
 	}
-	newShell(s.t, s.profile).run(ok, "audit")
 }
 
 func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
@@ -218,6 +218,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	admin.run(ok, accept...)
 	admin.run(failed, "accept-loss", "2", "--from", backup).says("lost nothing")
 	admin.learnsOfLoss("config", lost)
+	c.admin().run(ok, "audit")
 
 	if v := must(session.Commit(patient(t), session.Head(), nil)); v.Outcome != ledgerlock.Closed || v.Closure.Reason != ledgerlock.Fenced {
 		t.Errorf("a session from before the loss: %v", v)
@@ -264,6 +265,7 @@ func TestAcceptingTheLossOfAShardWhoseNodesAreGone(t *testing.T) {
 	c.each(gone, c.restart)
 	check(t, c.WaitHealthy(patient(t)))
 	c.admin().holds(object, "again")
+	c.admin().run(ok, "audit") // only now, since another shard had its majority on those nodes too
 }
 
 func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {

@@ -240,7 +240,7 @@ func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
 			c.anchors[i] = c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
 			c.anchors[i].register(c.layout)
 			c.nodes[i] = c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info))
-			c.nodes[i].Machine.Name, c.nodes[i].data = info.Address, d.seeded(1, 2)
+			c.nodes[i].Name, c.nodes[i].data = info.Address, d.seeded(1, 2)
 		}
 		each(c.servers(), (*server).start)
 		c.RunFor(time.Duration(step*step*step) * time.Millisecond)
