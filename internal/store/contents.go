@@ -232,7 +232,10 @@ func scan(r pebble.Reader, from, to []byte, visit func(key, row []byte) error) e
 		return err
 	}
 	for rows.First(); rows.Valid() && err == nil; rows.Next() {
-		err = visit(rows.Key(), rows.Value())
+		var row []byte
+		if row, err = rows.ValueAndErr(); err == nil {
+			err = visit(rows.Key(), row)
+		}
 	}
 	if errors.Is(err, errStop) {
 		err = nil

@@ -110,13 +110,20 @@ func (s *Snapshot) nextContents(f *frame, end position) (err error) {
 			s.contents = next
 			return nil
 		}
+		rows := pointed
 		if s.contents = next; at(copied) == next {
-			f.add(bytes.Clone(copied.Key()), bytes.Clone(copied.Value()))
-			copied.Next()
-		} else {
-			err = s.store.readPointed(pointed.Key(), pointed.Value(), everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
-			pointed.Next()
+			rows = copied
 		}
+		var row []byte
+		switch row, err = rows.ValueAndErr(); {
+		case err != nil:
+			return err
+		case rows == copied:
+			f.add(bytes.Clone(rows.Key()), bytes.Clone(row))
+		default:
+			err = s.store.readPointed(rows.Key(), row, everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
+		}
+		rows.Next()
 	}
 	return err
 }
