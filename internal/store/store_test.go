@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -72,12 +73,13 @@ type rig struct {
 	logDir           host.Dir
 	log              *wal.Log
 	starts           uint64
+	bulks            []int // for the starts, in turn
 	applied          uint64
 	clock, retention time.Duration
 }
 
 func newRig(t *testing.T, retention time.Duration) *rig {
-	r := &rig{t: t, retention: retention, fs: vfs.NewCrashableMem(), logDir: must.Get(host.OpenDir(t.TempDir()))}
+	r := &rig{t: t, retention: retention, bulks: []int{math.MaxInt, 0}, fs: vfs.NewCrashableMem(), logDir: must.Get(host.OpenDir(t.TempDir()))}
 	r.config = store.Config{
 		Dir: "shard", Logger: slog.New(slog.DiscardHandler), Elapsed: func() time.Duration { return r.clock },
 		Tune: func(o *pebble.Options) { o.MemTableSize, o.DisableAutomaticCompactions = 1<<20, true },
@@ -96,6 +98,7 @@ func (r *rig) open() (err error) {
 		}
 		return nil
 	}))
+	r.config.Bulk = r.bulks[int(r.starts)%len(r.bulks)]
 	r.starts++
 	if r.Store, err = store.Open(r.config); err == nil {
 		r.applied = r.Stored().Index
