@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
 func auditCommand() *cobra.Command {
@@ -110,6 +111,11 @@ func replaceFile(path string, write func(*os.File) error) error {
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // the first error is the one that matters
+		return err
 	}
-	return err
+	dir, err := host.OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return dir.SyncDir()
 }

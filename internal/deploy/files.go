@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -38,18 +37,27 @@ func (f *newFile) write() error {
 	return host.WriteFile(dir, filepath.Base(f.path), f.data)
 }
 
-// imitating gives a file an owner and a mode before it takes another's place.
+// imitating gives a new file an owner and a mode. It uses the open file, since the name could be made to lead elsewhere.
 type imitating struct {
 	host.Dir
 	like fs.FileInfo
 }
 
-func (d imitating) Rename(from, to string) error {
-	path, owner := filepath.Join(d.String(), from), d.like.Sys().(*syscall.Stat_t)
-	if err := errors.Join(os.Chown(path, int(owner.Uid), int(owner.Gid)), os.Chmod(path, d.like.Mode())); err != nil {
-		return errors.Join(err, d.Remove(from))
+type ownable interface {
+	Chown(uid, gid int) error
+	Chmod(fs.FileMode) error
+}
+
+func (d imitating) Create(name string) (host.File, error) {
+	f, err := d.Dir.Create(name)
+	if err != nil {
+		return nil, err
 	}
-	return d.Dir.Rename(from, to)
+	file, owner := f.(ownable), d.like.Sys().(*syscall.Stat_t)
+	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(d.like.Mode())); err != nil {
+		return nil, errors.Join(err, f.Close(), d.Remove(name))
+	}
+	return f, nil
 }
 
 // writeAll prepares each item's file, which may be none, and writes them only if none has failed.

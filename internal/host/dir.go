@@ -50,13 +50,21 @@ func (d osDir) open(name string, flags int) (osFile, error) {
 	return osFile{f}, err
 }
 
+// create makes a new file. Emptying an old one would follow a link, and keep its owner and mode.
+func (d osDir) create(name string) (osFile, error) {
+	if err := d.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return osFile{}, err
+	}
+	return d.open(name, os.O_CREATE|os.O_EXCL)
+}
+
 func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
-func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d osDir) Create(name string) (File, error) { return d.create(name) }
 func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
 
 func (d osDir) CreateDirect(name string, size int64) (File, error) {
-	f, err := d.open(name, os.O_CREATE|os.O_TRUNC)
+	f, err := d.create(name)
 	if err != nil {
 		return nil, err
 	}

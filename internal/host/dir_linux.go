@@ -8,7 +8,7 @@ import (
 )
 
 func (f osFile) Sync() error {
-	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+	if err := uninterrupted(func() error { return unix.Fdatasync(int(f.Fd())) }); err != nil {
 		return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil
@@ -17,8 +17,17 @@ func (f osFile) Sync() error {
 func (f osFile) makeDirect(size int64) error {
 	// Both are for speed alone, and some file systems have neither.
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	if err := unix.Fallocate(int(f.Fd()), 0, 0, size); !errors.Is(err, unix.EOPNOTSUPP) {
+	if err := uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }); !errors.Is(err, unix.EOPNOTSUPP) {
 		return err
 	}
 	return f.Truncate(size)
+}
+
+// uninterrupted repeats a system call that a signal has cut short, as package os does. The Go runtime sends many.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
 }
