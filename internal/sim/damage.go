@@ -173,8 +173,10 @@ func (s *sim) rot(*program, scene) bool {
 	}
 	return s.replace(p, func(d *data) *data {
 		names, _ := d.store.List(storeDir) // none if it is missing
-		slices.Sort(names)
-		if paths := d.storeFiles(d.store.PathJoin(storeDir, pick(s, append(names, "none")...))); len(paths) > 0 {
+		if slices.Sort(names); len(names) == 0 {
+			return d
+		}
+		if paths := d.storeFiles(d.store.PathJoin(storeDir, pick(s, names...))); len(paths) > 0 {
 			s.damageStoreFile(d.store, pick(s, paths...))
 		}
 		return d

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -24,7 +25,7 @@ func (s *sim) startOfficer() {
 		return
 	}
 	s.roots = append(s.roots, seal.NewRootKey(), seal.NewRootKey())
-	s.startAsAdmin("officer", func(c *caller) {
+	s.officer = s.startAsAdmin("officer", func(c *caller) {
 		var last *guest
 		for host.Sleep(c.process.Context(), c.process, s.elections(0.5, 4)) && !s.calm {
 			c.within(s.elections(2, 15), func(ctx context.Context) {
@@ -78,10 +79,17 @@ func (s *sim) giveUpRoots(c *caller) bool {
 	if len(s.roots) == 1 || !s.Chance(0.25) {
 		return true
 	}
-	host.Sleep(c.process.Context(), c.process, 40*s.election) // the officer's last call would overtake this one
+	for s.officer.Alive() { // its last call may rightly come after this one, but what it leaves in the network may not
+		host.Sleep(c.process.Context(), c.process, s.Latency)
+	}
 	root := pick(s, s.roots...)
 	var err error
-	c.within(3*progressBound, func(ctx context.Context) { err = c.library.UseRootKey(ctx, root.ID()) })
+	c.within(3*progressBound, func(ctx context.Context) {
+		// A request that it left can overtake this call, which then says so. That ends all the others.
+		if err = c.library.UseRootKey(ctx, root.ID()); err != nil && strings.Contains(err.Error(), "another call has changed") {
+			err = c.library.UseRootKey(ctx, root.ID())
+		}
+	})
 	if err == nil {
 		s.note("root keys given up")
 		s.roots = seal.RootKeys{root}

@@ -32,7 +32,7 @@ func (s *sim) startOperator() *machine.Process {
 // recover waits for the cluster to be healthy. Where the design lets replicas stay out, because no log within
 // reach need hold their promises, it returns their good disks, one at a time.
 func (s *sim) recover(c *caller) bool {
-	for range 1 + 2*(s.nodeCount+3)*(s.shards+5) {
+	for returned := 0; returned <= 2*len(s.nodes)*len(s.current.Shards); returned++ {
 		var first, status *ledgerlock.Status
 		var p *program
 		var good *data
@@ -49,7 +49,7 @@ func (s *sim) recover(c *caller) bool {
 		})
 		if p == nil {
 			if !s.recovered {
-				s.failf("the cluster has not recovered %v after the faults stopped: %+v, with the map {%v}", progressBound, cmp.Or(status, new(ledgerlock.Status)).Shards, s.current)
+				s.failf("the cluster has not recovered %v after the faults stopped: %+v, with the map {%v}", progressBound+s.reshapeBound(), cmp.Or(status, new(ledgerlock.Status)).Shards, s.current)
 			}
 			return s.recovered
 		}

@@ -47,6 +47,7 @@ type sim struct {
 	workload
 	faults
 	aim
+	officer *machine.Process // nil if the seed has none
 	reshaping
 	disaster
 	watchers

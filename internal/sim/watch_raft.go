@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -123,7 +125,9 @@ func (s *sim) led(at scene, l *shardLog, m *raftpb.Message) {
 
 func (s *sim) transferRequest(at scene, l *link, request *pb.TransferRequest) {
 	l.shard, l.heir, l.sent = request.Source(), request.Heir.GetId(), point{index: request.Applied}
-	if request.Promise.Stamp == nil || l.heir != 0 { // it is new, or has asked its own peers first
+	p := request.Promise
+	founder := p.Parent == 0 && slices.ContainsFunc(p.Members, func(m *pb.Member) bool { return m.Replica == p.Replica })
+	if p.Stamp == nil && !founder || l.heir != 0 { // it is new, or has asked its own peers first
 		s.reach(repairAsked, at)
 		return
 	}
