@@ -79,6 +79,7 @@ type schedule struct {
 	state     *pb.ControlState
 	installed [3]uint64 // by shard
 	dead      uint32
+	change    func(*pb.ClusterMap) // of the map that the scheduler sees; may be nil
 	start     func() *machine.Process
 }
 
@@ -99,7 +100,14 @@ func newSchedule(t *testing.T) *schedule {
 	}
 	s.start = func() *machine.Process {
 		return s.NewMachine("leader").Start(pki.Identity{}, func(p *machine.Process) {
-			leading := func() *pb.ControlState { return s.state }
+			leading := func() *pb.ControlState {
+				if s.change == nil {
+					return s.state
+				}
+				changed := s.state.CloneVT()
+				s.change(changed.Map)
+				return changed
+			}
 			(&control.Scheduler{Runtime: p, Map: m, Roots: roots, Leading: leading, Send: send, Wake: p.NewSignal()}).Run(p.Context())
 		})
 	}

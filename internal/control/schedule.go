@@ -61,6 +61,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	}
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	// What counts is the range that each shard had when it took them: it may have split just before.
+	// A new epoch counts only once it is released. Until then the shard that it replaces may still serve.
 	var covered uint64 // every hash below this one is
 	everywhere, revision := false, state.Keyring.GetRevision()
 	for _, shard := range state.Map.Shards[1:] {
@@ -71,7 +72,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 			s.ask(shard.Id, func() *pb.Request {
 				return &pb.Request{Shard: shard.Id, Call: &pb.Request_InstallKeys{InstallKeys: state.Keyring}}
 			})
-		} else if active > 0 && shard.First <= covered {
+		} else if active > 0 && shard.First <= covered && !held(state.Map, shard) {
 			covered, everywhere = max(covered, installed.LastOwned+1), everywhere || installed.LastOwned == math.MaxUint64
 		}
 	}

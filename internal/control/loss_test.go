@@ -1,0 +1,29 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// Until then the lost shard may still serve behind a partition, with its old keys and revocations.
+func TestNewEpochCountsForRetirementOnlyOnceItIsReleased(t *testing.T) {
+	s := newSchedule(t)
+	s.start()
+	s.RunFor(time.Second)
+	revision := s.state.InstalledRevision
+
+	s.change = func(m *pb.ClusterMap) { m.Shards[1].Loss = &pb.Loss{Epoch: 1} }
+	s.RunFor(11 * time.Minute)
+	must.Equal(t, s.installed, [3]uint64{0, 2, 2})
+	must.Equal(t, [2]uint64{s.state.RetiredBelow, s.state.InstalledRevision}, [2]uint64{1, revision})
+
+	s.change = func(m *pb.ClusterMap) {
+		m.Shards[1].Loss, m.Values = &pb.Loss{Epoch: 1}, []*pb.Value{control.ReleaseValue(1, &pb.Release{Epoch: 1})}
+	}
+	s.RunFor(time.Second)
+	must.Equal(t, s.state.RetiredBelow, 2)
+}
