@@ -93,34 +93,12 @@ func (k *call) accuse(ctx context.Context) error {
 	if len(reply.Proofs) > 0 {
 		return k.lossOf(reply, evidence)
 	}
-	return statusError(reply)
-}
-
-func statusError(reply *pb.Reply) error {
-	var kind error
-	switch reply.Status {
-	case pb.Reply_OK:
-		return nil
-	case pb.Reply_INVALID:
-		kind = ErrInvalid
-	case pb.Reply_DENIED:
-		kind = ErrDenied
-	case pb.Reply_TOO_OLD:
-		kind = ErrTooOld
-	case pb.Reply_HALTED:
-		kind = ErrRolledBack
-	default:
-		kind = fmt.Errorf("the node answered %s", reply.Status)
-	}
-	if reply.Detail == "" {
-		return kind
-	}
-	return fmt.Errorf("%w: %s", kind, printable(reply.Detail))
+	return link.StatusError(reply)
 }
 
 // accept verifies a reply's proofs, and takes in its keys and hints.
 func (k *call) accept(reply *pb.Reply) ([]fact, error) {
-	if err := statusError(reply); err != nil {
+	if err := link.StatusError(reply); err != nil {
 		return nil, err
 	}
 	if reply.Keys.GetActive() > uint64(k.view.keys.Active) {

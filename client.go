@@ -13,6 +13,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/link"
@@ -91,6 +92,9 @@ func (c *Client) DefaultStateDir() (string, error) {
 	name := url.PathEscape(string(c.identity.Role) + "-" + c.identity.Name)
 	return filepath.Join(base, "ledgerlock", c.cluster.String(), name), nil
 }
+
+// Admin returns the calls that look after the cluster. They need an admin's profile.
+func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool) }
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
 // An error says nothing about any verdict.

@@ -42,7 +42,7 @@ func TestEveryUpdateCountsOnceOnARealCluster(t *testing.T) {
 					t.Errorf("got %v and %v", v, err)
 					return
 				case w == 0 && i < 2:
-					_, err = admin.RotateKeys(ctx, i == 1)
+					_, err = admin.Admin().RotateKeys(ctx, i == 1)
 				case w == 0 && i == 2:
 					err = cluster.Kill("node-1")
 				}

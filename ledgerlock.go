@@ -73,15 +73,15 @@ var (
 	// ErrNoVerdict is the cause of a Lookup's Unknown. The ID may still commit.
 	ErrNoVerdict = errors.New("the ID has no verdict yet")
 	// ErrTooOld means that the ID is below its shard's floor. It can't commit now, but may have long ago.
-	ErrTooOld = errors.New("the ID is too old to tell")
+	ErrTooOld = link.ErrTooOld
 	// ErrFenced means that a later session has taken the object.
 	ErrFenced = errors.New("the session has been fenced")
 	// ErrDenied means that the profile does not allow the call.
-	ErrDenied = errors.New("permission denied")
+	ErrDenied = link.ErrDenied
 	// ErrInvalid means that the authority won't take the request as it is.
-	ErrInvalid = errors.New("invalid request")
+	ErrInvalid = link.ErrInvalid
 	// ErrRolledBack means that a shard has lost a version that some client has proof of.
-	ErrRolledBack = errors.New("the shard has been rolled back")
+	ErrRolledBack = link.ErrRolledBack
 	// ErrBadProof means that a proof doesn't verify, or is about something else.
 	ErrBadProof = errors.New("bad proof")
 	// ErrClientClosed ends the calls of a closed client.

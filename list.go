@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
@@ -102,7 +103,7 @@ func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error
 	asked := s.rest
 	reply, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: asked}})
 	if err == nil {
-		err = statusError(reply)
+		err = link.StatusError(reply)
 	}
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -222,12 +221,4 @@ func (v Verdict) String() string {
 		return fmt.Sprintf("%s: %v", text, v.Cause)
 	}
 	return text
-}
-
-// printable quotes a node's text if a terminal might take any of it for a command.
-func printable(text string) string {
-	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) || r == '\ufffd' }) {
-		return strconv.Quote(text)
-	}
-	return strings.Clone(text)
 }

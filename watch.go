@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -158,9 +159,9 @@ func (w *watch) next(ctx context.Context) error {
 	case err != nil:
 		return outage{err}
 	case reply.Status == pb.Reply_UNAVAILABLE || reply.Status == pb.Reply_BUSY:
-		return outage{statusError(reply)}
+		return outage{link.StatusError(reply)}
 	case reply.Status == pb.Reply_INVALID:
-		return statusError(reply)
+		return link.StatusError(reply)
 	case len(reply.Proofs) == 0:
 		return w.readOn(ctx)
 	}

@@ -120,7 +120,7 @@ func openFixture(t *testing.T, archive string) {
 			t.Errorf("%s did not open its own disk: %s", name, line)
 		}
 	}
-	if active := must(c.client().Status(patient(t))).Keys.Active; active != known.KeyGeneration {
+	if active := must(c.client().Admin().Status(patient(t))).Keys.Active; active != known.KeyGeneration {
 		t.Errorf("key generation %d is active, and it was %d", active, known.KeyGeneration)
 	}
 	for _, down := range c.Nodes() { // so that more than one replica of each shard answers

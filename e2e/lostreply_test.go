@@ -43,8 +43,8 @@ func TestLostReplyThroughTheLibrary(t *testing.T) {
 	trap.Heal()
 	same("after the heal", must(client.Put(ctx, "a", contents, ledgerlock.WithID(id))), ledgerlock.Committed)
 
-	must(admin.RotateKeys(ctx, false))
-	must(admin.RotateKeys(ctx, false))
+	must(admin.Admin().RotateKeys(ctx, false))
+	must(admin.Admin().RotateKeys(ctx, false))
 	if next := must(admin.Put(ctx, "a", []byte("later"))); next.Receipt.KeyGeneration != original.Receipt.KeyGeneration+2 {
 		t.Fatalf("two rotations after %+v came %+v", original.Receipt, next.Receipt)
 	}

@@ -149,7 +149,7 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 	c.reaches(6*2, "replica_key_generation")
 
 	// The manual lists exactly these metrics, and the alert rules use no others.
-	must(c.client().Status(patient(t))) // it stays connected
+	must(c.client().Admin().Status(patient(t))) // it stays connected
 	var all string
 	for _, name := range c.Machines() {
 		_, body := c.get(name, "/metrics")

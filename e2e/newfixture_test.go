@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
@@ -69,12 +70,12 @@ func makeFixture(t *testing.T, archive string) {
 	a.round("logged")
 	a.appliance()
 	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
-	a.KeyGeneration = must(a.writer.Status(patient(t))).Keys.Active
+	a.KeyGeneration = must(a.writer.Admin().Status(patient(t))).Keys.Active
 
 	eventually(t, "every replica has all of its shard's log", func() bool {
-		status := must(a.writer.Status(patient(t)))
-		return status.Healthy() && !slices.ContainsFunc(status.Shards, func(s ledgerlock.ShardStatus) bool {
-			return slices.ContainsFunc(s.Replicas, func(r ledgerlock.ReplicaStatus) bool { return r.Last != s.Replicas[0].Last })
+		status := must(a.writer.Admin().Status(patient(t)))
+		return status.Healthy() && !slices.ContainsFunc(status.Shards, func(s admin.ShardStatus) bool {
+			return slices.ContainsFunc(s.Replicas, func(r admin.ReplicaStatus) bool { return r.Last != s.Replicas[0].Last })
 		})
 	})
 	a.each(a.Machines(), a.Kill)

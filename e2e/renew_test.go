@@ -29,7 +29,7 @@ func TestMachinesRenewUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin, load := c.admin(), c.startLoad()
-	status := must(c.client().Status(patient(t)))
+	status := must(c.client().Admin().Status(patient(t)))
 	renewAll := func(lifetime string) (expires time.Time) {
 		var folders []string
 		for _, name := range c.Machines() {

@@ -46,7 +46,7 @@ func (c cluster) balanced() (groups [][]string) {
 func (c cluster) flawless() {
 	c.t.Helper()
 	client := newClient(c.t, must(ledgerlock.LoadProfile(c.Path("admin.toml"))))
-	eventually(c.t, "nothing has a problem", func() bool { return len(local.Problems(must(client.Status(patient(c.t))))) == 0 })
+	eventually(c.t, "nothing has a problem", func() bool { return len(must(client.Admin().Status(patient(c.t))).Problems()) == 0 })
 }
 
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
@@ -178,7 +178,7 @@ func TestAnchorsAreReplacedAndAdded(t *testing.T) {
 		args := []string{"anchor", "replace", name}
 		if i == 0 {
 			client := c.client()
-			eventually(t, "the anchor is missed", func() bool { return len(local.Problems(must(client.Status(patient(t))))) > 0 })
+			eventually(t, "the anchor is missed", func() bool { return len(must(client.Admin().Status(patient(t))).Problems()) > 0 })
 			c.resize(failed, "anchor", "replace", "anchor-2").says("mend those first")
 			c.resize(failed, "node", "add").says("only 2 of the node's 3 anchors answer")
 		} else {
@@ -247,7 +247,7 @@ func TestATopologyGrowsAcrossZones(t *testing.T) {
 	}
 	eventually(t, "every node leads", func() bool {
 		clear(leaders)
-		for _, shard := range must(c.client().Status(patient(t))).Shards[1:] {
+		for _, shard := range must(c.client().Admin().Status(patient(t))).Shards[1:] {
 			leaders[shard.Leader] = shard.Serving
 		}
 		return len(leaders) == 6

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -231,14 +232,15 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 func TestAcceptingTheLossOfAShardWhoseNodesAreGone(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 5, Shards: 5})
-	admin, client, backup := c.admin(), c.client(), t.TempDir()
-	status := must(client.Status(patient(t)))
-	nodesOf := func(s ledgerlock.ShardStatus) (names []string) {
+	client, backup := c.client(), t.TempDir()
+	status := must(client.Admin().Status(patient(t)))
+	nodesOf := func(s admin.ShardStatus) (names []string) {
 		for _, r := range s.Replicas {
 			names = append(names, r.Node)
 		}
 		return names
 	}
+	admin := c.admin()
 	var shard uint32
 	var gone []string // two of a shard's nodes, of which the control group can spare one
 	for _, s := range status.Shards[1:] {

@@ -192,7 +192,7 @@ type usage struct {
 // during returns how the counters rose while something ran, and the memory at its end.
 func during(ctx context.Context, admin *ledgerlock.Client, all crowds, run func() error) (u usage, took time.Duration, err error) {
 	read := func() (u usage) {
-		status, statusErr := admin.Status(ctx)
+		status, statusErr := admin.Admin().Status(ctx)
 		r, crowdErr := all.await(0)
 		if err = cmp.Or(err, statusErr, crowdErr); err != nil {
 			return u

@@ -21,7 +21,7 @@ Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wa
 	var anchor deploy.Machine
 	addPlaceFlags(cmd, &anchor, "the old one")
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
-		status, err := r.Status(r.ctx)
+		status, err := r.Admin().Status(r.ctx)
 		if err != nil {
 			return err
 		}

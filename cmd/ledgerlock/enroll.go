@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 )
 
@@ -86,13 +86,13 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 }
 
 // revocations returns none if no node is running, as before a cluster's first start.
-func (f *clientFlags) revocations(cmd *cobra.Command, addresses []string) (all ledgerlock.Revocations, err error) {
+func (f *clientFlags) revocations(cmd *cobra.Command, addresses []string) (all admin.Revocations, err error) {
 	if !anyListens(cmd.Context(), addresses) {
 		note(cmd, "no node answers, so a name that has ever been revoked stays shut out")
 		return nil, nil
 	}
 	err = f.converse(cmd, func(c *conversation) error {
-		all, err = c.Revocations(c.ctx)
+		all, err = c.Admin().Revocations(c.ctx)
 		return err
 	})
 	return all, err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 func keysCommand() *cobra.Command {
@@ -33,7 +33,7 @@ func keysRotateCommand() *cobra.Command {
 	emergency := cmd.Flags().Bool("emergency", false, "skip the announced next key too; requests in flight are closed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			active, err := c.RotateKeys(c.ctx, *emergency)
+			active, err := c.Admin().RotateKeys(c.ctx, *emergency)
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func keysStatusCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			status, err := c.Status(c.ctx)
+			status, err := c.Admin().Status(c.ctx)
 			if err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ func keysStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func describeKeys(k ledgerlock.KeyStatus) string {
+func describeKeys(k admin.KeyStatus) string {
 	if k.Active == 0 {
 		return "The keys' state is not known: the control group does not answer."
 	}

@@ -25,12 +25,12 @@ It listens only on loopback. The address that it prints holds a secret, which is
 	listen := cmd.Flags().String("listen", anyLoopbackPort, "the loopback `address` to listen on; port 0 picks a free one")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			server, err := page.Serve(*listen, c.Client)
+			server, err := page.Serve(*listen, page.Through(c.Client))
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
 			defer server.Close()
-			if _, err := c.Status(c.ctx); err != nil {
+			if _, err := c.Admin().Status(c.ctx); err != nil {
 				return err
 			}
 			if err := f.print(cmd, map[string]string{"url": server.URL}, server.URL); err != nil {

@@ -10,10 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -96,9 +95,9 @@ func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb
 		if done, err := step(m); done || err != nil {
 			return m, err
 		}
-		var status *ledgerlock.Status
+		var status *admin.Status
 		if time.Now().After(detailAt) {
-			status, _ = r.Status(r.ctx) // it only adds detail
+			status, _ = r.Admin().Status(r.ctx) // it only adds detail
 			detailAt = time.Now().Add(detailEvery)
 		} else if m.Version == version {
 			continue
@@ -115,13 +114,13 @@ func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb
 }
 
 // describeChanges has a line for each group that is being moved or made. The status may be nil.
-func describeChanges(m *pb.ClusterMap, status *ledgerlock.Status) (lines []string) {
+func describeChanges(m *pb.ClusterMap, status *admin.Status) (lines []string) {
 	for _, s := range m.Shards {
 		if s.Settled() {
 			continue
 		}
 		line := groupName(s) + ": " + describeChange(m, s)
-		if i := slices.IndexFunc(shardsOf(status), func(shard ledgerlock.ShardStatus) bool { return shard.ID == s.Id }); i >= 0 {
+		if i := slices.IndexFunc(shardsOf(status), func(shard admin.ShardStatus) bool { return shard.ID == s.Id }); i >= 0 {
 			for _, replica := range status.Shards[i].Replicas {
 				if strings.Contains(replica.Problem, "MiB") {
 					line += fmt.Sprintf("; on %s it is %s", replica.Node, replica.Problem)
@@ -133,14 +132,14 @@ func describeChanges(m *pb.ClusterMap, status *ledgerlock.Status) (lines []strin
 	return lines
 }
 
-func shardsOf(status *ledgerlock.Status) []ledgerlock.ShardStatus {
+func shardsOf(status *admin.Status) []admin.ShardStatus {
 	if status == nil {
 		return nil
 	}
 	return status.Shards
 }
 
-func groupName(s *pb.ShardInfo) string { return local.ShardName(ledgerlock.ShardStatus{ID: s.Id}) }
+func groupName(s *pb.ShardInfo) string { return admin.ShardStatus{ID: s.Id}.Name() }
 
 func describeChange(m *pb.ClusterMap, s *pb.ShardInfo) string {
 	switch {

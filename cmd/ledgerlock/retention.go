@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 func retentionCommand() *cobra.Command {
@@ -27,11 +28,11 @@ So make that longer than any snapshot that a client may be restored from is old.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		given := cmd.Flags().Changed
 		return f.converse(cmd, func(c *conversation) (err error) {
-			var s *ledgerlock.RetentionStatus
+			var s *admin.RetentionStatus
 			if !given("contents") && !given("history") {
-				s, err = c.Retention(c.ctx)
+				s, err = c.Admin().Retention(c.ctx)
 			} else {
-				s, err = c.SetRetention(c.ctx, func(r *ledgerlock.Retention) {
+				s, err = c.Admin().SetRetention(c.ctx, func(r *admin.Retention) {
 					if given("contents") {
 						r.Contents = contents.Duration()
 					}
@@ -61,7 +62,7 @@ func (p *period) Set(text string) error {
 	return p.lifetime.Set(text)
 }
 
-func describeRetention(s *ledgerlock.RetentionStatus) string {
+func describeRetention(s *admin.RetentionStatus) string {
 	span := func(d time.Duration) string {
 		if d == 0 {
 			return "for ever"

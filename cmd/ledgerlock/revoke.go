@@ -30,7 +30,7 @@ To shut out a node, use node remove.`,
 			start, done := time.Now(), 0
 			for some := range slices.Chunk(names, 10_000) {
 				c.timer.Reset(c.timeout)
-				if err := c.Revoke(c.ctx, some...); err != nil {
+				if err := c.Admin().Revoke(c.ctx, some...); err != nil {
 					return fmt.Errorf("%w (%d of %d are in force)", err, done, len(names))
 				}
 				if done += len(some); done < len(names) {
@@ -52,7 +52,7 @@ func revocationsCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			all, err := c.Revocations(c.ctx)
+			all, err := c.Admin().Revocations(c.ctx)
 			for _, name := range slices.Sorted(maps.Keys(all)) {
 				if at := time.Unix(int64(all[name]), 0).UTC().Format(time.RFC3339); err == nil {
 					err = f.print(cmd, map[string]any{"name": name, "revoked_at": at}, strings.Join([]string{at, quote(name)}, "  "))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
@@ -58,7 +58,7 @@ func rootUseCommand() *cobra.Command {
 			return usageErrorf("that is not a root key's ID: see ledgerlock keys root status")
 		}
 		return f.converse(cmd, func(c *conversation) error {
-			status, err := c.RootKeys(c.ctx)
+			status, err := c.Admin().RootKeys(c.ctx)
 			if err != nil {
 				return err
 			}
@@ -68,7 +68,7 @@ func rootUseCommand() *cobra.Command {
 				}
 			}
 			note(cmd, "once every node has the key, this takes about half a minute")
-			if err := c.UseRootKey(c.ctx, id); err != nil {
+			if err := c.Admin().UseRootKey(c.ctx, id); err != nil {
 				return err
 			}
 			return f.print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
@@ -82,7 +82,7 @@ func rootStatusCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			status, err := c.RootKeys(c.ctx)
+			status, err := c.Admin().RootKeys(c.ctx)
 			if err != nil {
 				return err
 			}
@@ -92,7 +92,7 @@ func rootStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func describeRootKeys(s *ledgerlock.RootKeyStatus) string {
+func describeRootKeys(s *admin.RootKeyStatus) string {
 	var nodes table
 	nodes.row("NODE", "ROOT KEYS", "STATE")
 	for _, n := range s.Nodes {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -24,19 +24,19 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	f := addClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
 	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor included: use it before stopping a machine")
-	good := func(s *ledgerlock.Status) bool { return s.Healthy() && (!*strict || len(local.Problems(s)) == 0) }
+	good := func(s *admin.Status) bool { return s.Healthy() && (!*strict || len(s.Problems()) == 0) }
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
 			f.timeout = *wait
 		}
 		return f.converse(cmd, func(c *conversation) error {
-			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *ledgerlock.Status) bool { return *wait <= 0 || good(s) })
+			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *admin.Status) bool { return *wait <= 0 || good(s) })
 			if err != nil {
 				return err
 			}
 			report := struct {
 				Healthy bool `json:"healthy"`
-				*ledgerlock.Status
+				*admin.Status
 			}{status.Healthy(), status}
 			if err := f.print(cmd, report, describeStatus(status)); err != nil || good(status) {
 				return err
@@ -50,7 +50,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	return cmd
 }
 
-func describeStatus(s *ledgerlock.Status) string {
+func describeStatus(s *admin.Status) string {
 	var machines, shards table
 	state := func(good bool) string { return map[bool]string{true: "ok", false: "PROBLEM"}[good] }
 	machines.row("MACHINE", "ADDRESS", "STATE")
@@ -72,18 +72,18 @@ func describeStatus(s *ledgerlock.Status) string {
 		if shard.KeyGeneration > 0 {
 			generation = fmt.Sprint(shard.KeyGeneration)
 		}
-		shards.row(local.ShardName(shard), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
+		shards.row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
 	text += describeExpiries(s.Nodes)
-	if problems := local.Problems(s); len(problems) > 0 {
+	if problems := s.Problems(); len(problems) > 0 {
 		text += "\n\nProblems:\n  " + strings.Join(problems, "\n  ")
 	}
 	return text
 }
 
 // describeExpiries names the clients that the alert on expiring certificates can't.
-func describeExpiries(nodes []ledgerlock.NodeStatus) (text string) {
+func describeExpiries(nodes []admin.NodeStatus) (text string) {
 	const soon = 30 * 24 * time.Hour
 	for _, n := range nodes {
 		line := fmt.Sprintf("\nThe certificate of %q, which is connected, expires at %s.", n.ExpiringClient, n.ClientExpires.Format(time.RFC3339))

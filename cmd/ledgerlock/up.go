@@ -65,7 +65,7 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 		return err
 	}
 	defer client.Close()
-	statusPage, err := page.Serve(anyLoopbackPort, client)
+	statusPage, err := page.Serve(anyLoopbackPort, page.Through(client))
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func TestThePageFollowsTheCluster(t *testing.T) {
 	<-stopped
 	r.until("#rate", "0", func(text string) bool { return text == "0" })
 
-	must.Get(r.client.RotateKeys(t.Context(), false))
+	must.Get(r.client.Admin().RotateKeys(t.Context(), false))
 	r.shows("#rotation", "generation 2", "3 of 3 shards", "all below 2")
 
 	r.each(r.Kill, "node-3", "anchor-2")

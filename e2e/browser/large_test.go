@@ -9,7 +9,7 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/page"
 )
@@ -21,26 +21,26 @@ type large struct {
 	started       time.Time
 }
 
-func (l large) Status(context.Context) (*ledgerlock.Status, error) {
+func (l large) Status(context.Context) (*admin.Status, error) {
 	age := time.Since(l.started)
 	commits := uint64(age / (10 * time.Millisecond))
-	s := &ledgerlock.Status{Cluster: "made-up", Keys: ledgerlock.KeyStatus{Active: 8, RetiredBelow: 7, RotatedAt: l.started, RotateEvery: 10 * time.Minute}}
+	s := &admin.Status{Cluster: "made-up", Keys: admin.KeyStatus{Active: 8, RetiredBelow: 7, RotatedAt: l.started, RotateEvery: 10 * time.Minute}}
 	name := func(i int) string { return fmt.Sprint("node-", i%l.nodes+1) }
 	for i := range l.nodes {
-		s.Nodes = append(s.Nodes, ledgerlock.NodeStatus{
+		s.Nodes = append(s.Nodes, admin.NodeStatus{
 			Name: name(i), Address: fmt.Sprintf("n%d.example:7400", i+1), Zone: fmt.Sprint("zone-", i%3), Release: "v1.0.0", Uptime: 50*time.Hour + age,
 			Connections: 600, MemoryBytes: 900 << 20, DiskBytes: 1 << 40, DiskFreeBytes: uint64(i+1) << 33,
-			Latency: []ledgerlock.LatencyBucket{{UpTo: 5 * time.Millisecond, Count: commits}, {}},
+			Latency: []admin.LatencyBucket{{UpTo: 5 * time.Millisecond, Count: commits}, {}},
 		})
 	}
-	s.Nodes[76] = ledgerlock.NodeStatus{Name: "node-77", Address: "n77.example:7400", Problem: `unreachable: <img id="markup">`}
+	s.Nodes[76] = admin.NodeStatus{Name: "node-77", Address: "n77.example:7400", Problem: `unreachable: <img id="markup">`}
 	for i := range 25 {
-		s.Anchors = append(s.Anchors, ledgerlock.AnchorStatus{Name: fmt.Sprint("anchor-", i+1), Address: fmt.Sprintf("a%d.example:7401", i+1)})
+		s.Anchors = append(s.Anchors, admin.AnchorStatus{Name: fmt.Sprint("anchor-", i+1), Address: fmt.Sprintf("a%d.example:7401", i+1)})
 	}
 	for id := range l.shards + 1 {
-		shard := ledgerlock.ShardStatus{ID: uint32(id), Serving: true, KeyGeneration: 8}
+		shard := admin.ShardStatus{ID: uint32(id), Serving: true, KeyGeneration: 8}
 		for i := range 3 {
-			r := ledgerlock.ReplicaStatus{Node: name(id + i), Joined: name(id+i) != "node-77"}
+			r := admin.ReplicaStatus{Node: name(id + i), Joined: name(id+i) != "node-77"}
 			if r.Joined && shard.Leader == "" {
 				shard.Leader, r.Commits = r.Node, commits
 			}

@@ -45,7 +45,7 @@ func TestEachOrderCountsOnce(t *testing.T) {
 
 	// And again, after every server has crashed, and the keys have rotated.
 	cluster.Crash(t)
-	if _, err := cluster.Client(t, cluster.Admin()).RotateKeys(ctx, false); err != nil {
+	if _, err := cluster.Client(t, cluster.Admin()).Admin().RotateKeys(ctx, false); err != nil {
 		t.Fatal(err)
 	}
 	fulfilAll()

@@ -90,7 +90,7 @@ func (c *clients) nodeMeter() load.Meter {
 		if err != nil || c.profile.Credentials.Identity.Role != pki.Admin {
 			return u, errors.Join(err, errors.ErrUnsupported)
 		}
-		status, err := admin.Status(ctx)
+		status, err := admin.Admin().Status(ctx)
 		if err != nil {
 			return u, err
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 // read records the end of a call that reads the head.
@@ -133,8 +134,8 @@ func (c *Client) retired(below ledgerlock.KeyGeneration) {
 }
 
 // Status records which key generations the library's reports as retired.
-func (c *Client) Status(ctx context.Context) (*ledgerlock.Status, error) {
-	status, err := c.library.Status(ctx)
+func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
+	status, err := c.library.Admin().Status(ctx)
 	if err == nil {
 		c.retired(status.Keys.RetiredBelow)
 	}
@@ -143,7 +144,7 @@ func (c *Client) Status(ctx context.Context) (*ledgerlock.Status, error) {
 
 // RotateKeys records that the older generations are retired, once the library's has returned.
 func (c *Client) RotateKeys(ctx context.Context, emergency bool) (ledgerlock.KeyGeneration, error) {
-	active, err := c.library.RotateKeys(ctx, emergency)
+	active, err := c.library.Admin().RotateKeys(ctx, emergency)
 	if err == nil {
 		c.retired(active)
 	}

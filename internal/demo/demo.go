@@ -179,7 +179,7 @@ func (d *demo) rotate() error {
 		return err
 	}
 	defer admin.Close()
-	active, err := admin.RotateKeys(d.ctx, false)
+	active, err := admin.Admin().RotateKeys(d.ctx, false)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
-// admin rotates keys and records which are reported retired.
-type admin struct {
+// administrator rotates keys and records which are reported retired.
+type administrator struct {
 	*check.Client
 	library *ledgerlock.Client
 	record  check.Recorder
@@ -22,8 +22,8 @@ type admin struct {
 	stop    func()
 }
 
-func newAdmin(p *profile.Profile, stateDir string, record check.Recorder) (a *admin, err error) {
-	a = &admin{dir: filepath.Join(stateDir, "admin"), record: record}
+func newAdministrator(p *profile.Profile, stateDir string, record check.Recorder) (a *administrator, err error) {
+	a = &administrator{dir: filepath.Join(stateDir, "admin"), record: record}
 	if a.library, err = ledgerlock.New(p, ledgerlock.WithStateDir(a.dir)); err != nil {
 		return nil, err
 	}
@@ -43,11 +43,11 @@ func newAdmin(p *profile.Profile, stateDir string, record check.Recorder) (a *ad
 }
 
 // calm records that there is no fault from a time on.
-func (a *admin) calm(from int64) {
+func (a *administrator) calm(from int64) {
 	a.record.Record(check.Event{Op: check.Calm, Start: from, End: check.Forever})
 }
 
-func (a *admin) close() error {
+func (a *administrator) close() error {
 	a.stop()
 	return errors.Join(a.library.Close(), os.RemoveAll(a.dir))
 }

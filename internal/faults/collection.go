@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/check"
 )
 
@@ -16,7 +17,7 @@ import (
 // of every age. Once the disks have levelled off, the storm of partition-storm hits that store.
 func collection(r *run) {
 	history := max(r.Duration/3, 10*time.Second)
-	r.retain(ledgerlock.Retention{Contents: min(history, 10*time.Second), History: history})
+	r.retain(admin.Retention{Contents: min(history, 10*time.Second), History: history})
 	r.Rate *= float64(r.Clients) / (float64(r.Clients-r.victims) + quietPace*float64(r.victims))
 	r.setRate(r.Rate)
 	ctx, stop := context.WithCancel(r.ctx)
@@ -36,7 +37,7 @@ func collection(r *run) {
 	from = now()
 	r.wait(max(r.Duration-history, history/4))
 	r.latency("with collection", from, now(), everyone)
-	status, err := r.admin.library.Retention(r.ctx)
+	status, err := r.admin.library.Admin().Retention(r.ctx)
 	for i := 0; r.must(err) && i < len(status.Shards); i++ {
 		if status.Shards[i].Floor.IsZero() {
 			err = errors.New("a shard's floor has not risen")
@@ -58,10 +59,10 @@ func (f *fleet) busyness() float64 {
 }
 
 // retain sets the cluster's retention, and tells the checker.
-func (r *run) retain(retention ledgerlock.Retention) {
+func (r *run) retain(retention admin.Retention) {
 	at := time.Now()
 	r.admin.record.Record(check.RetainedFrom(at.UnixNano(), at, retention.History.Truncate(time.Millisecond), 101))
-	_, err := r.admin.library.SetRetention(r.ctx, func(old *ledgerlock.Retention) { *old = retention })
+	_, err := r.admin.library.Admin().SetRetention(r.ctx, func(old *admin.Retention) { *old = retention })
 	r.must(err)
 	r.say("history stays for %v, and contents for %v", retention.History, retention.Contents)
 }

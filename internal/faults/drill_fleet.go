@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
@@ -88,7 +88,7 @@ type drillAdmin struct {
 
 	mu   sync.Mutex
 	out  io.Writer
-	last *ledgerlock.Status
+	last *admin.Status
 }
 
 func (a *drillAdmin) say(format string, args ...any) {
@@ -108,7 +108,7 @@ func (a *drillAdmin) step(ctx context.Context, s Step) (err error) {
 			a.say("generation %d is active everywhere after %v", generation, time.Since(began).Round(time.Millisecond))
 		}
 	case actEnd:
-		var status *ledgerlock.Status
+		var status *admin.Status
 		for status, err = a.client.Status(ctx); err != nil || !status.Healthy(); status, err = a.client.Status(ctx) {
 			if !sleep(ctx, statusEvery) {
 				return errors.Join(errors.New("the cluster is not healthy"), err)
@@ -143,7 +143,7 @@ func (a *drillAdmin) watch(ctx context.Context) {
 		a.mu.Lock()
 		a.last = status
 		a.mu.Unlock()
-		if problems := local.Problems(status); len(problems) != said {
+		if problems := status.Problems(); len(problems) != said {
 			said = len(problems)
 			a.say("%d problems  %s", said, strings.Join(problems[:min(said, examples)], "; "))
 		}

@@ -25,7 +25,7 @@ func Load(ctx context.Context, o LoadOptions) (Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	a, err := newAdmin(f.admin, f.stateDir(), f)
+	a, err := newAdministrator(f.admin, f.stateDir(), f)
 	if err != nil {
 		_, closing := f.finish(false)
 		return nil, errors.Join(err, closing)

@@ -67,7 +67,7 @@ type run struct {
 	random  *rand.Rand
 	began   time.Time
 	cluster *cluster
-	admin   *admin
+	admin   *administrator
 	fleets  []*child
 	victims int // a storm hits the appliances with numbers below this
 	// safetyOnly is set where refusing service is the right answer.
@@ -115,7 +115,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
-	if r.admin, err = newAdmin(r.cluster.AdminProfile(), r.Dir, record); err != nil {
+	if r.admin, err = newAdministrator(r.cluster.AdminProfile(), r.Dir, record); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.admin.close()) }()

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 const (
@@ -29,7 +29,7 @@ type history struct {
 
 // snapshot shares nothing that changes.
 type snapshot struct {
-	status *ledgerlock.Status // the last that arrived, or nil
+	status *admin.Status // the last that arrived, or nil
 	at     time.Time
 	err    error   // of the last attempt
 	points []point // oldest first
@@ -62,7 +62,7 @@ func (h *history) refresh(cluster Cluster) snapshot {
 	return h.snapshot
 }
 
-func (s *snapshot) add(status *ledgerlock.Status, now time.Time) {
+func (s *snapshot) add(status *admin.Status, now time.Time) {
 	s.load = load{}
 	s.points = slices.DeleteFunc(slices.Clone(s.points), func(p point) bool { return now.Sub(p.at) > window })
 	if s.status != nil && now.Sub(s.at) <= maxInterval {
@@ -77,9 +77,9 @@ func (s *snapshot) add(status *ledgerlock.Status, now time.Time) {
 }
 
 // between subtracts the nodes' counts. It leaves out a node that restarted, or was silent at either end.
-func between(before, after *ledgerlock.Status) load {
+func between(before, after *admin.Status) load {
 	l := load{map[string]float64{}, map[uint32]float64{}, map[time.Duration]uint64{}}
-	earlier, seconds := map[string]ledgerlock.NodeStatus{}, map[string]float64{}
+	earlier, seconds := map[string]admin.NodeStatus{}, map[string]float64{}
 	for _, n := range before.Nodes {
 		earlier[n.Name] = n
 	}
@@ -109,7 +109,7 @@ type replicaName struct {
 	shard uint32
 }
 
-func commitCounts(s *ledgerlock.Status) map[replicaName]uint64 {
+func commitCounts(s *admin.Status) map[replicaName]uint64 {
 	counts := map[replicaName]uint64{}
 	for _, shard := range s.Shards {
 		for _, r := range shard.Replicas {

@@ -17,14 +17,22 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/web"
 )
 
 // Cluster is all that the page asks of an admin's client.
 type Cluster interface {
-	Status(ctx context.Context) (*ledgerlock.Status, error)
+	Status(ctx context.Context) (*admin.Status, error)
 	Lookup(ctx context.Context, object string, id ledgerlock.ID) (ledgerlock.Verdict, error)
 }
+
+// Through returns the cluster of an admin's client.
+func Through(c *ledgerlock.Client) Cluster { return client{c} }
+
+type client struct{ *ledgerlock.Client }
+
+func (c client) Status(ctx context.Context) (*admin.Status, error) { return c.Admin().Status(ctx) }
 
 //go:embed files
 var files embed.FS

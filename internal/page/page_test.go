@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 )
 
@@ -20,9 +20,9 @@ type counted struct {
 	statuses atomic.Int64
 }
 
-func (c *counted) Status(context.Context) (*ledgerlock.Status, error) {
+func (c *counted) Status(context.Context) (*admin.Status, error) {
 	c.statuses.Add(1)
-	return &ledgerlock.Status{Cluster: "the-cluster"}, nil
+	return &admin.Status{Cluster: "the-cluster"}, nil
 }
 
 func TestOnlyTheWholeAddressOpensThePage(t *testing.T) {
@@ -56,21 +56,21 @@ func TestOnlyTheWholeAddressOpensThePage(t *testing.T) {
 }
 
 // oneNode is a status in which a node has answered fast commits within 1 ms, and slow ones in 10 to 50 ms.
-func oneNode(incarnation uint64, uptime time.Duration, fast, slow uint64) *ledgerlock.Status {
+func oneNode(incarnation uint64, uptime time.Duration, fast, slow uint64) *admin.Status {
 	const ms = time.Millisecond
-	return &ledgerlock.Status{
-		Nodes: []ledgerlock.NodeStatus{{
+	return &admin.Status{
+		Nodes: []admin.NodeStatus{{
 			Name: "n", Incarnation: incarnation, Uptime: uptime,
-			Latency: []ledgerlock.LatencyBucket{{UpTo: ms, Count: fast}, {UpTo: 10 * ms}, {UpTo: 50 * ms, Count: slow}, {}},
+			Latency: []admin.LatencyBucket{{UpTo: ms, Count: fast}, {UpTo: 10 * ms}, {UpTo: 50 * ms, Count: slow}, {}},
 		}},
-		Shards: []ledgerlock.ShardStatus{{ID: 1, Replicas: []ledgerlock.ReplicaStatus{{Node: "n", Commits: fast + slow}}}},
+		Shards: []admin.ShardStatus{{ID: 1, Replicas: []admin.ReplicaStatus{{Node: "n", Commits: fast + slow}}}},
 	}
 }
 
 func TestRateAndLatencyAreOfTheLastInterval(t *testing.T) {
 	var s snapshot
 	now := time.Now()
-	next := func(after time.Duration, status *ledgerlock.Status) point {
+	next := func(after time.Duration, status *admin.Status) point {
 		now = now.Add(after)
 		s.add(status, now)
 		return s.points[len(s.points)-1]
@@ -83,8 +83,8 @@ func TestRateAndLatencyAreOfTheLastInterval(t *testing.T) {
 	near(p.p50, 0.001*500/980)
 	near(p.p99, 0.030)
 
-	silent := &ledgerlock.Status{Nodes: []ledgerlock.NodeStatus{{Name: "n"}}}
-	for _, status := range []*ledgerlock.Status{
+	silent := &admin.Status{Nodes: []admin.NodeStatus{{Name: "n"}}}
+	for _, status := range []*admin.Status{
 		oneNode(1, time.Hour+4*time.Second, 5980, 5020), // idle
 		silent, oneNode(1, time.Hour+8*time.Second, 9000, 9000), // back, with counts that are not of one interval
 		oneNode(2, time.Second, 10, 10), // restarted
@@ -99,11 +99,11 @@ func TestRateAndLatencyAreOfTheLastInterval(t *testing.T) {
 }
 
 func TestGrowingIsNoProblem(t *testing.T) {
-	old, arriving := ledgerlock.ReplicaStatus{Node: "a", Joined: true}, ledgerlock.ReplicaStatus{Node: "b", New: true, Problem: "new: copying, 7 MiB so far"}
-	v := newView(snapshot{status: &ledgerlock.Status{Shards: []ledgerlock.ShardStatus{
-		{ID: 0, Serving: true, Replicas: []ledgerlock.ReplicaStatus{old}},
-		{ID: 1, Serving: true, Replicas: []ledgerlock.ReplicaStatus{old, arriving}},
-		{ID: 2, SplitFrom: 1, Problem: "it has no leader", Replicas: []ledgerlock.ReplicaStatus{arriving}},
+	old, arriving := admin.ReplicaStatus{Node: "a", Joined: true}, admin.ReplicaStatus{Node: "b", New: true, Problem: "new: copying, 7 MiB so far"}
+	v := newView(snapshot{status: &admin.Status{Shards: []admin.ShardStatus{
+		{ID: 0, Serving: true, Replicas: []admin.ReplicaStatus{old}},
+		{ID: 1, Serving: true, Replicas: []admin.ReplicaStatus{old, arriving}},
+		{ID: 2, SplitFrom: 1, Problem: "it has no leader", Replicas: []admin.ReplicaStatus{arriving}},
 	}}}, "")
 	must.Equal(t, v.Headline, "Serving, and moving replicas")
 	must.Equal(t, v.ShardRows.Shown[0].State, "serving, and moving to b: copying, 7 MiB so far")

@@ -10,8 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 // maxRows keeps the page light with thousands of shards. The worst come first, and the filter finds the rest.
@@ -19,12 +18,12 @@ const maxRows = 200
 
 // view is what the template shows.
 type view struct {
-	*ledgerlock.Status // nil until the cluster has answered once
-	At                 time.Time
-	Error              error
-	Class, Headline    string
-	Filter             string
-	Lookup             lookup
+	*admin.Status   // nil until the cluster has answered once
+	At              time.Time
+	Error           error
+	Class, Headline string
+	Filter          string
+	Lookup          lookup
 
 	Problems           rows[string]
 	Measured           bool
@@ -37,17 +36,17 @@ type view struct {
 	Control            shardRow
 	ShardRows          rows[shardRow]
 	NodeRows           rows[nodeRow]
-	AnchorRows         rows[ledgerlock.AnchorStatus]
+	AnchorRows         rows[admin.AnchorStatus]
 }
 
 type shardRow struct {
-	ledgerlock.ShardStatus
+	admin.ShardStatus
 	Name, Class, State string
 	Rate               float64
 }
 
 type nodeRow struct {
-	ledgerlock.NodeStatus
+	admin.NodeStatus
 	Replicas, Leads int
 	Rate            float64
 }
@@ -102,7 +101,7 @@ func newView(s snapshot, filter string) *view {
 	v.RateChart = plot(s.points, func(p point) float64 { return p.rate })
 	v.Latency = plot(s.points, func(p point) float64 { return orNaN(p.p99) }, func(p point) float64 { return orNaN(p.p50) })
 	v.Problems = choose(causes(s.status), "", func(p string) (int, []string) { return 0, []string{p} })
-	v.AnchorRows = choose(v.Anchors, filter, func(a ledgerlock.AnchorStatus) (int, []string) {
+	v.AnchorRows = choose(v.Anchors, filter, func(a admin.AnchorStatus) (int, []string) {
 		return troubleIf(a.Problem), []string{a.Name, a.Address, a.Problem}
 	})
 	v.listShards(s.byShard)
@@ -126,15 +125,15 @@ func newView(s snapshot, filter string) *view {
 
 // causes lists the problems, with the shards that don't serve first. It leaves out the many that only follow from
 // a node's, and what a move or a split is still making.
-func causes(s *ledgerlock.Status) []string {
+func causes(s *admin.Status) []string {
 	troubled := map[string]bool{}
 	for _, n := range s.Nodes {
 		troubled[n.Name] = n.Problem != ""
 	}
-	refusing, rest := new(ledgerlock.Status), *s
+	refusing, rest := new(admin.Status), *s
 	rest.Shards = nil
 	for _, shard := range s.Shards {
-		shard.Replicas = slices.DeleteFunc(slices.Clone(shard.Replicas), func(r ledgerlock.ReplicaStatus) bool { return troubled[r.Node] || r.New })
+		shard.Replicas = slices.DeleteFunc(slices.Clone(shard.Replicas), func(r admin.ReplicaStatus) bool { return troubled[r.Node] || r.New })
 		switch {
 		case shard.SplitFrom != 0:
 		case shard.Serving:
@@ -143,11 +142,11 @@ func causes(s *ledgerlock.Status) []string {
 			refusing.Shards = append(refusing.Shards, shard)
 		}
 	}
-	return append(local.Problems(refusing), local.Problems(&rest)...)
+	return append(refusing.Problems(), rest.Problems()...)
 }
 
-func describeShard(shard ledgerlock.ShardStatus) (class, state string) {
-	lacks := slices.ContainsFunc(shard.Replicas, func(r ledgerlock.ReplicaStatus) bool { return !r.Joined && !r.New })
+func describeShard(shard admin.ShardStatus) (class, state string) {
+	lacks := slices.ContainsFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return !r.Joined && !r.New })
 	var progress string
 	for _, r := range shard.Replicas {
 		if r.New {
@@ -172,7 +171,7 @@ func describeShard(shard ledgerlock.ShardStatus) (class, state string) {
 func (v *view) listShards(rates map[uint32]float64) {
 	var all []shardRow
 	for _, shard := range v.Shards {
-		row := shardRow{ShardStatus: shard, Name: local.ShardName(shard), Rate: rates[shard.ID]}
+		row := shardRow{ShardStatus: shard, Name: shard.Name(), Rate: rates[shard.ID]}
 		if row.Class, row.State = describeShard(shard); row.Class == "busy" {
 			v.Moving++
 		}

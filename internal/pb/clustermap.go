@@ -23,10 +23,18 @@ func first[T any](list []*T, wanted func(*T) bool) *T {
 	return nil
 }
 
-// Node returns the node with an ID, or nil.
-func (m *ClusterMap) Node(id uint32) *NodeInfo {
-	return first(m.GetNodes(), func(n *NodeInfo) bool { return n.Id == id })
+// ByID returns the message with an ID, or nil.
+func ByID[M interface{ GetId() uint32 }](list []M, id uint32) (none M) {
+	for _, m := range list {
+		if m.GetId() == id {
+			return m
+		}
+	}
+	return none
 }
+
+// Node returns the node with an ID, or nil.
+func (m *ClusterMap) Node(id uint32) *NodeInfo { return ByID(m.GetNodes(), id) }
 
 // NodeNamed returns the node with a name, or nil.
 func (m *ClusterMap) NodeNamed(name string) *NodeInfo {
@@ -49,9 +57,7 @@ func (m *ClusterMap) AnchorsOf(node *NodeInfo) []*AnchorInfo {
 }
 
 // Shard returns the group with an ID, or nil.
-func (m *ClusterMap) Shard(id uint32) *ShardInfo {
-	return first(m.GetShards(), func(s *ShardInfo) bool { return s.Id == id })
-}
+func (m *ClusterMap) Shard(id uint32) *ShardInfo { return ByID(m.GetShards(), id) }
 
 // UnbornChild returns the shard that is being split from one, or nil.
 func (m *ClusterMap) UnbornChild(parent uint32) *ShardInfo {

@@ -82,13 +82,13 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 	}
 }
 
-func (v view) shard(id uint32) *pb.ShardStatus { return byID(v.Shards, id) }
+func (v view) shard(id uint32) *pb.ShardStatus { return pb.ByID(v.Shards, id) }
 
 // answers reports whether a node has reported on itself.
-func (v view) answers(node uint32) bool { return byID(v.Nodes, node).GetIncarnation() != 0 }
+func (v view) answers(node uint32) bool { return pb.ByID(v.Nodes, node).GetIncarnation() != 0 }
 
 func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
-	for _, r := range byID(v.Nodes, node).GetReplicas() {
+	for _, r := range pb.ByID(v.Nodes, node).GetReplicas() {
 		if r.Shard == shard {
 			return r
 		}
@@ -98,15 +98,6 @@ func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
 
 func (v view) halted(shard *pb.ShardInfo) bool {
 	return slices.ContainsFunc(shard.Members, func(m *pb.Member) bool { return v.replica(m.Node, shard.Id).GetFigures().GetHalted() })
-}
-
-func byID[M interface{ GetId() uint32 }](list []M, id uint32) (none M) {
-	for _, m := range list {
-		if m.GetId() == id {
-			return m
-		}
-	}
-	return none
 }
 
 func (a *Admin) change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {

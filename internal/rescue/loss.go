@@ -110,7 +110,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	offers := a.offers(ctx, v.Map, lost)
 	for _, m := range lost.Members {
 		status := v.replica(m.Node, shard)
-		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), byID(v.Nodes, m.Node).GetProblem())}
+		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
 		if i := slices.IndexFunc(offers, func(o offer) bool { return o.node.Id == m.Node }); i >= 0 {
 			r.Committed, p.Promised = offers[i].Commit, max(p.Promised, offers[i].LastIndex, offers[i].Unkept.GetLastIndex())
 		}
@@ -173,7 +173,7 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 		candidates = append(candidates, n.Id)
 	}
 	for _, node := range candidates {
-		fit := v.answers(node) && byID(v.Nodes, node).Problem == "" && !m.Node(node).GetLeaving()
+		fit := v.answers(node) && pb.ByID(v.Nodes, node).Problem == "" && !m.Node(node).GetLeaving()
 		if fit && shard.MemberOn(node) == nil && len(shard.Members) < cmp.Or(int(m.Settings.Replicas), len(lost.Members)) {
 			shard.Members = append(shard.Members, &pb.Member{Node: node})
 		}
@@ -305,7 +305,7 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	}
 	loss, m, deleted := shard.Loss, v.Map, map[uint32]bool{}
 	for _, node := range loss.OldNodes {
-		deleted[node] = byID(v.Nodes, node).GetMapVersion() >= loss.DeletedAt
+		deleted[node] = pb.ByID(v.Nodes, node).GetMapVersion() >= loss.DeletedAt
 	}
 	isDeleted := func(node uint32) bool { return deleted[node] }
 	for _, node := range loss.OldNodes {

@@ -156,7 +156,9 @@ func (c *cluster) newID() ledgerlock.ID { return proof.NewID(machine.Epoch.Add(c
 // rotate returns the new generation once the old one is retired.
 func (c *cluster) rotate(emergency bool) ledgerlock.KeyGeneration {
 	k := c.newClientOn(adminID, c.NewDisk("state"))
-	return get(k, func(ctx context.Context) (ledgerlock.KeyGeneration, error) { return k.RotateKeys(ctx, emergency) })
+	return get(k, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
+		return k.Admin().RotateKeys(ctx, emergency)
+	})
 }
 
 // holdPipes keeps back what is sent on some of the open connections.

@@ -16,13 +16,13 @@ import (
 func (c *cluster) officer() *client { return c.newClientOn(adminID, c.NewDisk("state")) }
 
 func (k *client) revoke(names ...string) *pending[bool] {
-	return begin(k, func(ctx context.Context) (bool, error) { return true, k.Revoke(ctx, names...) })
+	return begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().Revoke(ctx, names...) })
 }
 
 // enrolledAgain is the appliance's identity after its revocations so far.
 func (c *cluster) enrolledAgain() pki.Identity {
 	id, k := applianceID, c.officer()
-	id.Enrolled = get(k, k.Revocations)[id.Name]
+	id.Enrolled = get(k, k.Admin().Revocations)[id.Name]
 	return id
 }
 

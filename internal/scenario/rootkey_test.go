@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
@@ -23,7 +23,7 @@ func (c *cluster) useRoot(root seal.RootKey) (err error) {
 	k.process.Go(func() {
 		ctx, cancel := k.process.WithTimeout(time.Minute)
 		defer cancel()
-		err, done = k.UseRootKey(ctx, root.ID()), true
+		err, done = k.Admin().UseRootKey(ctx, root.ID()), true
 	})
 	c.RunUntil(time.Hour, func() bool { return done })
 	return err
@@ -54,7 +54,7 @@ func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {
 	c.giveRoots(c.nodes[:2], oldRoot, newRoot)
 	must.Fail(t, c.useRoot(newRoot), "c does not report the root key "+newRoot.ID())
 	k := c.officer()
-	must.Equal(t, get(k, func(ctx context.Context) (*ledgerlock.RootKeyStatus, error) { return k.RootKeys(ctx) }).InUse, oldRoot.ID())
+	must.Equal(t, get(k, func(ctx context.Context) (*admin.RootKeyStatus, error) { return k.Admin().RootKeys(ctx) }).InUse, oldRoot.ID())
 	c.rotate(false)
 	must.Equal(t, c.c.joins(), true)
 }
@@ -74,7 +74,7 @@ func TestOvertakenChangeSaysSo(t *testing.T) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)
 	k := c.officer()
-	earlier := begin(k, func(ctx context.Context) (bool, error) { return true, k.UseRootKey(ctx, newRoot.ID()) })
+	earlier := begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().UseRootKey(ctx, newRoot.ID()) })
 	c.RunFor(moment)
 	must.Do(c.useRoot(oldRoot))
 	must.Fail(t, earlier.err, "another call has changed the root key to "+oldRoot.ID())

@@ -187,7 +187,7 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 // withdraw changes the map, so that no change that a killed command has left in the network can take effect.
 // It reports whether the shard is still there.
 func (s *sim) withdraw(p *machine.Process, shard uint32) bool {
-	a := s.adminOn(p)
+	a := s.reshaperOn(p)
 	a.change(&pb.MapChange{Values: []*pb.Value{{Name: "withdrawn", Data: []byte(s.Now().String())}}})
 	return s.current.Shard(shard) != nil
 }

@@ -19,10 +19,11 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = [][]string{{"host", "pb", "pki"}, {"meter", "proof", "wire"}, {"seal"}}
 	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
-	client = [][]string{{"intent", "link", "profile"}, {"setup"}, {library}}
+	client = [][]string{{"intent", "link", "profile"}, {"setup", adminLibrary}, {library}}
 )
 
-const library = ".."
+// The public packages, from internal/.
+const library, adminLibrary = "..", "../admin"
 
 // boundary is the files that stand between the simulated code and the real machine.
 var boundary = []string{"host/real.go", "wire/tls.go", "wire/corked.go", "wire/listener.go", "wire/sockets.go"}
@@ -97,7 +98,8 @@ func TestImportsPointDownward(t *testing.T) {
 						imported, _ := strconv.Unquote(spec.Path.Value)
 						own := strings.HasPrefix(imported, module)
 						heavy := strings.Contains(imported, "/pebble") || strings.Contains(imported, "/raft")
-						if own && !slices.Contains(below, strings.TrimPrefix(imported, module+"/internal/")) || heavy && !isServer {
+						relative, _ := filepath.Rel(module+"/internal", imported)
+						if own && !slices.Contains(below, relative) || heavy && !isServer {
 							t.Errorf("%s imports %s, which is not below it", file, imported)
 						}
 					}

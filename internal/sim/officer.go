@@ -31,14 +31,14 @@ func (s *sim) startOfficer() {
 			c.within(s.elections(2, 15), func(ctx context.Context) {
 				switch {
 				case s.Chance(0.3):
-					s.note("root changes asked for", "error", c.library.UseRootKey(ctx, pick(s, s.roots...).ID()))
+					s.note("root changes asked for", "error", c.library.Admin().UseRootKey(ctx, pick(s, s.roots...).ID()))
 				case last == nil || last.revoked:
-					if numbers, err := c.library.Revocations(ctx); err == nil {
+					if numbers, err := c.library.Admin().Revocations(ctx); err == nil {
 						last = s.startGuest(numbers["guest"])
 					}
 				default:
 					last.revoking = true
-					if last.revoked = c.library.Revoke(ctx, "guest") == nil; last.revoked {
+					if last.revoked = c.library.Admin().Revoke(ctx, "guest") == nil; last.revoked {
 						s.note("revocations in force")
 					}
 				}
@@ -86,8 +86,8 @@ func (s *sim) giveUpRoots(c *caller) bool {
 	var err error
 	c.within(3*progressBound, func(ctx context.Context) {
 		// A request that it left can overtake this call, which then says so. That ends all the others.
-		if err = c.library.UseRootKey(ctx, root.ID()); err != nil && strings.Contains(err.Error(), "another call has changed") {
-			err = c.library.UseRootKey(ctx, root.ID())
+		if err = c.library.Admin().UseRootKey(ctx, root.ID()); err != nil && strings.Contains(err.Error(), "another call has changed") {
+			err = c.library.Admin().UseRootKey(ctx, root.ID())
 		}
 	})
 	if err == nil {

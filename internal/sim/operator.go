@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/check"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -33,7 +34,7 @@ func (s *sim) startOperator() *machine.Process {
 // reach need hold their promises, it returns their good disks, one at a time.
 func (s *sim) recover(c *caller) bool {
 	for returned := 0; returned <= 2*len(s.nodes)*len(s.current.Shards); returned++ {
-		var first, status *ledgerlock.Status
+		var first, status *admin.Status
 		var p *program
 		var good *data
 		c.within(progressBound+s.reshapeBound(), func(ctx context.Context) {
@@ -49,7 +50,7 @@ func (s *sim) recover(c *caller) bool {
 		})
 		if p == nil {
 			if !s.recovered {
-				s.failf("the cluster has not recovered %v after the faults stopped: %+v, with the map {%v}", progressBound+s.reshapeBound(), cmp.Or(status, new(ledgerlock.Status)).Shards, s.current)
+				s.failf("the cluster has not recovered %v after the faults stopped: %+v, with the map {%v}", progressBound+s.reshapeBound(), cmp.Or(status, new(admin.Status)).Shards, s.current)
 			}
 			return s.recovered
 		}
@@ -63,8 +64,8 @@ func (s *sim) recover(c *caller) bool {
 }
 
 // caughtUp reports whether every replica has applied all that any of its peers had before.
-func (s *sim) caughtUp(before, now *ledgerlock.Status) bool {
-	byApplied := func(a, b ledgerlock.ReplicaStatus) int { return cmp.Compare(a.Applied, b.Applied) }
+func (s *sim) caughtUp(before, now *admin.Status) bool {
+	byApplied := func(a, b admin.ReplicaStatus) int { return cmp.Compare(a.Applied, b.Applied) }
 	for _, shard := range before.Shards {
 		if s.givenUp[shard.ID] && s.current.Shard(shard.ID) == nil {
 			continue
@@ -76,15 +77,15 @@ func (s *sim) caughtUp(before, now *ledgerlock.Status) bool {
 	return true
 }
 
-func replicasOf(status *ledgerlock.Status, shard uint32) []ledgerlock.ReplicaStatus {
-	if i := slices.IndexFunc(status.Shards, func(s ledgerlock.ShardStatus) bool { return s.ID == shard }); i >= 0 {
+func replicasOf(status *admin.Status, shard uint32) []admin.ReplicaStatus {
+	if i := slices.IndexFunc(status.Shards, func(s admin.ShardStatus) bool { return s.ID == shard }); i >= 0 {
 		return status.Shards[i].Replicas
 	}
 	return nil
 }
 
 // diskToReturn returns nil while any replica that is out has no excuse for it.
-func (s *sim) diskToReturn(status *ledgerlock.Status) (needy *program, good *data) {
+func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
 	for _, info := range s.current.Shards {
 		var intact []*pb.Promise // of replicas that have joined since they started, and can be copied
 		var out []*program
@@ -93,7 +94,7 @@ func (s *sim) diskToReturn(status *ledgerlock.Status) (needy *program, good *dat
 				return nil, nil // no other disk is damaged
 			}
 			p := s.nodes[member.Node-1].programs[0]
-			joined := func(r ledgerlock.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
+			joined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
 			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
 			case info.Loss != nil && (promise == nil || promise.Stamp.GetIncarnation() == 0): // or for the admin's backup

@@ -32,8 +32,8 @@ const (
 	bequestOffered moment = "rest of a child's range offered"
 )
 
-// admin makes its calls as the commands do, until they are answered.
-type admin struct {
+// reshaper is an admin who makes its calls as the commands do, until they are answered.
+type reshaper struct {
 	*sim
 	process *machine.Process
 	pool    *connections.Pool
@@ -44,8 +44,8 @@ func (s *sim) startReshaper() {
 		return
 	}
 	s.moments = append(s.moments, swarm(s, 0.6, []moment{membersSent, membersSent, rosterSent, mapSent, splitAsked, bequestOffered})...)
-	acts := swarm(s, 0.6, []func(admin){admin.addNode, admin.removeNode, admin.removeNode, admin.split, admin.split, admin.replaceAnchor})
-	s.reshaper = s.administer(func(a admin) {
+	acts := swarm(s, 0.6, []func(reshaper){reshaper.addNode, reshaper.removeNode, reshaper.removeNode, reshaper.split, reshaper.split, reshaper.replaceAnchor})
+	s.reshaper = s.administer(func(a reshaper) {
 		for left := pick(s, 1, 2, 4, 6); left > 0; left-- {
 			if host.Sleep(context.Background(), a.process, s.elections(0.1, pick(s, 2.0, 12))); !s.calm {
 				pick(s, acts...)(a)
@@ -56,7 +56,7 @@ func (s *sim) startReshaper() {
 
 // followMap keeps asking for the map. Nodes that learn it from their own replicas never send it.
 func (s *sim) followMap() {
-	s.administer(func(a admin) {
+	s.administer(func(a reshaper) {
 		for !s.recovered {
 			a.change(nil)
 			host.Sleep(context.Background(), a.process, s.election)
@@ -64,20 +64,20 @@ func (s *sim) followMap() {
 	})
 }
 
-func (s *sim) administer(script func(admin)) *machine.Process {
-	return s.NewMachine("reshaper").Start(pki.Identity{Role: pki.Admin, Name: "reshaper"}, func(p *machine.Process) { script(s.adminOn(p)) })
+func (s *sim) administer(script func(reshaper)) *machine.Process {
+	return s.NewMachine("reshaper").Start(pki.Identity{Role: pki.Admin, Name: "reshaper"}, func(p *machine.Process) { script(s.reshaperOn(p)) })
 }
 
-func (s *sim) adminOn(p *machine.Process) admin {
+func (s *sim) reshaperOn(p *machine.Process) reshaper {
 	var addresses []string
 	for _, n := range s.cluster.Nodes {
 		addresses = append(addresses, n.Address)
 	}
-	return admin{s, p, connections.New(p, p, addresses, proof.NewVerifier(s.issuer.CA))}
+	return reshaper{s, p, connections.New(p, p, addresses, proof.NewVerifier(s.issuer.CA))}
 }
 
 // change reports whether the control group has made a change.
-func (a admin) change(change *pb.MapChange) bool {
+func (a reshaper) change(change *pb.MapChange) bool {
 	reply, err := a.pool.Call(context.Background(), &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
 	a.must(err)
 	a.sawMap(reply.Control.GetMap())
@@ -99,7 +99,7 @@ func (s *sim) sawMap(m *pb.ClusterMap) (news bool) {
 	return news
 }
 
-func (a admin) addNode() {
+func (a reshaper) addNode() {
 	s := a.sim
 	if len(s.nodes) >= s.nodeCount+3 {
 		return
@@ -135,7 +135,7 @@ func (a admin) addNode() {
 
 // removeNode leaves the clients one of the nodes that their profiles name. A node dies for good only
 // if no other's disk is ever damaged, since its own may be the one that another's promise needs.
-func (a admin) removeNode() {
+func (a reshaper) removeNode() {
 	s := a.sim
 	if s.removals == 2 {
 		return
@@ -161,14 +161,14 @@ func (a admin) removeNode() {
 	}
 }
 
-func (a admin) split() {
+func (a reshaper) split() {
 	if shards := a.current.Shards[1:]; len(shards) < 5 && a.change(&pb.MapChange{Split: pick(a.sim, shards...).Id}) {
 		a.note("reshape: split")
 	}
 }
 
 // replaceAnchor starts an empty one at another address. The old process lives on, and still answers whoever dials it.
-func (a admin) replaceAnchor() {
+func (a reshaper) replaceAnchor() {
 	s := a.sim
 	m := pick(s, s.anchors...)
 	if !s.mayForget(m) || len(m.programs) > 2 {

@@ -13,7 +13,7 @@ import (
 )
 
 // does has the admin do something, and returns once the control group has taken it.
-func (s *sim) does(script func(admin)) {
+func (s *sim) does(script func(reshaper)) {
 	s.reshaper = s.administer(script)
 	s.mustReach("the admin is done", func() bool { return !s.reshaper.Alive() })
 }
@@ -26,7 +26,7 @@ func (s *sim) mustReach(what string, reached func() bool) {
 
 // replaceNode adds a node, and starts to remove another.
 func (s *sim) replaceNode(name string) {
-	s.does(func(a admin) {
+	s.does(func(a reshaper) {
 		a.addNode()
 		a.change(&pb.MapChange{RemoveNode: name})
 	})
@@ -115,7 +115,7 @@ func TestASplitFinishesWithoutTheControlGroup(t *testing.T) {
 	s.nodeCount, s.replicas, s.shards, s.objects, s.rotateEvery, s.reshapes = 5, 3, 1, 6, time.Hour, false
 	s.begin()
 	s.RunFor(10 * s.election)
-	s.does(func(a admin) { a.change(&pb.MapChange{Split: 1}) })
+	s.does(func(a reshaper) { a.change(&pb.MapChange{Split: 1}) })
 	child := s.current.Shard(2)
 	for _, m := range s.current.Shards[control.Group].Members {
 		if child.MemberOn(m.Node) == nil {
@@ -136,7 +136,7 @@ func TestANodeThatMissedASplitGetsTheChildFromItsPeers(t *testing.T) {
 		away := s.nodes[2].programs[0]
 		s.kill(away)
 		for _, id := range []uint32{1, 2} {
-			s.does(func(a admin) { a.change(&pb.MapChange{Split: id}) })
+			s.does(func(a reshaper) { a.change(&pb.MapChange{Split: id}) })
 			s.mustReach("the split is done", func() bool { return s.current.Shard(id + 1).Settled() })
 		}
 		s.RunFor(5 * s.election)

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/check"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -100,12 +100,12 @@ func (r storeRows) within(other storeRows, index uint64) bool {
 func (s *sim) startRetainer() {
 	s.startAsAdmin("retainer", func(c *caller) {
 		for host.Sleep(context.Background(), c.process, s.elections(0.5, 8)) && !s.calm {
-			next := ledgerlock.Retention{Contents: pick(s, 0, s.elections(1, 10)), History: pick(s, 0, s.elections(2, 6), s.elections(2, 20))}
+			next := admin.Retention{Contents: pick(s, 0, s.elections(1, 10)), History: pick(s, 0, s.elections(2, 6), s.elections(2, 20))}
 			if next.History > 0 {
 				s.history.Record(check.RetainedFrom(0, machine.Epoch, next.History.Truncate(time.Millisecond), fastestClock))
 			}
 			c.within(s.elections(1, 10), func(ctx context.Context) {
-				if _, err := c.library.SetRetention(ctx, func(r *ledgerlock.Retention) { *r = next }); err == nil {
+				if _, err := c.library.Admin().SetRetention(ctx, func(r *admin.Retention) { *r = next }); err == nil {
 					s.note("retentions changed", "to", next)
 				}
 			})

@@ -1,4 +1,4 @@
-package ledgerlock
+package admin
 
 import (
 	"context"
@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -16,7 +14,7 @@ import (
 // The number is the authority's time in Unix seconds, unless that would not have raised it.
 type Revocations map[string]uint64
 
-// Revocations lists the revoked names, with those that have been enrolled again since. It needs an admin's profile.
+// Revocations lists the revoked names, with those that have been enrolled again since.
 func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 	m, err := c.changeMap(ctx, new(pb.MapChange))
 	if err != nil {
@@ -32,7 +30,7 @@ func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 
 // Revoke shuts out every certificate that has been enrolled under these clients' names. Once it has returned,
 // no shard takes a new request from them, through any node. It decides nothing about the requests that they
-// have made already. After an error it may be in force in part, and can be repeated. It needs an admin's profile.
+// have made already. After an error it may be in force in part, and can be repeated.
 func (c *Client) Revoke(ctx context.Context, names ...string) error {
 	m, err := c.changeMap(ctx, new(pb.MapChange))
 	for len(names) > 0 && err == nil {
@@ -63,7 +61,7 @@ func (c *Client) Revoke(ctx context.Context, names ...string) error {
 			return errors.New("some shard has not committed it")
 		}
 		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool { return n.Problem == "" && n.MapVersion < m.Version }); i >= 0 {
-			return fmt.Errorf("%s has not heard of it", byID(s.Map.Nodes, s.Nodes[i].Id).GetName())
+			return fmt.Errorf("%s has not heard of it", pb.ByID(s.Map.Nodes, s.Nodes[i].Id).GetName())
 		}
 		return nil
 	})
@@ -75,29 +73,3 @@ func (c *Client) Revoke(ctx context.Context, names ...string) error {
 
 // revokeAtOnce is about the size of one change. Each sends the whole map to every node.
 const revokeAtOnce = 64 << 10
-
-// awaitCluster asks for the cluster's status until lacks has nothing to report.
-func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus) error) (lack error) {
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		s, err := c.clusterStatus(ctx)
-		if err != nil && lack != nil {
-			return fmt.Errorf("%w: %w", lack, err)
-		} else if err != nil {
-			return err
-		}
-		if lack = lacks(s); lack == nil {
-			return nil
-		}
-		host.Sleep(ctx, c.rt, pause)
-	}
-}
-
-func (c *Client) clusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
-	return reply.GetClusterStatus(), err
-}
-
-func (c *Client) changeMap(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
-	reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
-	return reply.GetControl().GetMap(), err
-}

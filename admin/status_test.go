@@ -1,4 +1,4 @@
-package ledgerlock
+package admin
 
 import (
 	"strings"

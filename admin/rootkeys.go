@@ -1,4 +1,4 @@
-package ledgerlock
+package admin
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -25,9 +26,7 @@ type NodeRootKeys struct {
 	Problem string   `json:"problem,omitempty"` // why it is not settled
 }
 
-var errNoControl = errors.New("the control group does not answer")
-
-// RootKeys describes the root keys. It needs an admin's profile.
+// RootKeys describes the root keys.
 func (c *Client) RootKeys(ctx context.Context) (status *RootKeyStatus, err error) {
 	err = c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
 		if s.Keyring == nil {
@@ -42,13 +41,13 @@ func (c *Client) RootKeys(ctx context.Context) (status *RootKeyStatus, err error
 func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 	status := &RootKeyStatus{InUse: s.Keyring.GetRoot(), Settled: s.Keyring.GetInstalledRevision() >= s.Keyring.GetRootRevision()}
 	for _, info := range s.Map.GetNodes() {
-		n := byID(s.Nodes, info.Id).GetIdentity()
+		n := pb.ByID(s.Nodes, info.Id).GetIdentity()
 		node := NodeRootKeys{Name: info.Name, Keys: n.GetRootKeys()}
 		switch {
 		case n == nil:
 			node.Problem = "it does not answer"
 		case len(n.MissingRootKeys) > 0:
-			node.Problem = printable(fmt.Sprintf("its folder lacks the root key %s, so it could not start again", n.MissingRootKeys[0]))
+			node.Problem = link.Printable(fmt.Sprintf("its folder lacks the root key %s, so it could not start again", n.MissingRootKeys[0]))
 		case n.RootRevision < s.Keyring.GetRootRevision():
 			node.Problem = "its disk still needs an older root key"
 		}
@@ -59,7 +58,7 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 
 // UseRootKey wraps all the cluster's keys under the root key with an ID, and returns once no node needs any other.
 // It starts only when every node has the key. The cluster then finishes the job by itself, whatever becomes
-// of this call. It needs an admin's profile.
+// of this call.
 //
 // It makes a change even to the key in use. That ends any earlier call, which might otherwise
 // arrive late and bring in a key that has been given up.
@@ -87,7 +86,7 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 		}
 		switch {
 		case !begun:
-			_, err := c.administer(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
+			_, err := c.call(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
 			return cmp.Or(err, errors.New("the control group has not confirmed the change"))
 		case !status.Settled:
 			return errors.New("some shard is still wrapping its keys")

@@ -1,13 +1,14 @@
-package ledgerlock
+package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -18,14 +19,6 @@ type Status struct {
 	Anchors []AnchorStatus `json:"anchors"`
 	Shards  []ShardStatus  `json:"shards"` // the first, with ID 0, is the control group
 	Keys    KeyStatus      `json:"keys"`
-}
-
-// KeyStatus is the rotation's progress. Active is 0 if the control group doesn't answer.
-type KeyStatus struct {
-	Active       KeyGeneration `json:"key_generation"`
-	RetiredBelow KeyGeneration `json:"retired_below"` // every shard has moved past the generations below this one
-	RotatedAt    time.Time     `json:"rotated_at,omitzero"`
-	RotateEvery  time.Duration `json:"rotate_every_ns"`
 }
 
 // NodeStatus is one node.
@@ -95,13 +88,43 @@ func (s *Status) Healthy() bool {
 	})
 }
 
-// Status describes the cluster. It needs an admin's profile.
+// Problems lists all that is wrong.
+func (s *Status) Problems() (problems []string) {
+	add := func(wrong bool, who, problem string) {
+		if wrong {
+			problems = append(problems, who+": "+problem)
+		}
+	}
+	for _, n := range s.Nodes {
+		add(n.Problem != "", n.Name, n.Problem)
+	}
+	for _, a := range s.Anchors {
+		add(a.Problem != "", a.Name, a.Problem)
+	}
+	for _, shard := range s.Shards {
+		name := shard.Name()
+		add(!shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
+		for _, r := range shard.Replicas {
+			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
+		}
+	}
+	return problems
+}
+
+// Name is what messages call the shard.
+func (s ShardStatus) Name() string {
+	if s.ID == 0 {
+		return "control group"
+	}
+	return fmt.Sprint("shard ", s.ID)
+}
+
+// Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: &pb.ClusterStatusCall{}}})
+	m, err := c.clusterStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	m := reply.ClusterStatus
 	s := &Status{Cluster: c.cluster.String(), Keys: KeyStatus{
 		Active: KeyGeneration(m.GetKeyGeneration()), RetiredBelow: KeyGeneration(m.GetRetiredBelow()),
 		RotateEvery: time.Duration(m.GetMap().GetSettings().GetRotateEveryMs()) * time.Millisecond,
@@ -110,7 +133,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}
 	for _, info := range m.GetMap().GetNodes() {
-		s.Nodes = append(s.Nodes, nodeStatus(info, byID(m.Nodes, info.Id)))
+		s.Nodes = append(s.Nodes, nodeStatus(info, pb.ByID(m.Nodes, info.Id)))
 	}
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name)})
@@ -121,24 +144,16 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return s, nil
 }
 
-// byID returns the message with an ID, or nil.
-func byID[M interface{ GetId() uint32 }](list []M, id uint32) (found M) {
-	if i := slices.IndexFunc(list, func(m M) bool { return m.GetId() == id }); i >= 0 {
-		found = list[i]
-	}
-	return found
-}
-
 func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	f := n.GetFigures()
 	s := NodeStatus{
-		Name: info.Name, Address: info.Address, Zone: info.Zone, Leaving: info.Leaving, Problem: printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
+		Name: info.Name, Address: info.Address, Zone: info.Zone, Leaving: info.Leaving, Problem: link.Printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
-		Release: printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
+		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
 	}
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
-		s.Problem = printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
+		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
 	}
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()
@@ -156,7 +171,7 @@ func anchorProblem(m *pb.ClusterStatus, name string) string {
 	for _, node := range m.Nodes {
 		for _, a := range node.Anchors {
 			if reported = reported || a.Name == name; a.Name == name && a.Problem != "" {
-				problem, users = a.Problem, append(users, byID(m.Map.Nodes, node.Id).GetName())
+				problem, users = a.Problem, append(users, pb.ByID(m.Map.Nodes, node.Id).GetName())
 			}
 		}
 	}
@@ -166,21 +181,21 @@ func anchorProblem(m *pb.ClusterStatus, name string) string {
 	case problem == "":
 		return ""
 	}
-	return printable(fmt.Sprintf("for %s: %s", strings.Join(users, ", "), problem))
+	return link.Printable(fmt.Sprintf("for %s: %s", strings.Join(users, ", "), problem))
 }
 
 func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
-	shard := byID(m.Shards, info.Id)
+	shard := pb.ByID(m.Shards, info.Id)
 	s := ShardStatus{
-		ID: info.Id, Serving: shard.GetServing(), Problem: printable(shard.GetProblem()),
-		Leader: byID(m.Map.Nodes, shard.GetLeader()).GetName(), KeyGeneration: KeyGeneration(shard.GetKeyGeneration()),
+		ID: info.Id, Serving: shard.GetServing(), Problem: link.Printable(shard.GetProblem()),
+		Leader: pb.ByID(m.Map.Nodes, shard.GetLeader()).GetName(), KeyGeneration: KeyGeneration(shard.GetKeyGeneration()),
 	}
 	for _, member := range info.Members {
-		replica := ReplicaStatus{Node: byID(m.Map.Nodes, member.Node).GetName(), Problem: "its node does not report it"}
-		for _, r := range byID(m.Nodes, member.Node).GetReplicas() {
+		replica := ReplicaStatus{Node: pb.ByID(m.Map.Nodes, member.Node).GetName(), Problem: "its node does not report it"}
+		for _, r := range pb.ByID(m.Nodes, member.Node).GetReplicas() {
 			if r.Shard == info.Id {
 				replica = ReplicaStatus{
-					Node: replica.Node, Joined: r.Joined, Problem: printable(r.Problem),
+					Node: replica.Node, Joined: r.Joined, Problem: link.Printable(r.Problem),
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(),
 				}
 				if r.Leader && r.Figures.GetOverdue() && s.Problem == "" {
@@ -195,53 +210,4 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 		s.SplitFrom = info.Parent
 	}
 	return s
-}
-
-func (c *Client) administer(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
-	reply, err := c.pool.Call(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return reply, statusError(reply)
-}
-
-// RotateKeys makes a new key generation active, and returns it once the old one is retired on every shard.
-// An emergency rotation also skips the announced key, which closes the requests in flight. It needs an admin's profile.
-func (c *Client) RotateKeys(ctx context.Context, emergency bool) (KeyGeneration, error) {
-	keys, err := c.awaitKeys(ctx, func(k KeyStatus) bool { return k.Active != 0 })
-	if err != nil {
-		return 0, fmt.Errorf("asking the control group for its keys: %w", err)
-	}
-	active, goal := keys.Active, keys.Active+1
-	if emergency {
-		goal++
-	}
-	// A scheduled rotation may get in first. That is as good as a plain one, but leaves the announced key in use.
-	for active < goal {
-		rotate := &pb.RotateKeys{From: uint64(active), Emergency: emergency}
-		reply, err := c.administer(ctx, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: rotate}})
-		if err != nil {
-			return 0, err
-		}
-		if active = KeyGeneration(reply.Control.GetKeyring().GetActive()); uint64(active) <= rotate.From {
-			return 0, fmt.Errorf("the control group did not rotate from key generation %d", rotate.From)
-		}
-	}
-	if _, err := c.awaitKeys(ctx, func(k KeyStatus) bool { return k.RetiredBelow >= active }); err != nil {
-		return active, fmt.Errorf("key generation %d is active, but some shard has not retired the older ones: %w", active, err)
-	}
-	return active, nil
-}
-
-func (c *Client) awaitKeys(ctx context.Context, done func(KeyStatus) bool) (KeyStatus, error) {
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		s, err := c.Status(ctx)
-		if err != nil {
-			return KeyStatus{}, err
-		}
-		if done(s.Keys) {
-			return s.Keys, nil
-		}
-		host.Sleep(ctx, c.rt, pause)
-	}
 }

@@ -1,4 +1,4 @@
-package ledgerlock
+package admin
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -39,7 +40,7 @@ type ShardRetention struct {
 	Clock time.Time `json:"clock,omitzero"`
 }
 
-// Retention describes what the cluster keeps. It needs an admin's profile.
+// Retention describes what the cluster keeps.
 func (c *Client) Retention(ctx context.Context) (*RetentionStatus, error) {
 	s, err := c.clusterStatus(ctx)
 	if err != nil {
@@ -86,7 +87,6 @@ func retentionIn(s *pb.Settings) Retention {
 
 // SetRetention changes what the cluster keeps, and returns once every shard has committed that. A longer retention
 // brings nothing back. It also sets the shards' clocks forward to this machine's, as far as their leaders' agree.
-// It needs an admin's profile.
 func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (status *RetentionStatus, err error) {
 	m, err := c.changeMap(ctx, new(pb.MapChange))
 	var settings *pb.Settings
@@ -102,7 +102,7 @@ func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (sta
 		settings.ContentsRetentionMs, settings.HistoryRetentionMs = r.Contents.Milliseconds(), r.History.Milliseconds()
 		settings.RetentionRevision, settings.RetentionSetMs = settings.RetentionRevision+1, c.rt.Now().UnixMilli()
 		version := m.Version
-		if m, err = c.changeMap(ctx, &pb.MapChange{IfVersion: &version, Settings: settings}); errors.Is(err, ErrInvalid) && m.GetVersion() > version {
+		if m, err = c.changeMap(ctx, &pb.MapChange{IfVersion: &version, Settings: settings}); errors.Is(err, link.ErrInvalid) && m.GetVersion() > version {
 			err = nil
 		}
 	}

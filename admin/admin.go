@@ -1,0 +1,70 @@
+// Package admin looks after a running cluster: its status, keys, revocations and retention.
+// Every call needs an admin's profile, and keeps trying until its context ends.
+//
+//	status, err := client.Admin().Status(ctx)
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/link"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+)
+
+// KeyGeneration is ledgerlock.KeyGeneration.
+type KeyGeneration = proof.KeyGeneration
+
+// Client makes an admin's calls, on the connections of the ledgerlock.Client whose Admin method returned it.
+// It is safe for concurrent use, and needs no closing.
+type Client struct {
+	rt      host.Runtime
+	cluster pki.ClusterID
+	pool    *link.Pool
+}
+
+// On is for package ledgerlock. Others call its Client.Admin.
+func On(rt host.Runtime, cluster pki.ClusterID, pool *link.Pool) *Client {
+	return &Client{rt, cluster, pool}
+}
+
+func (c *Client) call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
+	reply, err := c.pool.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply, link.StatusError(reply)
+}
+
+func (c *Client) clusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	reply, err := c.call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+	return reply.GetClusterStatus(), err
+}
+
+func (c *Client) changeMap(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	reply, err := c.call(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
+	return reply.GetControl().GetMap(), err
+}
+
+// awaitCluster asks for the cluster's status until lacks has nothing to report.
+func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus) error) (lack error) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		s, err := c.clusterStatus(ctx)
+		if err != nil && lack != nil {
+			return fmt.Errorf("%w: %w", lack, err)
+		} else if err != nil {
+			return err
+		}
+		if lack = lacks(s); lack == nil {
+			return nil
+		}
+		host.Sleep(ctx, c.rt, pause)
+	}
+}
+
+var errNoControl = errors.New("the control group does not answer")
