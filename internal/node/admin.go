@@ -1,108 +1,14 @@
 package node
 
 import (
-	"cmp"
-	"fmt"
-	"sync"
-	"time"
-
 	"github.com/ledgerlock/ledgerlock/internal/control"
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
-// status describes this node.
-func (n *node) status() *pb.NodeStatus {
-	status := n.health()
-	status.Connections, status.Figures = uint32(n.clients.Load()), n.describeFigures()
-	status.MapVersion = n.log.MapVersion()
-	status.Identity = n.describeIdentity()
-	status.CpuUs, status.MemoryBytes = n.usage()
-	return status
-}
-
-// health is the part of the status that says what is wrong. It is cheap however many clients there are.
-func (n *node) health() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID}
-	n.anchors.Describe(status)
-	if n.removed() {
-		status.Problem = "it has been removed from the cluster, and can be switched off"
-	}
-	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
-		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
-	}
-	for _, g := range n.groups() {
-		if r := g.replica.Load(); r != nil {
-			replica := r.Status()
-			replica.Figures, replica.Store = g.describeFigures(), g.describeStore()
-			status.Replicas = append(status.Replicas, replica)
-		} else if g.hosted() {
-			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors", Figures: &pb.ReplicaFigures{New: g.isNew()}})
-		}
-	}
-	return status
-}
-
-func (n *node) usage() (cpuMicros int64, memory uint64) {
-	if n.Runtime != host.Real {
-		return 0, 0
-	}
-	cpu, memory := host.Usage()
-	return cpu.Microseconds(), memory
-}
-
-// clusterStatus asks every node about itself, and has every group commit an entry.
-func (n *node) clusterStatus() *pb.ClusterStatus {
-	patience, layout := 3*n.election, n.layout.Load()
-	nodes, groups := make([]*pb.Reply, len(layout.peers)), make([]*pb.Reply, len(layout.groups))
-	var mu sync.Mutex
-	missing, arrived := len(nodes)+len(groups), n.Runtime.NewSignal()
-	into := func(slot **pb.Reply) callback {
-		return func(reply *pb.Reply) {
-			mu.Lock()
-			defer mu.Unlock()
-			*slot = reply
-			if missing--; missing == 0 {
-				arrived.Notify()
-			}
-		}
-	}
-	for i, g := range layout.groups {
-		n.askWithin(patience, &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
-	}
-	for i, p := range layout.peers {
-		n.Runtime.Go(func() { into(&nodes[i])(p.askStatus(patience)) })
-	}
-	arrived.Wait(n.ctx, patience+n.election)
-
-	mu.Lock()
-	defer mu.Unlock()
-	state := groups[control.Group].GetControl()
-	status := &pb.ClusterStatus{
-		Map: layout.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
-	}
-	status.Keyring = describeKeyring(state)
-	for i, reply := range nodes {
-		unknown := &pb.NodeStatus{Id: layout.peers[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), errSilent.Error())}
-		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))
-	}
-	for i, reply := range groups {
-		shard := &pb.ShardStatus{Id: layout.groups[i].Id, Problem: cmp.Or(reply.GetDetail(), "it commits nothing"), KeyGeneration: reply.GetKeyGeneration()}
-		if reply != nil && reply.Status == pb.Reply_OK {
-			shard.Serving, shard.Problem, shard.Leader = true, "", cmp.Or(reply.Route.GetNode(), n.ID)
-		}
-		status.Shards = append(status.Shards, shard)
-	}
-	return status
-}
-
 // rotateKeys has the control group move on from the generation that the admin saw.
 func (n *node) rotateKeys(c *call, rotate *pb.RotateKeys) {
-	ask := func(call *pb.ControlCall, done func(*pb.Reply)) {
-		n.ask(&pb.Request{Shard: control.Group, Call: &pb.Request_Control{Control: call}}, done)
-	}
 	finish := func(reply *pb.Reply) {
-		answer := &pb.Reply{Status: reply.Status, Detail: reply.Detail, RetryAfterMs: reply.RetryAfterMs}
+		answer := statusOnly(reply)
 		if state := reply.Control; state != nil {
 			answer.Control = &pb.ControlState{
 				Keyring:   &pb.Keyring{Active: state.Keyring.GetActive(), Next: state.Keyring.GetNext()},
@@ -111,11 +17,47 @@ func (n *node) rotateKeys(c *call, rotate *pb.RotateKeys) {
 		}
 		c.answer(answer)
 	}
-	ask(new(pb.ControlCall), func(reply *pb.Reply) {
+	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
 		if keyring := reply.Control.GetKeyring(); keyring != nil && keyring.Active == rotate.GetFrom() {
-			ask(control.Rotation(keyring, n.RootKeys, rotate.GetEmergency()), finish)
+			n.ask(control.Request(control.Rotation(keyring, n.RootKeys, rotate.GetEmergency())), finish)
 		} else {
 			finish(reply)
+		}
+	})
+}
+
+// changeMap has the control group make a change, which may be empty, and answers with the map after it.
+func (n *node) changeMap(change *pb.MapChange, done func(*pb.Reply)) {
+	n.ask(control.Request(&pb.ControlCall{Change: change}), func(reply *pb.Reply) {
+		answer := statusOnly(reply)
+		switch state := reply.Control; {
+		case state == nil:
+		case state.Map == nil:
+			answer.Status, answer.Detail, answer.RetryAfterMs = pb.Reply_UNAVAILABLE, "the control group is starting", retryAfterMillis
+		case state.Refusal != "":
+			answer.Status, answer.Detail = pb.Reply_INVALID, state.Refusal
+			fallthrough
+		default:
+			n.learn(state.Map)
+			answer.Control = &pb.ControlState{Map: state.Map}
+		}
+		done(answer)
+	})
+}
+
+// useRoot has the control group change the root key. The admin has checked that every node has it.
+func (n *node) useRoot(c *call, use *pb.UseRoot) {
+	finish := func(reply *pb.Reply) {
+		c.answer(statusOnly(reply))
+	}
+	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
+		keyring := reply.Control.GetKeyring()
+		if keyring == nil || keyring.Revision != use.GetRevision() {
+			finish(reply)
+		} else if change, err := control.RootChange(keyring, n.RootKeys.Current(), use.GetRoot()); err != nil {
+			c.fail(pb.Reply_INVALID, "%v", err)
+		} else {
+			n.ask(control.Request(change), finish)
 		}
 	})
 }

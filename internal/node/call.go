@@ -59,6 +59,11 @@ func (c *call) fail(status pb.Reply_Status, format string, args ...any) {
 	c.answer(&pb.Reply{Status: status, Detail: fmt.Sprintf(format, args...)})
 }
 
+// statusOnly copies a reply without anything that it brings.
+func statusOnly(reply *pb.Reply) *pb.Reply {
+	return &pb.Reply{Status: reply.Status, Detail: reply.Detail, RetryAfterMs: reply.RetryAfterMs}
+}
+
 const retryAfterMillis = 50
 
 // wait says that the shard can't serve now, through any node.

@@ -13,11 +13,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 // hosting is a node's replicas. The anchored record, not the disk, says which there are:
@@ -162,13 +160,6 @@ func (n *node) share() replica.Sizes {
 	return replica.Sizes{Checkpoint: n.Sizes.Checkpoint / shares, Keep: n.Sizes.Keep / shares}
 }
 
-func (n *node) dialTransfer(id uint32) (*wire.Conn, func(), error) {
-	if p := n.peer(id); p != nil {
-		return p.dial(pb.Hello_TRANSFER)
-	}
-	return nil, nil, errors.New("this node's map lacks it")
-}
-
 // storeName is the directory of a replica's store. A node that gets a shard a second time starts a new one.
 func storeName(p *pb.Promise) string {
 	if added := p.Replica / pb.ReplicaID(1, 0); added > 0 {
@@ -202,19 +193,5 @@ func (n *node) awaitReplicas() {
 func (n *node) closeReplicas() {
 	for _, h := range n.replicas {
 		h.Close()
-	}
-}
-
-// sayFarewell tells this node's clients of other nodes once it is being removed. One that has been connected
-// for long may know of none that is left.
-func (n *node) sayFarewell(old, latest *pb.ClusterMap) {
-	if old != nil && !old.Node(n.ID).GetLeaving() && latest.Node(n.ID).GetLeaving() {
-		n.Runtime.Go(func() {
-			for _, owner := range n.conns.Owners() {
-				if c := owner.(*client); c.who.Role != pki.Node && c.serving.Load() {
-					c.conn.Send(&pb.Reply{Addresses: n.otherAddresses()})
-				}
-			}
-		})
 	}
 }

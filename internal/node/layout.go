@@ -1,11 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
 )
 
 // layout is one version of the map, made ready for routing. It is never changed, only replaced,
@@ -49,6 +45,14 @@ func (n *node) peer(id uint32) *peer { return byID(n.layout.Load().peerByID, id)
 
 // group returns the group with an ID, or nil.
 func (n *node) group(id uint32) *group { return byID(n.layout.Load().groupByID, id) }
+
+// replicaOf returns this node's replica of a group, or nil.
+func (n *node) replicaOf(id uint32) *replica.Replica {
+	if g := n.group(id); g != nil {
+		return g.replica.Load()
+	}
+	return nil
+}
 
 func byID[T any](list []*T, id uint32) *T {
 	if int(id) >= len(list) {
@@ -160,52 +164,4 @@ func (n *node) groupFor(promise *pb.Promise) *group {
 		n.layout.Store(&l)
 	}
 	return n.group(promise.Shard)
-}
-
-// mapFile keeps the map beside the log, so that a node can start while the control group is away.
-// It holds a CRC-32 and the map. One that is lost or old is only fetched again.
-const mapFile = "0-map"
-
-func (n *node) loadMap() error {
-	n.learned = n.Runtime.NewSignal()
-	n.layout.Store(n.layOut(n.Config.Map, new(layout)))
-	data, err := host.ReadFile(n.LogDir, mapFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("cannot read the map: %w", err)
-	}
-	m := new(pb.ClusterMap)
-	if len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) && m.UnmarshalVT(data[crc32.Size:]) == nil {
-		n.learn(m)
-	}
-	return nil
-}
-
-func (n *node) saveMap(m *pb.ClusterMap) error {
-	data, err := m.MarshalVT()
-	if err == nil {
-		err = host.WriteFile(n.LogDir, mapFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
-	}
-	if err != nil {
-		return fmt.Errorf("cannot write the map: %w", err)
-	}
-	return nil
-}
-
-// changeMap has the control group make a change, which may be empty, and answers with the map after it.
-func (n *node) changeMap(change *pb.MapChange, done func(*pb.Reply)) {
-	n.ask(control.Request(&pb.ControlCall{Change: change}), func(reply *pb.Reply) {
-		answer := &pb.Reply{Status: reply.Status, Detail: reply.Detail, RetryAfterMs: reply.RetryAfterMs}
-		switch state := reply.Control; {
-		case state == nil:
-		case state.Map == nil:
-			answer.Status, answer.Detail, answer.RetryAfterMs = pb.Reply_UNAVAILABLE, "the control group is starting", retryAfterMillis
-		case state.Refusal != "":
-			answer.Status, answer.Detail = pb.Reply_INVALID, state.Refusal
-			fallthrough
-		default:
-			n.learn(state.Map)
-			answer.Control = &pb.ControlState{Map: state.Map}
-		}
-		done(answer)
-	})
 }

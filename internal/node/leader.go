@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -73,4 +74,21 @@ func (g *group) missed(node, named uint32) {
 		named = members[(at+1)%len(members)].Node
 	}
 	g.guess.CompareAndSwap(node, named)
+}
+
+// confirm has this node's own replica commit a new entry. If the reply is OK, it has applied all that was committed before.
+func (g *group) confirm(done func(*pb.Reply)) {
+	g.node.route(&call{request: &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, from: callback(done), group: g})
+}
+
+// leadsWith reports whether this node leads the group, and its replica has been in it ever since it opened that ledger.
+// One that has left may have lost what it had applied, or have skipped entries.
+func (g *group) leadsWith(l *ledger.Ledger) bool { return g.leads() && g.ledger.Load() == l }
+
+// leadingControl returns the control group's state if this node leads it.
+func (g *group) leadingControl() *pb.ControlState {
+	if !g.leads() {
+		return nil
+	}
+	return g.control.Load()
 }

@@ -149,3 +149,36 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	}
 	return nil
 }
+
+// replyTo makes the reply for a result, with its statement still to be signed.
+func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Reply {
+	n, request := g.node, c.request
+	all := new(struct { // in one allocation
+		reply  pb.Reply
+		proof  pb.Proof
+		proofs [1]*pb.Proof
+	})
+	reply := &all.reply
+	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
+	if request.GetInstallKeys() != nil {
+		_, reply.LastOwned = l.Range()
+		noteRevision(l, reply)
+	}
+	if result.Status == pb.Reply_TOO_OLD || request.KeyGeneration != reply.KeyGeneration {
+		reply.EarliestMs = l.Earliest()
+	}
+	if request.Object == "" || result.Status != pb.Reply_OK {
+		return reply
+	}
+	if result.Statement.Kind != 0 {
+		all.proof.Statement, all.proofs[0], reply.Proofs = result.Statement.Encode(n.gate.Cluster), &all.proof, all.proofs[:]
+	}
+	if !result.Committed {
+		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
+	}
+	if request.KeyGeneration != reply.KeyGeneration {
+		reply.Keys = l.Keys(request.Object, n.Runtime.Now())
+		reply.Keys.PeriodMs = n.Map().Settings.RotateEveryMs
+	}
+	return reply
+}

@@ -1,8 +1,3 @@
-// Package node wires a node together: connections, routing, replicas, signing and administration.
-//
-// A request goes from its connection (serve.go) to the router (router.go), which passes it to the node
-// that leads its shard (forward.go). There it is admitted and proposed (group.go), decided when its
-// entry is committed (machine.go), and its statement is signed (signer.go).
 package node
 
 import (
@@ -69,17 +64,17 @@ type node struct {
 
 	mapping
 	router
-	signing    *host.Mailbox[*call]
-	reads      readers
-	watches    watches
-	scheduler  control.Scheduler
-	generation atomic.Uint64 // the newest key generation that any reply has named
-	rotated    host.Signal
-	clients    atomic.Int64
-	earliest   atomic.Int64 // the least date for a new ID, in milliseconds
-	seeding    atomic.Bool  // an admin is sending a backup
-	figures    figures
-	identity
+	signing     *host.Mailbox[*call]
+	reads       readers
+	watches     watches
+	scheduler   control.Scheduler
+	generation  atomic.Uint64 // the newest key generation that any reply has named
+	rotated     host.Signal
+	clients     atomic.Int64
+	earliest    atomic.Int64 // the least date for a new ID, in milliseconds
+	seeding     atomic.Bool  // an admin is sending a backup
+	figures     figures
+	knownSigner atomic.Pointer[pki.Credentials] // that the verifier last learned
 
 	hosting
 }

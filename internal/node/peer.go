@@ -2,13 +2,11 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -195,28 +193,8 @@ func (p *peer) receiveRaft(conn *wire.Conn) error {
 		}
 		if f.message == nil {
 			conn.Send(f)
-		} else if g := p.node.group(f.group); g != nil {
-			if r := g.replica.Load(); r != nil {
-				r.Step(p.Id, f.message)
-			}
+		} else if r := p.node.replicaOf(f.group); r != nil {
+			r.Step(p.Id, f.message)
 		}
 	}
-}
-
-func (n *node) serveTransfer(conn *wire.Conn) error {
-	request := new(pb.TransferRequest)
-	if err := conn.Receive(request, wire.MaxRequest); err != nil {
-		return err
-	}
-	if request.Promise == nil {
-		return fmt.Errorf("%w: a transfer of no shard", wire.ErrProtocol)
-	}
-	var r *replica.Replica
-	if g := n.group(request.Source()); g != nil {
-		r = g.replica.Load()
-	}
-	if r == nil {
-		return nil // not started yet; the asker tries again
-	}
-	return r.Serve(n.ctx, conn, request)
 }

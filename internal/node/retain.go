@@ -87,13 +87,12 @@ func (n *node) dateForIDs() time.Time {
 	return time.UnixMilli(max(n.Runtime.Now().UnixMilli(), n.earliest.Load()))
 }
 
-func (g *group) describeStore() *pb.StoreStatus {
-	status := new(pb.StoreStatus)
-	if l := g.ledger.Load(); l != nil {
-		l.Describe(status)
+// release returns the call that lets a new epoch serve, if this node leads it and the map allows it.
+func (g *group) release() *pb.Request {
+	if l := g.ledger.Load(); l != nil && g.leads() && l.Held() {
+		if release := control.ReleaseOf(g.node.Map(), g.Id); release != nil && uint64(l.Generation()) >= release.KeyGeneration {
+			return &pb.Request{Shard: g.Id, Call: &pb.Request_Release{Release: release}}
+		}
 	}
-	if r := g.replica.Load(); r != nil {
-		r.DescribeStore(status)
-	}
-	return status
+	return nil
 }

@@ -80,20 +80,3 @@ func describeKeyring(state *pb.ControlState) *pb.KeyringStatus {
 	}
 	return &pb.KeyringStatus{Revision: k.Revision, InstalledRevision: state.InstalledRevision, Root: control.Root(k), RootRevision: k.RootRevision}
 }
-
-// useRoot has the control group change the root key. The admin has checked that every node has it.
-func (n *node) useRoot(c *call, use *pb.UseRoot) {
-	finish := func(reply *pb.Reply) {
-		c.answer(&pb.Reply{Status: reply.Status, Detail: reply.Detail, RetryAfterMs: reply.RetryAfterMs})
-	}
-	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
-		keyring := reply.Control.GetKeyring()
-		if keyring == nil || keyring.Revision != use.GetRevision() {
-			finish(reply)
-		} else if change, err := control.RootChange(keyring, n.RootKeys.Current(), use.GetRoot()); err != nil {
-			c.fail(pb.Reply_INVALID, "%v", err)
-		} else {
-			n.ask(control.Request(change), finish)
-		}
-	})
-}

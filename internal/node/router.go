@@ -35,6 +35,43 @@ func (n *node) askWithin(patience time.Duration, request *pb.Request, done func(
 	n.dispatch(&call{request: request, from: callback(done), deadline: n.Runtime.Elapsed() + patience})
 }
 
+// dispatch answers the calls that are for this node, and routes the rest.
+func (n *node) dispatch(c *call) {
+	switch request := c.request.Call.(type) {
+	case *pb.Request_Ping:
+		if c.deadline != 0 && n.cutOff() {
+			c.fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
+		} else {
+			c.answer(new(pb.Reply))
+		}
+	case *pb.Request_NodeStatus:
+		c.answer(&pb.Reply{NodeStatus: n.status()})
+	case *pb.Request_ClusterStatus:
+		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: n.clusterStatus()}) })
+	case *pb.Request_Watch:
+		n.watch(c, request.Watch)
+	case *pb.Request_Unwatch:
+		n.watches.unwatch(c.from.(*client), c.request.Tag)
+	case *pb.Request_List:
+		c.group = n.shardAt(request.List.GetFirst())
+		n.route(c)
+	case *pb.Request_RotateKeys:
+		n.rotateKeys(c, request.RotateKeys)
+	case *pb.Request_UseRoot:
+		n.useRoot(c, request.UseRoot)
+	case *pb.Request_ChangeMap:
+		n.changeMap(request.ChangeMap, c.answer)
+	default:
+		if c.request.Object != "" {
+			c.group = n.owner(c.request.Object)
+		} else if c.group = n.group(c.request.Shard); c.group == nil {
+			c.wait("node %d knows of no shard %d", n.ID, c.request.Shard)
+			return
+		}
+		n.route(c)
+	}
+}
+
 // route passes a call to its group's leader, or parks it.
 func (n *node) route(c *call) {
 	g := c.group

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -51,10 +50,7 @@ func (n *node) receiveSeed(conn *wire.Conn) error {
 }
 
 func (n *node) awaitsSeed(shard uint32) error {
-	var r *replica.Replica
-	if g := n.group(shard); g != nil {
-		r = g.replica.Load()
-	}
+	r := n.replicaOf(shard)
 	if r == nil || r.Status().Joined {
 		return fmt.Errorf("no replica of shard %d waits for a log here", shard)
 	}

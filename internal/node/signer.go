@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
@@ -30,4 +31,16 @@ func (n *node) sign() {
 			calls = calls[count:]
 		}
 	}
+}
+
+// signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.
+func (n *node) signer() *pki.Credentials {
+	current := n.Signer.Current()
+	if current != n.knownSigner.Load() {
+		if err := n.gate.Verifier.Learn(current.Certificate.Raw); err != nil {
+			n.stop(err)
+		}
+		n.knownSigner.Store(current)
+	}
+	return current
 }

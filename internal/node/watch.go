@@ -155,7 +155,7 @@ const watchPage = 256
 // news is what a cohort is told of its read, or nil if the head has not moved after all.
 func (k *cohort) news(read *pb.Reply) *pb.Reply {
 	if read.Status != pb.Reply_OK {
-		return &pb.Reply{Status: read.Status, Detail: read.Detail, RetryAfterMs: read.RetryAfterMs}
+		return statusOnly(read)
 	}
 	switch cmp.Compare(proof.Version(read.Head.GetVersion()), k.head.Version) {
 	case 0:

@@ -1619,7 +1619,6 @@ type ReplicaStatus struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Last          uint64                 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
-	Replica       uint64                 `protobuf:"varint,50,opt,name=replica,proto3" json:"replica,omitempty"`
 	Store         *StoreStatus           `protobuf:"bytes,60,opt,name=store,proto3" json:"store,omitempty"`
 	Figures       *ReplicaFigures        `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1701,13 +1700,6 @@ func (x *ReplicaStatus) GetApplied() uint64 {
 func (x *ReplicaStatus) GetLast() uint64 {
 	if x != nil {
 		return x.Last
-	}
-	return 0
-}
-
-func (x *ReplicaStatus) GetReplica() uint64 {
-	if x != nil {
-		return x.Replica
 	}
 	return 0
 }
@@ -1983,7 +1975,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xb0\x02\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x96\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -1991,8 +1983,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x12\n" +
-	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
-	"\areplica\x182 \x01(\x04R\areplica\x12-\n" +
+	"\x04last\x18\a \x01(\x04R\x04last\x12-\n" +
 	"\x05store\x18< \x01(\v2\x17.ledgerlock.StoreStatusR\x05store\x124\n" +
 	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 

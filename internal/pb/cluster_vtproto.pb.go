@@ -607,7 +607,6 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Term = m.Term
 	r.Applied = m.Applied
 	r.Last = m.Last
-	r.Replica = m.Replica
 	r.Store = m.Store.CloneVT()
 	r.Figures = m.Figures.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -1539,9 +1538,6 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.Last != that.Last {
-		return false
-	}
-	if this.Replica != that.Replica {
 		return false
 	}
 	if !this.Store.EqualVT(that.Store) {
@@ -3230,13 +3226,6 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.Replica != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replica))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Last != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Last))
 		i--
@@ -3951,9 +3940,6 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.Last != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Last))
-	}
-	if m.Replica != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replica))
 	}
 	if m.Store != nil {
 		l = m.Store.SizeVT()
@@ -8169,25 +8155,6 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Last |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replica", wireType)
-			}
-			m.Replica = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12536,25 +12503,6 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Last |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replica", wireType)
-			}
-			m.Replica = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

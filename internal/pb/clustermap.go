@@ -119,6 +119,17 @@ func (p *Promise) SameReplica(other *Promise) bool {
 	return p.Shard == other.GetShard() && p.Replica == other.GetReplica()
 }
 
+// CarryOver returns the first promises, except where the replica has made one already.
+func CarryOver(made, first []*Promise) []*Promise {
+	promises := slices.Clone(first)
+	for i, p := range promises {
+		if at := slices.IndexFunc(made, p.SameReplica); at >= 0 {
+			promises[i] = made[at]
+		}
+	}
+	return promises
+}
+
 // Source is the shard that is asked.
 func (r *TransferRequest) Source() uint32 {
 	if r.Heir != nil {

@@ -86,7 +86,6 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	}
 	r := new(NodeIdentity)
 	r.RootRevision = m.RootRevision
-	r.SignerExpiresMs = m.SignerExpiresMs
 	r.ClientExpiresMs = m.ClientExpiresMs
 	r.Client = m.Client
 	if rhs := m.RootKeys; rhs != nil {
@@ -213,9 +212,6 @@ func (this *NodeIdentity) EqualVT(that *NodeIdentity) bool {
 		}
 	}
 	if this.RootRevision != that.RootRevision {
-		return false
-	}
-	if this.SignerExpiresMs != that.SignerExpiresMs {
 		return false
 	}
 	if this.ClientExpiresMs != that.ClientExpiresMs {
@@ -423,11 +419,6 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.SignerExpiresMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignerExpiresMs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.RootRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootRevision))
 		i--
@@ -533,9 +524,6 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	}
 	if m.RootRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootRevision))
-	}
-	if m.SignerExpiresMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignerExpiresMs))
 	}
 	if m.ClientExpiresMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientExpiresMs))
@@ -1000,25 +988,6 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RootRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignerExpiresMs", wireType)
-			}
-			m.SignerExpiresMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SignerExpiresMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1568,25 +1537,6 @@ func (m *NodeIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RootRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignerExpiresMs", wireType)
-			}
-			m.SignerExpiresMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SignerExpiresMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -79,7 +79,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
 			if w.roster != nil {
-				promises, mapVersion = carryOver(promises, w.roster.Promises), w.roster.MapVersion
+				promises, mapVersion = pb.CarryOver(promises, w.roster.Promises), w.roster.MapVersion
 				continue
 			}
 			w.Promise.Stamp = stamp

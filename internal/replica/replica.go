@@ -230,7 +230,10 @@ func (r *Replica) Status() *pb.ReplicaStatus {
 	r.door.RLock()
 	defer r.door.RUnlock()
 	return &pb.ReplicaStatus{
-		Shard: r.shard, Replica: r.id, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
+		Shard: r.shard, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
 		Term: state.term, Applied: r.applied.Load(), Last: last.Index,
 	}
 }
+
+// Discard is Close for a replica that is being deleted.
+func (r *Replica) Discard() { r.store.Load().Discard() }

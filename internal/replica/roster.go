@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -24,17 +23,3 @@ func (l *Log) Reshape(ctx context.Context, mapVersion uint64, first []*pb.Promis
 
 // MapVersion is the newest map that the node has anchored, or 0 before it has joined its anchors.
 func (l *Log) MapVersion() uint64 { return l.mapVersion.Load() }
-
-// carryOver returns the first promises, except where the replica has made one already.
-func carryOver(made, first []*pb.Promise) []*pb.Promise {
-	promises := slices.Clone(first)
-	for i, p := range promises {
-		if at := slices.IndexFunc(made, p.SameReplica); at >= 0 {
-			promises[i] = made[at]
-		}
-	}
-	return promises
-}
-
-// Discard is Close for a replica that is being deleted.
-func (r *Replica) Discard() { r.store.Load().Discard() }

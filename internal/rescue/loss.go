@@ -378,12 +378,7 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 	if record.MapVersion >= m.Version {
 		return nil
 	}
-	promises := m.FirstPromises(node.Id)
-	for i, first := range promises {
-		if at := slices.IndexFunc(record.Promises, first.SameReplica); at >= 0 {
-			promises[i] = record.Promises[at]
-		}
-	}
+	promises := pb.CarryOver(record.Promises, m.FirstPromises(node.Id))
 	if set.Store(m.Version, promises); !stored.Wait(ctx, host.Forever) {
 		return context.Cause(ctx)
 	}

@@ -1,0 +1,21 @@
+// Package node wires a node together (node.go). Its other files fall into six parts.
+//
+// A request's way:
+//
+//	serve.go, permit.go, revoked.go   its connection, and whether the caller may make it
+//	call.go, router.go, forward.go    on to the node that leads its shard
+//	group.go                          admitted and proposed
+//	machine.go                        decided, once its entry is committed
+//	readers.go, recent.go, list.go    completed from the store
+//	signer.go                         signed and answered
+//
+// Watches: watch.go, feed.go and board.go. Other news for clients: notices.go.
+//
+// Other nodes: peer.go and raftframe.go carry Raft, leader.go guesses who leads, and transfer.go and seed.go bring a replica its state.
+//
+// The map: layout.go, mapfile.go and gossip.go know it, hosting.go and split.go follow it, and steer.go changes it.
+//
+// Upkeep: retain.go, scrub.go and rootkeys.go.
+//
+// Operators: admin.go, status.go, inquiry.go, figures.go and monitor.go.
+package node
