@@ -14,11 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
-func storageCommands() []*cobra.Command {
-	backup := &cobra.Command{Use: "backup", Short: "Take or verify a backup, or seed a node's repair with one", Args: cobra.NoArgs}
-	backup.RunE = func(*cobra.Command, []string) error { return usageErrorf("name create, verify or seed") }
-	backup.AddCommand(backupCreateCommand(), backupVerifyCommand(), backupSeedCommand())
-	return []*cobra.Command{retentionCommand(), backup, acceptLossCommand(), restoreCommand()}
+func backupCommand() *cobra.Command {
+	return parentCommand("backup", "Take or verify a backup, or seed a node's repair with one", backupCreateCommand(), backupVerifyCommand(), backupSeedCommand())
 }
 
 // rescue runs work with an admin. The time-out starts afresh whenever that makes progress.

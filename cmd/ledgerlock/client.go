@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -111,48 +110,15 @@ func exitFor(outcome ledgerlock.Outcome) error {
 
 // suggest writes a command that uses the same cluster and state directory as this one.
 func suggest(cmd *cobra.Command, name string, args []string, flags ...string) string {
-	for _, name := range []string{"profile", "state"} {
+	return commandLine(name, args, append(flags, givenFlags(cmd, "profile", "state")...))
+}
+
+// givenFlags returns those of the named flags that are on the command line, with their values.
+func givenFlags(cmd *cobra.Command, names ...string) (flags []string) {
+	for _, name := range names {
 		if flag := cmd.Flag(name); flag.Changed {
 			flags = append(flags, "--"+name, flag.Value.String())
 		}
 	}
-	return commandLine(name, args, flags)
-}
-
-// readInput reads a file, or standard input for "-". It stops reading just past the limit.
-func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
-	var data []byte
-	err := withInput(cmd, path, func(name string, input io.Reader) (err error) {
-		if data, err = io.ReadAll(io.LimitReader(input, limit+1)); int64(len(data)) > limit {
-			return fmt.Errorf("%s is over the limit of %d bytes", name, limit)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return data, nil
-}
-
-// withInput passes use a file, or standard input for "-". After a signal it returns an error, and leaves use running.
-func withInput(cmd *cobra.Command, path string, use func(name string, input io.Reader) error) error {
-	read := func() error {
-		if path == "-" {
-			return use("standard input", os.Stdin)
-		}
-		input, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer input.Close()
-		return use(quote(path), input)
-	}
-	done := make(chan error, 1)
-	go func() { done <- read() }() // a signal doesn't end a read
-	select {
-	case err := <-done:
-		return err
-	case <-cmd.Context().Done():
-		return context.Cause(cmd.Context())
-	}
+	return flags
 }

@@ -11,16 +11,7 @@ import (
 )
 
 func keysCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "keys",
-		Short: "Rotate the keys, or show their state",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return usageErrorf("keys needs a command: rotate, status or root")
-		},
-	}
-	cmd.AddCommand(keysRotateCommand(), keysStatusCommand(), rootKeysCommand())
-	return cmd
+	return parentCommand("keys", "Rotate the keys, or show their state", keysRotateCommand(), keysStatusCommand(), rootKeysCommand())
 }
 
 func keysRotateCommand() *cobra.Command {

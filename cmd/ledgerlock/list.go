@@ -37,3 +37,17 @@ A name that a shell or a terminal would act on is quoted. With --json, print eac
 	}
 	return cmd
 }
+
+// objectsUnder returns the sorted names under a prefix, and leaves the time-out to whatever uses them.
+func (c *conversation) objectsUnder(prefix string) (objects []string, err error) {
+	defer c.timer.Stop()
+	for entry, err := range c.List(c.ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		if objects = append(objects, entry.Object); len(objects)%256 == 0 {
+			c.timer.Reset(c.timeout)
+		}
+	}
+	return objects, nil
+}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
@@ -105,73 +104,3 @@ func describePlan(p *rescue.Plan) string {
 	}
 	return harmless(b.String()) + "\n" + lossConsequences
 }
-
-func restoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore --from DIR --dir D --root-keys FILE",
-		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
-		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
-same CA, so clients keep their profiles, but new nodes and anchors. Stop the old ones for good first.
-
-` + lossConsequences,
-		Args: arguments(),
-	}
-	f, layout := addClientFlags(cmd), addMachineFlags(cmd)
-	from := cmd.Flags().String("from", "", "the backup's `directory`")
-	rootKeys := cmd.Flags().String("root-keys", "", "an old node's root-keys `file`")
-	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
-			c.timer.Stop() // nothing here waits for a cluster
-			profile, err := f.loadProfile()
-			if err != nil {
-				return err
-			}
-			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), *rootKeys)
-			if err != nil {
-				return err
-			}
-			if names := admin.Survivors(c.ctx, r.Backup); len(names) > 0 {
-				return fmt.Errorf("the old cluster's %s still run, and could serve beside the new one: stop them for good first", strings.Join(names, ", "))
-			}
-			taken := time.UnixMilli(r.Backup.TakenMs)
-			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation and change of settings.",
-					date(taken), time.Since(taken).Round(time.Second))
-				for _, part := range r.Backup.Parts {
-					if !part.Current {
-						missing += fmt.Sprintf("\nShard %d was salvaged, so it may lack earlier verdicts too.", part.Shard.Id)
-					}
-				}
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token}, missing+"\n\n"+lossConsequences)
-				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
-			}
-			t, err := layout.machines(cmd)
-			if err == nil {
-				err = r.Write(layout.dir, t)
-			}
-			if err != nil {
-				return err
-			}
-			return layout.report(cmd, t)
-		})
-	}
-	return cmd
-}
-
-// acknowledging opens an object, after acknowledging any loss if the flag says so.
-func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error) {
-	session, err := c.Open(c.ctx, object)
-	loss, lost := errors.AsType[*ledgerlock.LossError](err)
-	if acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag); !lost || !acknowledge {
-		return session, err
-	}
-	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
-		return nil, err
-	}
-	note(c.cmd, "acknowledged: versions %d to %d of %q, as this client knew them, are lost", loss.Kept.Version+1, loss.Lost.Version, object)
-	return c.Open(c.ctx, object)
-}
-
-const acknowledgeFlag = "acknowledge-loss"

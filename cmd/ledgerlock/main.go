@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -79,16 +80,13 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	}
 	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand())
 	group("Administration:", statusCommand(), pageCommand(), keysCommand())
-	group("Storage and disasters:", storageCommands()...)
+	group("Storage and disasters:", retentionCommand(), backupCommand(), acceptLossCommand(), restoreCommand())
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), revocationsCommand())
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand())
 	group("Objects:", idCommand(), commitCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
-	group("Following objects:", followCommands()...)
+	group("Following objects:", listCommand(), watchCommand(), agentCommand())
 	group("Many objects:", rolloutCommand(), auditCommand())
-	root.AddCommand(
-		benchCommand(),
-		versionCommand(),
-	)
+	root.AddCommand(benchCommand(), versionCommand())
 	return root
 }
 
@@ -103,4 +101,19 @@ func arguments(names ...string) cobra.PositionalArgs {
 		}
 		return nil
 	}
+}
+
+// parentCommand only holds other commands.
+func parentCommand(name, short string, commands ...*cobra.Command) *cobra.Command {
+	var names []string
+	for _, cmd := range commands {
+		names = append(names, cmd.Name())
+	}
+	last := len(names) - 1
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		_, path, _ := strings.Cut(cmd.CommandPath(), " ")
+		return usageErrorf("%s needs a command: %s or %s", path, strings.Join(names[:last], ", "), names[last])
+	}}
+	cmd.AddCommand(commands...)
+	return cmd
 }

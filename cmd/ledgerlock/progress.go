@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
 )
 
 const (
@@ -58,9 +60,25 @@ func (b *progressBar) clear() {
 	}
 }
 
-func plural(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
+// showProgress runs a job that checks files and then writes them, with a bar.
+func showProgress(cmd *cobra.Command, job func(*deploy.Progress) error) (written int, took time.Duration, err error) {
+	var p deploy.Progress
+	bar, start, ticks, done := newProgressBar(cmd), time.Now(), time.Tick(100*time.Millisecond), make(chan error)
+	defer bar.clear()
+	go func() { done <- job(&p) }()
+	for {
+		select {
+		case <-ticks:
+			if checked, total := int(p.Checked.Load()), int(p.Total.Load()); checked < total {
+				bar.show("checking", checked, total)
+			} else {
+				bar.show("writing", int(p.Written.Load()), total)
+			}
+		case err := <-done:
+			if written = int(p.Written.Load()); err != nil {
+				err = fmt.Errorf("%w (%d of %d written)", err, written, p.Total.Load())
+			}
+			return written, time.Since(start).Round(time.Millisecond), err
+		}
 	}
-	return fmt.Sprintf("%d %ss", n, noun)
 }

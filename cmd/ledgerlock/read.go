@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -70,4 +71,13 @@ func logCommand() *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+// passGap notes that a listing leaves out dropped history, if that is what the error says.
+func passGap(cmd *cobra.Command, err error) bool {
+	gap, ok := errors.AsType[*ledgerlock.DroppedError](err)
+	if ok {
+		note(cmd, "%v", gap)
+	}
+	return ok
 }

@@ -45,18 +45,6 @@ func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) erro
 	return cmd
 }
 
-func parentCommand(name, short string, commands ...*cobra.Command) *cobra.Command {
-	var names []string
-	for _, cmd := range commands {
-		names = append(names, cmd.Name())
-	}
-	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error {
-		return usageErrorf("%s needs a command: %s", name, strings.Join(names, " or "))
-	}}
-	cmd.AddCommand(commands...)
-	return cmd
-}
-
 // printFolders says how to start new machines.
 func (r *resizing) printFolders(machines []deploy.Machine, then string) error {
 	type folder struct {

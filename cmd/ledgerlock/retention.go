@@ -1,13 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 )
 
@@ -50,18 +48,6 @@ So make that longer than any snapshot that a client may be restored from is old.
 	return cmd
 }
 
-// period is a lifetime, or 0 for ever.
-type period struct{ lifetime }
-
-func (p *period) Duration() time.Duration { return time.Duration(p.lifetime) }
-
-func (p *period) Set(text string) error {
-	if p.lifetime = 0; text == "0" {
-		return nil
-	}
-	return p.lifetime.Set(text)
-}
-
 func describeRetention(s *admin.RetentionStatus) string {
 	span := func(d time.Duration) string {
 		if d == 0 {
@@ -82,20 +68,4 @@ func describeRetention(s *admin.RetentionStatus) string {
 		t.row(shard.ID, shard.InForce, shard.Epoch, date(shard.Floor), date(shard.Clock))
 	}
 	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.\n\n%s", span(s.History), span(contents), &t)
-}
-
-func date(t time.Time) string {
-	if t.IsZero() {
-		return "none"
-	}
-	return t.UTC().Format(time.RFC3339)
-}
-
-// passGap notes that a listing leaves out dropped history, if that is what the error says.
-func passGap(cmd *cobra.Command, err error) bool {
-	gap, ok := errors.AsType[*ledgerlock.DroppedError](err)
-	if ok {
-		note(cmd, "%v", gap)
-	}
-	return ok
 }

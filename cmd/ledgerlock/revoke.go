@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,8 +53,8 @@ func revocationsCommand() *cobra.Command {
 		return f.converse(cmd, func(c *conversation) error {
 			all, err := c.Admin().Revocations(c.ctx)
 			for _, name := range slices.Sorted(maps.Keys(all)) {
-				if at := time.Unix(int64(all[name]), 0).UTC().Format(time.RFC3339); err == nil {
-					err = f.print(cmd, map[string]any{"name": name, "revoked_at": at}, strings.Join([]string{at, quote(name)}, "  "))
+				if at := date(time.Unix(int64(all[name]), 0)); err == nil {
+					err = f.print(cmd, map[string]any{"name": name, "revoked_at": at}, at+"  "+quote(name))
 				}
 			}
 			return err

@@ -91,20 +91,6 @@ sent no commit. A dry run exits 0, or 5.`,
 	return cmd
 }
 
-// objectsUnder returns the sorted names under a prefix, and leaves the time-out to whatever uses them.
-func (c *conversation) objectsUnder(prefix string) (objects []string, err error) {
-	defer c.timer.Stop()
-	for entry, err := range c.List(c.ctx, prefix) {
-		if err != nil {
-			return nil, err
-		}
-		if objects = append(objects, entry.Object); len(objects)%256 == 0 {
-			c.timer.Reset(c.timeout)
-		}
-	}
-	return objects, nil
-}
-
 // choose returns the objects to change. A name that was mistyped must not make a new object by accident.
 func (r *rolloutFlags) choose(c *conversation, list string) (chosen []string, err error) {
 	existing, err := c.objectsUnder(r.prefix)
@@ -222,12 +208,8 @@ func (r *rolloutFlags) conclude(c *conversation, id ledgerlock.ID, n ledgerlock.
 }
 
 // again returns the flags that choose the same objects, at the same rate.
-func (r *rolloutFlags) again(cmd *cobra.Command) (flags []string) {
-	for _, name := range []string{"prefix", "id", "objects", "rate", "verdicts"} {
-		if flag := cmd.Flag(name); flag.Changed {
-			flags = append(flags, "--"+name, flag.Value.String())
-		}
-	}
+func (r *rolloutFlags) again(cmd *cobra.Command) []string {
+	flags := givenFlags(cmd, "prefix", "id", "objects", "rate", "verdicts")
 	if r.create {
 		flags = append(flags, "--create")
 	}

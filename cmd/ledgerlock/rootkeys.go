@@ -14,21 +14,13 @@ import (
 )
 
 func rootKeysCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "root",
-		Short: "Change the root key, which wraps all other keys",
-		Long: `Change the root key, while the cluster serves:
+	cmd := parentCommand("root", "Change the root key, which wraps all other keys", rootNewCommand(), rootUseCommand(), rootStatusCommand())
+	cmd.Long = `Change the root key, while the cluster serves:
 
   1. ledgerlock keys root new > new.key
   2. Append new.key to the file root-keys in every node's folder.
   3. ledgerlock keys root use ID
-  4. Remove the old key's line from every root-keys. Keep it with the backups that were made under it.`,
-		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return usageErrorf("keys root needs a command: new, use or status")
-		},
-	}
-	cmd.AddCommand(rootNewCommand(), rootUseCommand(), rootStatusCommand())
+  4. Remove the old key's line from every root-keys. Keep it with the backups that were made under it.`
 	return cmd
 }
 

@@ -11,10 +11,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-func followCommands() []*cobra.Command {
-	return []*cobra.Command{listCommand(), watchCommand(), agentCommand()}
-}
-
 func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch OBJECT",

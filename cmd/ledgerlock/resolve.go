@@ -8,6 +8,36 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
+func resolveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resolve OBJECT ID",
+		Short: "Print an ID's verdict, and close the ID if it has none",
+		Args:  arguments("OBJECT", "ID"),
+	}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := parseID(args[1])
+		if err != nil {
+			return err
+		}
+		return f.converse(cmd, func(c *conversation) error {
+			v, err := c.Resolve(c.ctx, args[0], id)
+			if err != nil {
+				return err
+			}
+			if v.Outcome == ledgerlock.Unknown {
+				defer note(cmd, "there is no proof yet. To ask again:\n  %s", suggestResolve(cmd, v))
+			}
+			return f.conclude(cmd, v)
+		})
+	}
+	return cmd
+}
+
+func suggestResolve(cmd *cobra.Command, v ledgerlock.Verdict) string {
+	return suggest(cmd, "resolve", []string{v.Object, v.ID.String()})
+}
+
 func lookupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "lookup OBJECT ID",

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+)
+
+// lifetime is a flag's duration, which may be in days.
+type lifetime time.Duration
+
+const day, maxDays = 24 * time.Hour, 36500
+
+func addLifetimeFlag(cmd *cobra.Command) *lifetime {
+	l := lifetime(pki.Lifetime)
+	cmd.Flags().Var(&l, "valid-for", "how long the certificate lasts, such as 90d or 12h")
+	return &l
+}
+
+func (l *lifetime) Set(text string) error {
+	d, err := time.ParseDuration(text)
+	if number, inDays := strings.CutSuffix(text, "d"); inDays {
+		var days uint64
+		days, err = strconv.ParseUint(number, 10, 16)
+		d = time.Duration(days) * day
+	}
+	if err != nil || d < time.Second || d > maxDays*day {
+		return errors.New("it must be from 1s to 36500d")
+	}
+	*l = lifetime(d)
+	return nil
+}
+
+func (l *lifetime) String() string { return fmt.Sprintf("%dd", time.Duration(*l)/day) }
+
+func (l *lifetime) Type() string { return "duration" }
+
+func (l *lifetime) end() time.Time {
+	return time.Now().Add(time.Duration(*l)).UTC().Truncate(time.Second)
+}
+
+// period is a lifetime, or 0 for ever.
+type period struct{ lifetime }
+
+func (p *period) Duration() time.Duration { return time.Duration(p.lifetime) }
+
+func (p *period) Set(text string) error {
+	if p.lifetime = 0; text == "0" {
+		return nil
+	}
+	return p.lifetime.Set(text)
+}

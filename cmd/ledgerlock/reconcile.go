@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+const acknowledgeFlag = "acknowledge-loss"
+
+func reconcileCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reconcile OBJECT",
+		Short: "Fence older writers, settle intents, and list what this client missed",
+		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
+what committed since this client last knew. Run it after a crash, or a restore from a snapshot.`,
+		Args: arguments("OBJECT"),
+	}
+	f := addClientFlags(cmd)
+	cmd.Flags().Bool(acknowledgeFlag, false, "go on even if an admin has accepted the loss of a version that this client has proof of")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.converse(cmd, func(c *conversation) error { return c.reconcile(args[0]) })
+	}
+	return cmd
+}
+
+func (c *conversation) reconcile(object string) error {
+	session, err := c.acknowledging(object)
+	if err != nil {
+		return err
+	}
+	settled := session.Settled()
+	for _, v := range settled {
+		if err := c.list(v, v.String()); err != nil {
+			return err
+		}
+	}
+	for v, err := range session.Missed(c.ctx) {
+		if passGap(c.cmd, err) {
+			continue
+		}
+		listed := func(s ledgerlock.Verdict) bool { return s.ID == v.ID && s.Outcome == v.Outcome }
+		if err == nil && !slices.ContainsFunc(settled, listed) {
+			err = c.list(v, v.String())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !c.json {
+		err = printLine(c.cmd, "%q is at version %d. No earlier request can commit any more.", object, session.Head().Version)
+	}
+	for _, v := range settled {
+		if v.Outcome == ledgerlock.Unknown {
+			note(c.cmd, "an intent has no verdict. To ask again:\n  %s", suggestResolve(c.cmd, v))
+			err = exitUnknown
+		}
+	}
+	return err
+}
+
+// acknowledging opens an object, after acknowledging any loss if the flag says so.
+func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error) {
+	session, err := c.Open(c.ctx, object)
+	loss, lost := errors.AsType[*ledgerlock.LossError](err)
+	if acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag); !lost || !acknowledge {
+		return session, err
+	}
+	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
+		return nil, err
+	}
+	note(c.cmd, "acknowledged: versions %d to %d of %q, as this client knew them, are lost", loss.Kept.Version+1, loss.Lost.Version, object)
+	return c.Open(c.ctx, object)
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+)
+
+const defaultKeyFile = "key.pem"
+
+func requestCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "request NAME [--key-file FILE]",
+		Short: "Print a certificate request, on a client's own machine",
+		Long: `Print a certificate request for the private key in FILE, which is made if it is missing.
+An admin turns the request into a profile that holds no secret, with enroll --request.`,
+		Example: "  ledgerlock request a17 > a17.csr",
+		Args:    arguments("NAME"),
+	}
+	keyFile := cmd.Flags().String("key-file", defaultKeyFile, "the private key's `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		request, made, err := deploy.Request(args[0], *keyFile)
+		if err != nil {
+			return err
+		}
+		if made {
+			note(cmd, "made a private key in %s", quote(*keyFile))
+		}
+		_, err = cmd.OutOrStdout().Write(request)
+		return err
+	}
+	return cmd
+}
