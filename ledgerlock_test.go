@@ -43,7 +43,7 @@ func TestRefusedConnectionIsAClearError(t *testing.T) {
 		want   string
 	}{
 		{"another cluster", theirs, pki.Node, time.Now(), nil, "not issued by cluster"},
-		{"an anchor", ours, pki.Anchor, time.Now(), nil, "not a node"},
+		{"an anchor", ours, pki.Anchor, time.Now(), nil, "whose role is not node"},
 		{"expired", ours, pki.Node, time.Now().AddDate(-11, 0, 0), nil, "refuses this profile's certificate"},
 		{"newer format", ours, pki.Node, time.Now(), &pb.Hello{WireFormat: 2}, "wire format 2"},
 		{"refusal", ours, pki.Node, time.Now(), &pb.Hello{WireFormat: 1, Refusal: "revoked"}, "revoked"},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
@@ -101,14 +100,9 @@ func (c *Client) History(ctx context.Context, object string, from ledgerlock.Ver
 }
 
 // Audit records an object's final head and its whole chain. Nothing may write to it any more.
-// It reads back the contents of every version.
-func (c *Client) Audit(ctx context.Context, object string) error {
-	return c.AuditSome(ctx, object, math.MaxUint64)
-}
-
-// AuditSome is an Audit that reads back the contents of only so many versions, evenly spaced from
-// the head down. The receipts of the others still bind their contents by their digests.
-func (c *Client) AuditSome(ctx context.Context, object string, most ledgerlock.Version) error {
+// It reads back the contents of at most so many versions, evenly spaced from the head down.
+// The receipts of the others still bind their contents by their digests.
+func (c *Client) Audit(ctx context.Context, object string, most ledgerlock.Version) error {
 	e := c.begin(Audit, object, ledgerlock.ID{})
 	head, err := c.library.Head(ctx, object)
 	if c.read(e, head, err); err != nil {

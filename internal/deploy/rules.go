@@ -15,11 +15,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/control"
 )
 
-const (
-	maxShards = control.MaxShards
-	// minInterval is the shortest rotation period, election time-out or retention.
-	minInterval = 50 * time.Millisecond
-)
+// minInterval is the shortest rotation period, election time-out or retention.
+const minInterval = 50 * time.Millisecond
 
 var (
 	// machineName is safe as a folder's name and in a shell.
@@ -203,8 +200,8 @@ func (t *Topology) completeSettings() error {
 		return top.errorf("replicas", "a shard has 3 or 5, not %d", t.Replicas)
 	case t.Replicas > len(t.Nodes):
 		return top.errorf("replicas", "%d replicas need as many nodes, and there are %d", t.Replicas, len(t.Nodes))
-	case t.Shards < 0 || t.Shards > maxShards:
-		return top.errorf("shards", "a cluster has 1 to %d, not %d", maxShards, t.Shards)
+	case t.Shards < 0 || t.Shards > control.MaxShards:
+		return top.errorf("shards", "a cluster has 1 to %d, not %d", control.MaxShards, t.Shards)
 	}
 	for _, interval := range []struct {
 		key string

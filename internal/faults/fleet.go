@@ -196,7 +196,7 @@ func (f *fleet) audit() error {
 		objects = append(objects, f.shared(i))
 	}
 	return inParallel(f.ctx, f.Patience, objects, func(object string, ctx context.Context) error {
-		if err := auditor.AuditSome(ctx, object, readBack); err != nil {
+		if err := auditor.Audit(ctx, object, readBack); err != nil {
 			return fmt.Errorf("auditing %q: %w", object, err)
 		}
 		return nil

@@ -2,8 +2,6 @@ package host
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,15 +72,3 @@ const (
 	Crowd  = 16
 	Gather = time.Millisecond
 )
-
-// Random returns 64 random bits.
-func Random() uint64 {
-	var b [8]byte
-	rand.Read(b[:])
-	return binary.LittleEndian.Uint64(b[:])
-}
-
-// Jitter returns a random duration between d/2 and d.
-func Jitter(d time.Duration) time.Duration {
-	return d/2 + time.Duration(Random()%uint64(d/2+1))
-}

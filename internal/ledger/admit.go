@@ -12,8 +12,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
-// maxIDLead is how far ahead of the leader's clock a new ID may be dated.
-const maxIDLead = 10 * time.Minute
+// MaxIDLead is how far ahead of the leader's clock a new ID may be dated.
+const MaxIDLead = 10 * time.Minute
 
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
@@ -49,9 +49,7 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 		logged.SeenEpoch = s.Epoch
 		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: new(pb.Proof)}
 		return logged, err
-	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release:
-		return logged, nil
-	case *pb.Request_Split:
+	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split:
 		return logged, nil
 	case *pb.Request_Lookup:
 		_, err := proof.IDOf(call.Lookup.GetId())
@@ -159,11 +157,11 @@ func checkNonce(nonce []byte) error {
 // checkID refuses a new ID from the future. One with a record is always answered, whatever the clock says.
 func (l *Ledger) checkID(object string, encoded []byte, gate *Gate) error {
 	id, err := proof.IDOf(encoded)
-	if err != nil || id.Time().Sub(gate.Now()) <= maxIDLead {
+	if err != nil || id.Time().Sub(gate.Now()) <= MaxIDLead {
 		return err
 	}
 	if record, err := l.store.ByID(object, id); err != nil || record.Kind != 0 {
 		return nil //nolint:nilerr // trouble with the store is for Apply to find
 	}
-	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), maxIDLead)
+	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), MaxIDLead)
 }

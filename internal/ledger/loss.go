@@ -12,9 +12,6 @@ import (
 // the log starts a new epoch, which fences every session. That epoch serves only once it has been released:
 // the old one can never serve again, the floor is past every ID that it could have decided, and the keys are current.
 
-// MaxIDLead is how far past the nodes' clocks a lost epoch may have decided IDs.
-const MaxIDLead = maxIDLead
-
 const heldDetail = "the shard's new epoch has not been released: run accept-loss again if it has stopped"
 
 // enter moves into the epoch that an entry belongs to. Only a logged request may change the state, so it reports

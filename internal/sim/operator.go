@@ -145,7 +145,7 @@ func (s *sim) settle(c *caller) bool {
 		c.within(2*progressBound, func(ctx context.Context) {
 			_, failure := c.Get(ctx, object) // no retention drops a head's contents
 			if failure == nil || errors.Is(failure, ledgerlock.ErrNotFound) {
-				failure = c.AuditSome(ctx, object, 3)
+				failure = c.Audit(ctx, object, 3)
 			}
 			if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))

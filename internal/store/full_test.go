@@ -9,23 +9,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/must"
 )
 
-// fullFS has no room for tables.
-type fullFS struct{ vfs.FS }
-
-func (f fullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, ".sst") {
-		return nil, syscall.ENOSPC
-	}
-	return f.FS.Create(name, category)
-}
-
 // Left to itself, Pebble makes writes wait for a flush that never succeeds, and the node would hang.
 func TestWritesOnAFullDiskFail(t *testing.T) {
-	d := must.Get(openDB(Config{FS: fullFS{vfs.NewMem()}, Dir: "store", Logger: slog.New(slog.DiscardHandler)}))
+	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	d := must.Get(openDB(Config{FS: full, Dir: "store", Logger: slog.New(slog.DiscardHandler)}))
 	defer func() { must.Do(d.close()) }()
 	row := make([]byte, 1<<20)
 	var err error

@@ -76,7 +76,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
 		}
 		if s.peer.Role != role {
-			return fmt.Errorf("%w at %s: it is %s, not a %s", ErrCertificate, address, s.peer, role)
+			return fmt.Errorf("%w at %s: it is %s, whose role is not %s", ErrCertificate, address, s.peer, role)
 		}
 		return nil
 	}))

@@ -61,7 +61,7 @@ func TestMutualTLS(t *testing.T) {
 	must.Do(call(client, echo(t, must.Get(ours.Issue(nodeID, now.AddDate(5, 0, 0)))), nodeID))
 	must.Do(call(client, echo(t, must.Get(ours.Issue(nodeID, now.AddDate(-50, 0, 0)))), nodeID))
 	must.Fail(t, call(client, echo(t, must.Get(theirs.Issue(nodeID, now))), nodeID), "was not issued by cluster")
-	must.Fail(t, call(client, address, pki.Identity{Role: pki.Anchor, Name: "node-1"}), "not a anchor")
+	must.Fail(t, call(client, address, pki.Identity{Role: pki.Anchor, Name: "node-1"}), "whose role is not anchor")
 	must.Fail(t, call(client, address, pki.Identity{Role: pki.Node, Name: "node-2"}), `not node "node-2"`)
 
 	// The server checks the client.

@@ -94,7 +94,7 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 			continue
 		}
 		if peer := l.process.Identity; peer.Role != role {
-			return nil, fmt.Errorf("%w at %s: it is %s, not a %s", wire.ErrCertificate, address, peer, role)
+			return nil, fmt.Errorf("%w at %s: it is %s, whose role is not %s", wire.ErrCertificate, address, peer, role)
 		}
 		out := w.connect(p, l.process)
 		l.pending = append(l.pending, stream{out.Back})
