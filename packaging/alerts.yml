@@ -116,7 +116,7 @@ groups:
       - alert: LedgerlockOpenFiles
         # A node keeps up to 1,024 for itself, and turns clients away at 7/8 of the rest.
         expr: |
-          ledgerlock_info * on (job, instance) group_left
+          ledgerlock_info * on (job, instance) group_left ()
           (process_open_fds / (process_max_fds - clamp_max(process_max_fds / 2, 1024))) > 0.7
         for: 5m
         labels: {severity: warning}
