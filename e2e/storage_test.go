@@ -217,7 +217,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	accept = append(accept, "--confirm", admin.token(accept...))
 	admin.run(ok, accept...).says("Shard 2 serves in place of shard 1, in epoch 1")
 	admin.run(ok, accept...)
-	admin.run(failed, "accept-loss", "2", "--from", backup).says("lost nothing")
+	admin.run(failed, "accept-loss", "2", "--from", backup).says("knows of no loss")
 	admin.learnsOfLoss("config", lost)
 	c.admin().run(ok, "audit")
 

@@ -186,7 +186,7 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
 		if led >= 0 {
 			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // which has enough to do
-				part.Current, part.Halted = v.doubt(shard.Id) == "", v.halted(shard)
+				part.Current, part.Halted = v.doubt(shard.Id) == "", false
 				var saved *pb.Part
 				if saved, failure = a.copyFrom(ctx, dir, o.node, part, offers[led].Commit); !errors.As(failure, new(sourceError)) {
 					return saved, failure
@@ -194,7 +194,8 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 			}
 		}
 		for i := 0; salvage && i < len(offers); i++ {
-			part.Current, part.Halted = false, false
+			was := v.replica(offers[i].node.Id, shard.Id)
+			part.Current, part.Halted = false, was.GetFigures().GetHalted() && offers[i].Commit >= was.GetApplied()
 			var saved *pb.Part
 			if saved, failure = a.copyFrom(ctx, dir, offers[i].node, part, offers[i].Commit); !errors.As(failure, new(sourceError)) {
 				return saved, failure

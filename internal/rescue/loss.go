@@ -91,7 +91,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	case lost == nil && heir == nil:
 		return nil, fmt.Errorf("there is no shard %d", shard)
 	case v.shard(shard).GetServing():
-		return nil, fmt.Errorf("shard %d serves, so it has lost nothing", shard)
+		return nil, fmt.Errorf("shard %d serves, so it knows of no loss", shard)
 	case lost.GetUnborn():
 		return nil, fmt.Errorf("shard %d is still being split from shard %d", shard, lost.Parent)
 	case child != nil && v.shard(child.Id).GetServing():
