@@ -147,13 +147,15 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	c.each(c.Nodes(), c.restart)
 	c.admin().run(failed, "get", "config", "--timeout", "3s")
 	admin.run(failed, "accept-loss", "1", "--from", backup).says("restore the whole cluster")
-	admin.run(ok, "backup", "create", t.TempDir(), "--salvage").says("salvaged")
+	salvage := t.TempDir()
+	admin.run(ok, "backup", "create", salvage, "--salvage").says("salvaged")
 
 	dir := filepath.Join(t.TempDir(), "restored")
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", filepath.Join(c.Path("node-1"), "root-keys")}
 	admin.run(failed, restore...).says("still run")
 	c.each(c.Machines(), c.Kill)
 	admin.run(failed, append(restore[:5:5], "--root-keys", file(t, bytes.Repeat([]byte("ab"), 32)))...).says("does not open the backup")
+	admin.run(failed, append(restore[:7:7], "--from", salvage)...).says("MISSING TOO", "shard 1")
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 	restored := cluster{must(local.Launch(dir, must(local.Binary()))), t}
 	t.Cleanup(func() { _ = restored.Close() })
@@ -176,11 +178,14 @@ func (s shell) learnsOfLoss(object string, lost verdict) {
 	s.t.Helper()
 	other := newShell(s.t, s.profile)
 	other.holds(object, "kept")
-	other.with("lost").run(unknown, "commit", object, "-", "--id", lost.ID).says("too old")
+	other.with("lost").run(unknown, "commit", object, "-", "--id", lost.ID).says("too old", "it needs a new ID")
+	other.run(unknown, "lookup", object, lost.ID).says("too old", "it needs a new ID")
+	other.run(unknown, "resolve", object, lost.ID).says("too old", "it needs a new ID")
 	other.put(object, "another")
 
 	s.run(failed, "get", object).says("accepted the loss of what followed version 1", "proof of version 2")
 	s.with("blind").run(failed, "commit", object, "-", "--expect", "3")
+	s.run(unknown, "resolve", object, s.newID()).says("ledgerlock reconcile " + object + " --acknowledge-loss")
 	s.run(failed, "reconcile", object)
 	s.run(ok, "reconcile", object, "--acknowledge-loss").says("acknowledged", "committed", "at version 2")
 	s.holds(object, "another")

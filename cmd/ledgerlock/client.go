@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -40,6 +42,21 @@ func (f *clientFlags) loadProfile() (*ledgerlock.Profile, error) {
 		return nil, usageErrorf("no profile: give --profile FILE, or set LEDGERLOCK_PROFILE")
 	}
 	return ledgerlock.LoadProfile(f.profile)
+}
+
+// awaitProfile waits, out of the time-out, for a profile that up has yet to write.
+func (f *clientFlags) awaitProfile(cmd *cobra.Command) {
+	const step = 50 * time.Millisecond
+	for waited := time.Duration(0); f.profile != "" && f.timeout > step && cmd.Context().Err() == nil; waited += step {
+		if _, err := os.Stat(f.profile); !errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		if waited == time.Second {
+			note(cmd, "waiting for the profile %s, which does not exist yet", quote(f.profile))
+		}
+		time.Sleep(step)
+		f.timeout -= step
+	}
 }
 
 // conversation is one command's use of the cluster.

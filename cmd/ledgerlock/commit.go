@@ -49,7 +49,7 @@ calls with the ID. Repeating a commit with its --id is always safe.`,
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
 			if v.Outcome == ledgerlock.Unknown {
-				defer note(cmd, "it may have committed, or may still. To keep trying, with the same contents:\n  %s\n"+
+				defer advise(cmd, v, "it may have committed, or may still. To keep trying, with the same contents:\n  %s\n"+
 					"To get its verdict, and close it if it has none:\n  %s",
 					suggest(cmd, "commit", args, append([]string{"--id", v.ID.String()}, again...)...), suggestResolve(cmd, v))
 			}

@@ -3,12 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -24,14 +23,9 @@ func addLifetimeFlag(cmd *cobra.Command) *lifetime {
 }
 
 func (l *lifetime) Set(text string) error {
-	d, err := time.ParseDuration(text)
-	if number, inDays := strings.CutSuffix(text, "d"); inDays {
-		var days uint64
-		days, err = strconv.ParseUint(number, 10, 16)
-		d = time.Duration(days) * day
-	}
+	d, err := deploy.ParseDuration(text)
 	if err != nil || d < time.Second || d > maxDays*day {
-		return errors.New("it must be from 1s to 36500d")
+		return errors.New("it must be from 1s to 36500d, with its unit")
 	}
 	*l = lifetime(d)
 	return nil

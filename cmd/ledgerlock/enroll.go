@@ -45,6 +45,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 		switch given := cmd.Flags().Changed; {
 		case *out == "" || e.KeyFile == "" || given("request") && e.Request == "":
 			return usageErrorf("a path is empty")
+		case slices.ContainsFunc(slices.Concat(e.Write, e.Read), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
+			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		case given("key-file") && e.Request == "":
 			return usageErrorf("--key-file goes with --request")
 		case list.path != "" && e.Request != "" && !strings.Contains(e.Request, deploy.NamePlace):

@@ -51,11 +51,12 @@ func run(ctx context.Context) exitCode {
 	if code, reported := errors.AsType[exitCode](err); reported || err == nil {
 		return code
 	}
-	note(cmd, "%v", err)
 	if !parsed || errors.As(err, new(usageError)) {
+		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // cobra indents its suggestions with tabs
 		fmt.Fprintf(cmd.ErrOrStderr(), "See: %s --help\n", cmd.CommandPath())
 		return exitUsage
 	}
+	note(cmd, "%v", err)
 	return exitError
 }
 

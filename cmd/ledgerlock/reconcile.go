@@ -55,7 +55,7 @@ func (c *conversation) reconcile(object string) error {
 	}
 	for _, v := range settled {
 		if v.Outcome == ledgerlock.Unknown {
-			note(c.cmd, "an intent has no verdict. To ask again:\n  %s", suggestResolve(c.cmd, v))
+			advise(c.cmd, v, "an intent has no verdict. To ask again:\n  %s", suggestResolve(c.cmd, v))
 			err = exitUnknown
 		}
 	}
@@ -72,6 +72,6 @@ func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error)
 	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
 		return nil, err
 	}
-	note(c.cmd, "acknowledged: versions %d to %d of %q, as this client knew them, are lost", loss.Kept.Version+1, loss.Lost.Version, object)
+	note(c.cmd, "acknowledged: what followed version %d of %q, up to this client's version %d, is lost", loss.Kept.Version, object, loss.Lost.Version)
 	return c.Open(c.ctx, object)
 }

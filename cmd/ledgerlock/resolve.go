@@ -26,16 +26,12 @@ func resolveCommand() *cobra.Command {
 				return err
 			}
 			if v.Outcome == ledgerlock.Unknown {
-				defer note(cmd, "there is no proof yet. To ask again:\n  %s", suggestResolve(cmd, v))
+				defer advise(cmd, v, "there is no proof yet. To ask again:\n  %s", suggestResolve(cmd, v))
 			}
 			return f.conclude(cmd, v)
 		})
 	}
 	return cmd
-}
-
-func suggestResolve(cmd *cobra.Command, v ledgerlock.Verdict) string {
-	return suggest(cmd, "resolve", []string{v.Object, v.ID.String()})
 }
 
 func lookupCommand() *cobra.Command {
@@ -54,11 +50,11 @@ So an ID without a verdict is unknown, and may still commit.`,
 		}
 		return f.converse(cmd, func(c *conversation) error {
 			v, err := c.Lookup(c.ctx, args[0], id)
-			if err != nil {
+			if err != nil && !errors.Is(err, ledgerlock.ErrTooOld) {
 				return err
 			}
-			if errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
-				defer note(cmd, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
+			if v.Outcome == ledgerlock.Unknown {
+				defer advise(cmd, v, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
 			}
 			return f.conclude(cmd, v)
 		})

@@ -45,12 +45,7 @@ same CA, so clients keep their profiles, but new nodes and anchors. Stop the old
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation and change of settings.",
 					date(taken), time.Since(taken).Round(time.Second))
-				for _, part := range r.Backup.Parts {
-					if !part.Current {
-						missing += fmt.Sprintf("\nShard %d was salvaged, so it may lack earlier verdicts too.", part.Shard.Id)
-					}
-				}
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token}, missing+"\n\n"+lossConsequences)
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token}, missing+describeSalvage(r)+"\n\n"+lossConsequences)
 				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
 			}
 			t, err := layout.machines(cmd)
@@ -64,4 +59,21 @@ same CA, so clients keep their profiles, but new nodes and anchors. Stop the old
 		})
 	}
 	return cmd
+}
+
+// describeSalvage says how much older than the backup itself its salvaged shards may be.
+func describeSalvage(r *deploy.Restore) (text string) {
+	for i, part := range r.Backup.Parts {
+		switch newest := r.Censuses[i].NewestMillis; {
+		case part.Current:
+		case part.Log.GetLastIndex() == 0:
+			text += fmt.Sprintf("\nMISSING TOO: ALL of shard %d, of which nothing was salvaged. An earlier backup would have more.", part.Shard.Id)
+		default:
+			text += fmt.Sprintf("\nMISSING TOO: whatever followed entry %d of shard %d, which was salvaged. An earlier backup may have more.", part.Log.LastIndex, part.Shard.Id)
+			if newest != 0 {
+				text += fmt.Sprintf(" This has every verdict up to %s.", date(time.UnixMilli(newest)))
+			}
+		}
+	}
+	return text
 }

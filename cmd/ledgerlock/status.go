@@ -28,6 +28,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
 			f.timeout = *wait
+			f.awaitProfile(cmd)
 		}
 		return f.converse(cmd, func(c *conversation) error {
 			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *admin.Status) bool { return *wait <= 0 || good(s) })

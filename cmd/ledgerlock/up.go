@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 	case err != nil:
 		note(cmd, "%v\nThe machines keep running. See %s or: %s", err, statusPage.URL, commandLine("status", nil, []string{"--profile", profile}))
 	default:
+		if profile, err = filepath.Abs(profile); err != nil { // the other terminal may be anywhere
+			return err
+		}
 		err := printLine(cmd, "The cluster is ready. Ctrl-C stops it. Its status page is at\n  %s\nIn another terminal:\n  export LEDGERLOCK_PROFILE=%s",
 			statusPage.URL, quote(profile))
 		if err != nil {

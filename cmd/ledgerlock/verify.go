@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 // maxVerdict is many times the size of any verdict or CA certificate.
@@ -37,12 +40,14 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 		var v ledgerlock.Verdict
 		var history ledgerlock.VerifiedHistory
 		err = withInput(cmd, args[0], func(name string, input io.Reader) error {
-			buffered := bufio.NewReaderSize(input, maxVerdict+1)
+			buffered := bufio.NewReaderSize(profile.Decoded(input), maxVerdict+1)
 			start, err := buffered.Peek(maxVerdict + 1)
 			switch {
 			case ledgerlock.IsHistory(start):
 				history, err = ledgerlock.VerifyHistory(buffered, ca)
 				v = history.Last
+			case bytes.Count(start, []byte(`"outcome":`)) > 1 && !json.Valid(start):
+				err = fmt.Errorf("%s holds several verdicts: verify each line on its own, or a whole chain from audit --export", name)
 			case err == nil:
 				err = fmt.Errorf("%s is no exported history, and is over the limit of %d bytes for one verdict", name, maxVerdict)
 			case errors.Is(err, io.EOF):

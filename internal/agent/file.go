@@ -31,7 +31,10 @@ func findTarget(path string) (target, error) {
 		return target{path: path}, err
 	}
 	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
-	return target{path: filepath.Join(dir, filepath.Base(path))}, err
+	if err != nil {
+		return target{}, fmt.Errorf("the directory of %s must exist: %w", path, err)
+	}
+	return target{path: filepath.Join(dir, filepath.Base(path))}, nil
 }
 
 // read copies the file to w, and returns its SHA-256, which is zero if there is no file. It stops just past the size of any contents.

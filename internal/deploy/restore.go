@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -98,8 +99,9 @@ func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
 
 // Restore is a verified backup, with all that it takes to make a cluster of it.
 type Restore struct {
-	Backup *pb.Backup
-	from   host.Dir
+	Backup   *pb.Backup
+	Censuses []store.Census // one for each of its parts
+	from     host.Dir
 	newCluster
 }
 
@@ -126,6 +128,7 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 		if err != nil {
 			return nil, err
 		}
+		r.Censuses = append(r.Censuses, census)
 		if state := ledger.StateIn(census.Values); state.GetKeyring() != nil {
 			if err := r.rootKeys.Require(append(state.Rewrap.GetRoots(), seal.RootOf(state.Keyring.Secret))...); err != nil {
 				return nil, fmt.Errorf("%s does not open the backup: %w", rootKeysPath, err)

@@ -2,10 +2,12 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +51,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 	network := wire.TLS{Credentials: f.credentials}
 	listener, err := network.Listen(f.listen, log)
 	if err != nil {
-		return err
+		return explainListen(err, path)
 	}
 	defer listener.Close()
 	log.Info("listening", "address", f.listen, "cluster", f.credentials.CA.Cluster.String(), "release", monitor.Release())
@@ -78,4 +80,13 @@ func Serve(ctx context.Context, path, metrics string) error {
 	}
 	go watched.LogChanges(ctx, log)
 	return node.Run(ctx, config)
+}
+
+// explainListen adds the cure for a folder that runs on the wrong host, or behind NAT.
+func explainListen(err error, folder string) error {
+	if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return err
+	}
+	return fmt.Errorf("%w: this host does not have that address. Run the folder on its own host, or change listen in %s",
+		err, filepath.Join(folder, configFile))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -49,10 +50,20 @@ type Duration struct {
 // UnmarshalText reads a duration.
 func (d *Duration) UnmarshalText(text []byte) error {
 	var err error
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
-		d.malformed = fmt.Errorf(`%q is not a duration such as "500ms", "10m" or "24h"`, text)
+	if d.Duration, err = ParseDuration(string(text)); err != nil {
+		d.malformed = fmt.Errorf(`%q is not a duration such as "500ms", "10m", "24h" or "30d"`, text)
 	}
 	return nil
+}
+
+// ParseDuration is time.ParseDuration that also takes whole days, as in "30d".
+func ParseDuration(text string) (time.Duration, error) {
+	number, inDays := strings.CutSuffix(text, "d")
+	if !inDays {
+		return time.ParseDuration(text)
+	}
+	days, err := strconv.ParseUint(number, 10, 16)
+	return time.Duration(days) * 24 * time.Hour, err
 }
 
 // Loopback returns a development topology whose first addresses are nodes, and whose others are anchors.

@@ -74,6 +74,9 @@ func Inspect(path string) (*Profile, error) {
 }
 
 func read(path, keyDir string) (*Profile, []byte, error) {
+	if path == "" {
+		return nil, nil, errors.New("profile: its path is empty")
+	}
 	data, err := ReadFile(path, MaxFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("profile: %w", err)

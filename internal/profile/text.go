@@ -45,8 +45,13 @@ func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err 
 
 // Text turns a file as people save it, with a byte order mark or any line ends, into UTF-8 with plain line ends.
 func Text(data []byte) []byte {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // what it can't decode, it replaces
+	text, _ := io.ReadAll(Decoded(bytes.NewReader(data))) // what it can't decode, it replaces
 	return []byte(lineEnds.Replace(string(text)))
+}
+
+// Decoded reads text that may start with a byte order mark, as UTF-8 without one.
+func Decoded(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 }
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
