@@ -35,6 +35,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	sh.run(usage, "comit").says("\n  commit\n")
 	sh.run(usage, "enroll", "a17", "--write", "fleet/a17/*", "--out", filepath.Join(dir, "a17.toml")).says("leave out the *")
 	sh.run(failed, "agent", "a", "--file", filepath.Join(dir, "etc", "app.toml")).says("the directory of", "must exist")
+	sh.run(ok, "init", "--help").says("stay (default: for ever)\n")
 	if _, err := ledgerlock.LoadProfile(""); fmt.Sprint(err) != "profile: its path is empty" {
 		t.Errorf("an unset variable for a path gives %v", err)
 	}

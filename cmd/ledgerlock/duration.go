@@ -44,6 +44,13 @@ type period struct{ lifetime }
 
 func (p *period) Duration() time.Duration { return time.Duration(p.lifetime) }
 
+func (p *period) String() string {
+	if p.lifetime == 0 {
+		return "0" // which help leaves out
+	}
+	return p.lifetime.String()
+}
+
 func (p *period) Set(text string) error {
 	if p.lifetime = 0; text == "0" {
 		return nil
