@@ -29,10 +29,13 @@ That needed no new anchor protocol, and it fences a node that is only cut off.
 ## A floor in the future
 
 A leader admits IDs up to 10 minutes ahead, so the floor has to be that far ahead too. Waiting it out would add 11 minutes to an outage. Instead nodes tell clients the least date
-for a new ID, and measure the 10 minutes from that. IDs then crowd into one second of the index for a while. We did not measure what that costs a busy shard.
+for a new ID, and admit IDs up to a second past that. IDs then crowd into one second of the index for a while. We did not measure what that costs a busy shard.
 
 ## What went wrong
 
+- We first measured the 10 minutes from the new floor, so IDs up to 21 minutes ahead could commit. An independent check restored one backup twice within a minute, and the second floor,
+  11 minutes ahead, let such an ID commit again with other contents. Now IDs get one second above the floor, and a new epoch waits two before it serves. The wait also keeps two restores from getting the same epoch.
+  The same check found a client stuck on keys from the first restore, which had rotated faster than the second's gap allows for. A client now takes the keys of a higher epoch, whatever their number.
 - A node that was restored to before the loss had an old map, which did not say where the new epoch starts. Its replica repaired itself, joined, and decided differently from its peers.
   The simulator's comparison of stores found it in 1 of the first 240 seeds. Such a replica now waits for its map.
 - One call acknowledged a loss while another was about to send the same proof as evidence. The second found no proof, and reported a rollback.

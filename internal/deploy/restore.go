@@ -152,6 +152,7 @@ func (r *Restore) Write(dir string, t *Topology) error {
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
 			return c, err
 		}
+		time.Sleep(rescue.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
 			for _, m := range shard.Members {

@@ -12,8 +12,15 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
-// MaxIDLead is how far ahead of the leader's clock a new ID may be dated.
-const MaxIDLead = 10 * time.Minute
+// A new ID may be dated up to maxIDLead ahead of the leader's clock. After an accepted loss the floor is further ahead
+// than that, and IDs have only floorRoom above it: the floor of another loss must pass them all, even if it
+// starts from a backup that knows nothing of this one.
+const maxIDLead, floorRoom = 10 * time.Minute, time.Second
+
+// LatestID is the latest date of a new ID, given a clock and the least date, all in milliseconds.
+func LatestID(clock, earliest int64) int64 {
+	return max(clock+maxIDLead.Milliseconds(), earliest+floorRoom.Milliseconds())
+}
 
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
@@ -22,7 +29,7 @@ var ErrAhead = errors.New("the request is sealed under a key generation that is 
 type Gate struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
-	Now      func() time.Time
+	LatestID func() int64 // see the function of that name
 }
 
 // Admit checks a request, since a client may send anything, and returns the form in which it enters
@@ -157,11 +164,11 @@ func checkNonce(nonce []byte) error {
 // checkID refuses a new ID from the future. One with a record is always answered, whatever the clock says.
 func (l *Ledger) checkID(object string, encoded []byte, gate *Gate) error {
 	id, err := proof.IDOf(encoded)
-	if err != nil || id.Time().Sub(gate.Now()) <= MaxIDLead {
+	if err != nil || id.Time().UnixMilli() <= gate.LatestID() {
 		return err
 	}
 	if record, err := l.store.ByID(object, id); err != nil || record.Kind != 0 {
 		return nil //nolint:nilerr // trouble with the store is for Apply to find
 	}
-	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), MaxIDLead)
+	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), maxIDLead)
 }

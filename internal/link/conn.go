@@ -282,7 +282,7 @@ func (p *Pool) drop(c *conn, why error) {
 	c.pending = nil
 	c.wire.CloseWith(why)
 	if p.informant == c {
-		p.informant = nil
+		p.informant, p.generation = nil, 0 // the next may be in a cluster that was restored from a backup
 	}
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address

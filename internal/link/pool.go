@@ -104,12 +104,12 @@ func (p *Pool) setClock(millis int64, now time.Duration) {
 	}
 }
 
-// IsCurrent reports whether a key generation is the highest that this client has heard of, and a connection
+// IsCurrent reports whether a key generation is the highest that this client has lately heard of, and a connection
 // that would bring the notice of a newer one has been heard from within the given time.
 func (p *Pool) IsCurrent(generation proof.KeyGeneration, within time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return generation >= p.generation && p.informant != nil && p.informant.doubt == nil && p.rt.Elapsed()-p.informedAt < within
+	return generation == p.generation && p.informant != nil && p.informant.doubt == nil && p.rt.Elapsed()-p.informedAt < within
 }
 
 // Close ends every connection and call.

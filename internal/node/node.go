@@ -143,7 +143,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
 		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(),
 	}
-	n.gate.Now = n.dateForIDs
+	n.gate.LatestID = n.latestID
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}

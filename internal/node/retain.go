@@ -82,9 +82,8 @@ func isNews(call, has *pb.Retention) bool {
 	return has.GetHistoryMs() != 0 && call.ClockMs > has.ClockMs+step
 }
 
-// dateForIDs is the date that a client of this node gives a new ID.
-func (n *node) dateForIDs() time.Time {
-	return time.UnixMilli(max(n.Runtime.Now().UnixMilli(), n.earliest.Load()))
+func (n *node) latestID() int64 {
+	return ledger.LatestID(n.Runtime.Now().UnixMilli(), n.earliest.Load())
 }
 
 // release returns the call that lets a new epoch serve, if this node leads it and the map allows it.

@@ -319,7 +319,8 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	if !outvoted(loss, isDeleted) {
 		return errors.Join(errors.New("most of the old replicas have yet to be deleted"), err)
 	}
-	_, latest := control.LatestLoss(m)
+	_, earliest := control.LatestLoss(m)
+	var clock int64
 	asked := 0
 	for _, node := range m.Nodes {
 		if !v.answers(node.Id) {
@@ -330,7 +331,7 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 			return err
 		}
 		p.close()
-		latest, asked = max(latest, p.hello.TimeMs, p.hello.EarliestMs), asked+1
+		clock, earliest, asked = max(clock, p.hello.TimeMs), max(earliest, p.hello.EarliestMs), asked+1
 	}
 	if asked == 0 {
 		return errors.New("no node tells its time")
@@ -339,14 +340,23 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	if settings.LeastGeneration = max(settings.LeastGeneration, v.KeyGeneration+1); loss.RolledBack {
 		settings.LeastGeneration += generationGap
 	}
-	release := &pb.Release{Epoch: loss.Epoch, FloorMs: floorPast(latest), KeyGeneration: settings.LeastGeneration}
+	release := &pb.Release{Epoch: loss.Epoch, FloorMs: floorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
 	a.Progress("the old replicas can never serve again")
+	if !host.Sleep(ctx, a.Runtime, Spacing) {
+		return ctx.Err()
+	}
 	_, err = a.change(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
 }
 
-// floorPast is above every ID that a node could have admitted by a date.
-func floorPast(millis int64) int64 { return millis + (ledger.MaxIDLead + clockSlack).Milliseconds() }
+// Spacing must pass between reading the clock for a new epoch and letting it serve. The floor and the epoch of
+// any later loss, which also come from the clock, are then above all that this one decides.
+const Spacing = 2 * time.Second
+
+// floorPast is above every ID that a node could have admitted, given the latest clock and least date for IDs.
+func floorPast(clock, earliest int64) int64 {
+	return ledger.LatestID(clock+clockSlack.Milliseconds(), earliest) + 1
+}
 
 // deleteAs does what a node that is gone would: it claims the node's anchors, and has them store that its replicas
 // are those of the map. If the node is running after all, that stops it, and its next start discards the old ones.

@@ -46,7 +46,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	s.LeastGeneration = max(b.KeyGeneration, s.LeastGeneration) + generationGap + uint64(now.UnixMilli()-b.TakenMs)/1000
 	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
 	s.Development = machines.Settings.Development
-	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: floorPast(max(floor, now.UnixMilli())), KeyGeneration: s.LeastGeneration}
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: floorPast(now.UnixMilli(), floor), KeyGeneration: s.LeastGeneration}
 
 	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
 	for i, part := range b.Parts {
