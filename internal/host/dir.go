@@ -13,10 +13,21 @@ import (
 // BlockSize is the unit of a direct write.
 const BlockSize = 4096
 
-// Blocks returns a buffer of n bytes that is aligned for direct writes.
+// Blocks returns a buffer of at least n bytes that is aligned for direct writes. A large one asks for huge pages:
+// a disk, above all a virtual one, takes one long run of memory much faster than hundreds of scattered pages.
 func Blocks(n int) []byte {
-	b := make([]byte, n+BlockSize)
-	skip := -int(uintptr(unsafe.Pointer(&b[0]))) & (BlockSize - 1)
+	const hugePage = 2 << 20
+	if n < hugePage/8 {
+		return aligned(n, BlockSize)
+	}
+	b := aligned((n+hugePage-1)/hugePage*hugePage, hugePage)
+	adviseHuge(b)
+	return b
+}
+
+func aligned(n, unit int) []byte {
+	b := make([]byte, n+unit)
+	skip := -int(uintptr(unsafe.Pointer(&b[0]))) & (unit - 1)
 	return b[skip : skip+n : skip+n]
 }
 

@@ -31,3 +31,9 @@ func uninterrupted(call func() error) error {
 		}
 	}
 }
+
+// adviseHuge is for speed alone. The buffer holds zeros, and any small pages under it have to go first.
+func adviseHuge(b []byte) {
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(b, unix.MADV_DONTNEED)
+}
