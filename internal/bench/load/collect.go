@@ -1,27 +1,39 @@
 package load
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
 )
 
 // SpaceCollections keeps the load's own garbage collections from passing for the servers' latency.
-// One stalls every call in the process, where real clients would each collect alone. So the heap gets
-// room for a few seconds of garbage at this rate, 0 being saturation, until the result is called.
+// One stalls every call in the process, where real clients would each collect alone. So the heap gets room for a few
+// seconds of garbage at this rate, 0 being saturation, until the result is called. GOMEMLIMIT sets another size.
 func SpaceCollections(rate float64) (done func()) {
-	const bytesPerRate, most, growth, page = 4 << 10, 768 << 20, 4, 4 << 10
+	const bytesPerRate, most, growth = 4 << 10, 768 << 20, 4
+	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 {
+		debug.SetGCPercent(-1)
+		touch(int(limit) / 10 * 9)
+		return func() {}
+	}
 	size := most
 	if rate > 0 {
 		size = int(min(rate*bytesPerRate, most))
 	}
 	ballast := make([]byte, size) // never touched, so it takes no memory itself
 	debug.SetGCPercent(growth * 100)
-	// Memory is slow to touch for the first time, so that is done before anything is measured.
+	touch(growth * size)
+	return func() { runtime.KeepAlive(ballast) }
+}
+
+// touch uses so much of the heap once, before anything is measured, since that is slow the first time.
+func touch(size int) {
+	const page = 4 << 10
 	var touching sync.WaitGroup
-	room := make([][]byte, 4*growth)
+	room := make([][]byte, 16)
 	for i := range room {
-		room[i] = make([]byte, size/4)
+		room[i] = make([]byte, size/len(room))
 		touching.Go(func() {
 			for at := 0; at < len(room[i]); at += page {
 				room[i][at] = 1
@@ -31,5 +43,4 @@ func SpaceCollections(rate float64) (done func()) {
 	touching.Wait()
 	clear(room)
 	runtime.GC()
-	return func() { runtime.KeepAlive(ballast) }
 }
