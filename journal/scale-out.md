@@ -4,7 +4,7 @@
 
 ## Gathering the history
 
-Ten minutes at 20,000 commits/s are about 4 GB of records, and we could take 64 MiB off the machines at a time.
+Ten minutes at 20,000 commits/s are gigabytes of records, and we could take 64 MiB off the machines at a time.
 
 | Option | Outcome |
 |---|---|
@@ -24,8 +24,14 @@ We read the code for it, and then ran 100 nodes on one machine, and in the simul
 - **A status dialed every node.** So did each poll of a rotation's wait. The connections are now kept. On one-core machines a
   rotation took 512 and 585 ms with 12 nodes before, and 163 and 167 ms with 30 less busy ones after.
 - **Forwarding links are all to all.** 2,000 appliances opened 3,300 links among 100 nodes, since a node whose link is not up yet tries the shard's
-  other members too. On one machine those handshakes took 10 s, and the drill missed its start. On separate machines it is a few hundred each. We left it.
+  other members too. On one shared machine the sessions then took 13 s to open, and that drill missed its start. Separate machines each make only their own share. We left it.
 - Heartbeats, anchors and the rotation barrier are linear.
+
+## Machines that would not start
+
+About one machine in seven did not come up. Adding to a running cluster keeps the others, which is how we reached 166 for the curve and the drill.
+We gave those back to ask for exactly 1,000. That failed, and so did a start of two, ten minutes later. We should have kept them, and added more.
+An earlier drill, on 33 machines, kept every promise but ended unhealthy, because its destroyed node's replacement never started.
 
 ## One core
 
