@@ -154,7 +154,7 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", filepath.Join(c.Path("node-1"), "root-keys")}
 	admin.run(failed, restore...).says("still run")
 	c.each(c.Machines(), c.Kill)
-	admin.run(failed, append(restore[:5:5], "--root-keys", file(t, bytes.Repeat([]byte("ab"), 32)))...).says("does not open the backup")
+	admin.run(failed, append(restore[:5:5], "--root-keys", file(t, bytes.Repeat([]byte("ab"), 32)))...).says("does not open the backup", "it lacks the root key")
 	admin.run(failed, append(restore[:7:7], "--from", salvage)...).says("MISSING TOO", "shard 1")
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 	restored := cluster{must(local.Launch(dir, must(local.Binary()))), t}

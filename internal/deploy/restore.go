@@ -130,8 +130,10 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 		}
 		r.Censuses = append(r.Censuses, census)
 		if state := ledger.StateIn(census.Values); state.GetKeyring() != nil {
-			if err := r.rootKeys.Require(append(state.Rewrap.GetRoots(), seal.RootOf(state.Keyring.Secret))...); err != nil {
-				return nil, fmt.Errorf("%s does not open the backup: %w", rootKeysPath, err)
+			for _, id := range append(state.Rewrap.GetRoots(), seal.RootOf(state.Keyring.Secret)) {
+				if r.rootKeys.Named(id) == nil {
+					return nil, fmt.Errorf("%s does not open the backup: it lacks the root key %s, which the nodes had when the backup was taken", rootKeysPath, id)
+				}
 			}
 		}
 	}
