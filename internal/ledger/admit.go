@@ -168,7 +168,7 @@ func (l *Ledger) checkID(object string, encoded []byte, gate *Gate) error {
 		return err
 	}
 	if record, err := l.store.ByID(object, id); err != nil || record.Kind != 0 {
-		return nil //nolint:nilerr // trouble with the store is for Apply to find
+		return nil // trouble with the store is for Apply to find
 	}
 	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), maxIDLead)
 }

@@ -19,7 +19,7 @@ const maxQueued = 16 << 20
 
 // group is a shard, or the control group, as one node sees it.
 type group struct {
-	Id     uint32 //nolint:revive // as in the messages
+	Id     uint32 // as in the messages
 	info   atomic.Pointer[pb.ShardInfo]
 	heir   atomic.Pointer[group] // a child that has taken its range over, even if the map doesn't say so yet
 	node   *node

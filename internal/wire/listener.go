@@ -54,7 +54,7 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		raw.slots = l.computing
 		raw.slots <- struct{}{}
 	}
-	return nil, nil //nolint:nilnil // keeps the listener's configuration
+	return nil, nil // keeps the listener's configuration
 }
 
 const handshakeTimeout = 20 * time.Second
