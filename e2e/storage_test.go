@@ -285,9 +285,15 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 			t.Fatal(v)
 		}
 	}
-	eventually(t, "every node has made a checkpoint", func() bool {
+	// A start reads the newest segment that a store points into, and the log after it. The damage must lie before those.
+	written := time.Now()
+	must(client.Head(patient(t), "config")) // one more entry, so that one more checkpoint is due
+	eventually(t, "every node has made a checkpoint since", func() bool {
 		return !slices.ContainsFunc(c.Nodes(), func(name string) bool {
-			return len(must(filepath.Glob(filepath.Join(c.DataDir(name), "store", "shard-1", "*.sst")))) == 0
+			return !slices.ContainsFunc(must(filepath.Glob(filepath.Join(c.DataDir(name), "store", "shard-1", "*.sst"))), func(path string) bool {
+				info, err := os.Stat(path)
+				return err == nil && info.ModTime().After(written)
+			})
 		})
 	})
 	c.each(c.Nodes(), c.Stop)

@@ -41,3 +41,4 @@ for a new ID, and admit IDs up to a second past that. IDs then crowd into one se
 - One call acknowledged a loss while another was about to send the same proof as evidence. The second found no proof, and reported a rollback.
 - A backup that was taken during a split copied a parent that had already let its child's rows go.
 - We meant to skip key generations by the date, as a restored cluster's epoch does. A change of root key walks every generation's number, so the gap is 10,000 and the backup's age in seconds.
+- A new epoch that was not released yet counted toward a generation's retirement, while the old shard could still commit under it. The checker caught it in 2 of 700 seeds.

@@ -46,3 +46,8 @@ The first attempt passed its tests and saved nothing. Records are ingested strai
 Its clocks differ by up to 20%, and its retentions are a second long, so a fresh ID was sometimes too old. Nodes now tell clients the least date for a new ID, but an idle client with a slow
 clock can still be overtaken. That takes a retention as short as the clocks' disagreement, so we left it. The simulator's last commit may try again after "too old", and the checker
 now rejects that answer unless a retention explains it.
+
+## What a large store showed
+
+A wiped replica began its sweep of contents at the start of all that it had copied. With 50 million records that took minutes, in which it dropped nothing new, and one run filled its disk.
+A copy into an empty store is now swept as far as its sources were. We have tested that on a small store only.

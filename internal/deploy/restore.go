@@ -2,11 +2,13 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -66,6 +68,9 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 	b, err := rescue.Load(from)
 	if err != nil {
 		return nil, err
+	}
+	if info, err := os.Stat(path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return nil, cmp.Or(err, fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", path))
 	}
 	self := f.credentials.Identity
 	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Parts[0].FirstEpoch != f.clusterMap.Settings.GetFirstEpoch() {

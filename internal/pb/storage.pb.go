@@ -421,6 +421,7 @@ type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Contents      uint64                 `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"`
 	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"` // the source has dropped the replaced contents before this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +466,13 @@ func (x *Progress) GetContents() uint64 {
 func (x *Progress) GetRecords() uint64 {
 	if x != nil {
 		return x.Records
+	}
+	return 0
+}
+
+func (x *Progress) GetSwept() uint64 {
+	if x != nil {
+		return x.Swept
 	}
 	return 0
 }
@@ -580,10 +588,11 @@ const file_storage_proto_rawDesc = "" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +
-	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"@\n" +
+	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"V\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\x04R\arecordsB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05sweptB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once

@@ -201,12 +201,13 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 				return saved, failure
 			}
 		}
-		err := a.pause(ctx, fmt.Sprintf("a replica that can be copied (%v)", failure))
-		if err == nil {
-			now, err = a.lookAt(ctx, shard)
+		if len(offers) == 0 {
+			failure = errors.New("no node that answers has a replica of it")
 		}
-		if err != nil {
-			return nil, err
+		host.Sleep(ctx, a.Runtime, a.election)
+		var err error
+		if now, err = a.lookAt(ctx, shard); err != nil {
+			return nil, fmt.Errorf("it can't be copied (%w): %w", failure, err)
 		}
 	}
 }
@@ -236,7 +237,7 @@ func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, p
 		if frame.Damaged {
 			return failed(errors.New("its store is damaged"))
 		}
-		frame.Progress, frame.Entries = nil, slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
+		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
 		for _, e := range frame.Entries {
 			term = e.Term
 		}

@@ -220,6 +220,58 @@ func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
 	c.holds(3)
 }
 
+// restoreFrom replaces the cluster with one that goes on from a backup, at the same addresses.
+func (c *cluster) restoreFrom(d *desk, b *pb.Backup) {
+	each(c.servers(), (*server).kill)
+	machines := b.Map.CloneVT()
+	machines.Settings.Replicas = 3
+	anchors := []string{"anchor-4", "anchor-5", "anchor-6"}
+	for i, name := range anchors {
+		machines.Anchors[i], machines.Nodes[i].Name, machines.Nodes[i].Anchors = &pb.AnchorInfo{Name: name, Address: name}, fmt.Sprint("new-", i), anchors
+	}
+	c.layout = must.Get(rescue.Restored(b, machines, machine.Epoch.Add(c.Now())))
+	for i, info := range c.layout.Nodes {
+		c.anchors[i] = c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
+		c.anchors[i].register(c.layout)
+		c.nodes[i] = c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info))
+		c.nodes[i].Name, c.nodes[i].data = info.Address, d.seeded(1, 2)
+	}
+	each(c.servers(), (*server).start)
+}
+
+// The second restore knows nothing of the first one's floor or keys.
+func TestOneBackupIsRestoredTwice(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	d := c.newDesk()
+	b := d.backUp(false)
+	c.restoreFrom(d, b)
+	c.holds(1)
+	for range 20 {
+		c.rotate(true)
+	}
+	k, idle := c.newClientOn(adminID, c.NewDisk("state")), []string{"other", "another"}
+	for _, name := range idle { // so that it holds their keys
+		get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, name) })
+	}
+	var committed []ledgerlock.ID
+	for _, lead := range []time.Duration{0, 500 * time.Millisecond, time.Minute, 9 * time.Minute} {
+		id := proof.NewID(get(k, k.NewID).Time().Add(lead))
+		if v, _ := k.put("first", ledgerlock.WithID(id)).wait(); v.Outcome == ledgerlock.Committed {
+			committed = append(committed, id)
+		}
+	}
+	must.Equal(t, len(committed) > 1, true)
+
+	c.restoreFrom(d, b)
+	for _, id := range committed {
+		must.Equal(t, errors.Is(c.ends(c.newClient().put("second", ledgerlock.WithID(id)), "unknown").Cause, ledgerlock.ErrTooOld), true)
+	}
+	for _, name := range idle {
+		c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, name, nil) }), "v1")
+	}
+}
+
 func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
 	for step := range 10 {
 		c := newCluster(t)
@@ -227,22 +279,7 @@ func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
 		c.fill(2, 20)
 		b := d.backUp(false)
 		lost := c.ends(k.put("lost"), "v21")
-		each(c.servers(), (*server).kill)
-
-		machines := c.layout.CloneVT()
-		machines.Settings.Replicas = 3
-		anchors := []string{"anchor-4", "anchor-5", "anchor-6"}
-		for i, name := range anchors {
-			machines.Anchors[i], machines.Nodes[i].Name, machines.Nodes[i].Anchors = &pb.AnchorInfo{Name: name, Address: name}, fmt.Sprint("new-", i), anchors
-		}
-		c.layout = must.Get(rescue.Restored(b, machines, machine.Epoch.Add(c.Now())))
-		for i, info := range c.layout.Nodes {
-			c.anchors[i] = c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
-			c.anchors[i].register(c.layout)
-			c.nodes[i] = c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info))
-			c.nodes[i].Name, c.nodes[i].data = info.Address, d.seeded(1, 2)
-		}
-		each(c.servers(), (*server).start)
+		c.restoreFrom(d, b)
 		c.RunFor(time.Duration(step*step*step) * time.Millisecond)
 		if step%2 == 0 {
 			each(c.servers(), (*server).losePower)

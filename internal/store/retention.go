@@ -60,7 +60,7 @@ func (s *Store) due(p *pebble.DB, r Retention) (from, to position, err error) {
 	return from, to, err
 }
 
-func getPosition(p *pebble.DB, row byte) (position, error) {
+func getPosition(p pebble.Reader, row byte) (position, error) {
 	value, err := get(p, []byte{row})
 	return position(wal.NewCursor(value).Number()), err
 }

@@ -46,3 +46,38 @@ func TestCopiedHistoryIsSweptInSteps(t *testing.T) {
 	sweep()
 	must.Equal(t, sweep(), 1)
 }
+
+// Otherwise a wiped replica drops nothing new until it has swept all of a long history again, and may fill its disk.
+func TestACopyIsSweptAsFarAsItsSource(t *testing.T) {
+	source, r := newRig(t, 0), newRig(t, 0)
+	receipt := proof.Statement{Kind: proof.Receipt, Object: "object"}
+	commit := func(on *rig) {
+		on.entry(func() {
+			receipt.Head.Version++
+			on.Retain(store.Retention{Contents: retention})
+			must.Do(on.Record(&receipt, store.Request{Data: []byte("contents")}))
+		})
+	}
+	age := func(on *rig) (contents int) {
+		on.checkpoint()
+		on.clock += retention
+		on.entry(func() {})
+		on.checkpoint()
+		_, contents = on.count()
+		return contents
+	}
+	for range 300 {
+		commit(source)
+	}
+	must.Equal(t, age(source), 1)
+	snapshot, rows := must.Get(source.Snapshot(0)), r.Import()
+	defer snapshot.Close()
+	for !snapshot.Done() {
+		must.Do(rows.Add(must.Get(snapshot.Next(1))))
+		rows.Took(snapshot.Progress(), snapshot.Index)
+	}
+	must.Do(rows.Finish(snapshot.Point))
+	commit(r)
+	commit(r)
+	must.Equal(t, age(r), 1)
+}

@@ -22,6 +22,7 @@ type Snapshot struct {
 	spans    []span // still to be read
 	// The rows with a position have been read up to these.
 	contents, records position
+	swept             position
 }
 
 type span struct{ from, to []byte }
@@ -32,7 +33,9 @@ func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		snap.snapshot = p.NewSnapshot()
 		s.db.snapshots.Store(snap.snapshot, nil)
-		snap.Point, err = readApplied(snap.snapshot)
+		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil {
+			snap.Point, err = readApplied(snap.snapshot)
+		}
 		return err
 	})
 	if err != nil {
@@ -53,7 +56,7 @@ func (s *Snapshot) Skip(p *pb.Progress) {
 
 // Progress is what another source may skip, once the asker has all rows so far.
 func (s *Snapshot) Progress() *pb.Progress {
-	return &pb.Progress{Contents: uint64(s.contents), Records: uint64(s.records)}
+	return &pb.Progress{Contents: uint64(s.contents), Records: uint64(s.records), Swept: uint64(s.swept)}
 }
 
 // Done reports whether all rows have been read.
@@ -185,6 +188,7 @@ type Import struct {
 	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
 	progress *pb.Progress
 	newest   uint64
+	swept    []position // by each source
 }
 
 // Import starts an import.
@@ -203,6 +207,9 @@ func (im *Import) Restart() { im.pending = nil }
 
 // Took notes the progress, which may be nil, of a source whose snapshot is at an index.
 func (im *Import) Took(p *pb.Progress, index uint64) {
+	if swept := position(p.GetSwept()); p != nil && !slices.Contains(im.swept, swept) {
+		im.swept = append(im.swept, swept)
+	}
 	if p.GetContents() > im.progress.GetContents() || p.GetRecords() > im.progress.GetRecords() {
 		im.progress, im.newest = p, max(im.newest, index)
 	}
@@ -247,8 +254,16 @@ func (im *Import) Finish(at Point) error {
 		return ErrBehind
 	}
 	err := im.store.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error {
+		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
+		var swept position
+		if im.store.Stored().Index == 0 && len(im.swept) > 0 {
+			swept = slices.Min(im.swept)
+			setPosition(b, sweptRow, swept)
+		}
 		for _, index := range append(im.marks, at.Index) {
-			im.store.writeMark(b, index)
+			if firstOf(index+1) > swept || index == at.Index {
+				im.store.writeMark(b, index)
+			}
 		}
 		return setAll(b, append(im.pending, &pb.Transfer_Row{Key: []byte{appliedRow}, Value: at.encode()}))
 	})
