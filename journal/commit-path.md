@@ -72,5 +72,20 @@ What didn't help:
 | Proposing on a grid of 1, 2 or 3 ms, or one fsync a millisecond, to cut the 290 µs a commit at 20,000/s | At best 223 µs, for a p50 of 4.4 ms in place of 2.8 |
 | CUBIC in place of BBR on loopback | No difference |
 
-**What is left.** At saturation a commit spends 15 ms in its node, and 8.6 of those waiting for the log and the anchors. All six servers share one disk here,
-which takes 1.7 to 1.9 GB/s from three synced writers, and a commit puts about 5 KB on it. With the data on tmpfs, p50 at 170,000/s was 6 to 7 ms in place of 14 and more.
+## The disk, and huge pages
+
+On a quiet machine, with 12 cores, all that had moved saturation only from 205,000 to 236,000/s, and a third of the cores were idle. With the data on tmpfs it was 331,000.
+`fio` wrote 1.9 GB/s to the same disk, and we got 1.2.
+
+We suspected the anchors' flushes, Pebble's files and the discards after its compactions. Moving the stores and the anchors to tmpfs gave only 265,000/s. A trace of the block layer
+showed a device that was never idle, and spent two thirds of its time on the log's own large writes, at 1.5 GB/s.
+
+Those came from a buffer of scattered 4 KiB pages, so each megabyte was 256 pieces for the host to gather. From huge pages, saturation went from 228,000/s to 323,000 and 284,000,
+in alternating runs, and a write with its fsync from 13 to 5.5 ms. We had tried huge pages before, for the whole heap, seen nothing, and crossed them off. The processors were the limit then.
+
+Copied contents and records now go to Pebble as finished files, synced as they are written. Through a batch, each checkpoint at a light load allocated up to 64 MB at once.
+For 15,000 clients at 10,000/s, the servers' memory fell from 3.2 to 1.9 GB, and p99 from 15 to 11 ms (one run each; 18 ms without the syncing).
+
+**What is left.** At 240,000/s, p50 is 12 to 16 ms, and p99 52 to 77. The worst tenths of a second follow the load's own garbage collections: with a heap so large that it makes none,
+p99 was 42 and 48. On tmpfs too it was 32. `GOGC=300` in the nodes, 4 or 12 threads for each, four load processes and never shrinking stacks changed nothing that we could see.
+One run at 260,000/s fell to about half its rate after 13 s, when it had written some 17 GB. We suspect the host's write cache, and did not confirm it.
