@@ -18,5 +18,5 @@ for size in 1024 1048576; do
 		"$ledgerlock" commit "config/$size" "$dir/next" --state "$dir/operator" >/dev/null
 	done
 	until cmp -s "$dir/next" "$dir/$size"; do kill -0 $!; sleep 0.1; done
-	echo "$size bytes:" $(grep -E 'VmHWM|RssAnon|RssFile|RssShmem' "/proc/$!/status")
+	echo "$size bytes: $(grep -E 'VmHWM|RssAnon|RssFile|RssShmem' "/proc/$!/status" | xargs)"
 done
