@@ -59,13 +59,12 @@ func makeFixture(t *testing.T, archive string) {
 	a.awaitCheckpoint()
 	a.admin().run(ok, "keys", "rotate")
 	if *newFixture != "" {
-		a.each(a.Nodes(), a.Stop) // a start begins a segment
-		a.each(a.Nodes(), a.restart)
-		check(t, a.WaitHealthy(patient(t)))
+		a.beginSegment()
 		a.fillSegment()
 	}
 	a.round("pointed to")
 	a.awaitCheckpoint()
+	a.beginSegment()
 	a.admin().run(ok, "keys", "rotate", "--emergency")
 	a.round("logged")
 	a.appliance()
@@ -105,6 +104,13 @@ func (a *author) awaitCheckpoint() {
 	if *newFixture != "" {
 		time.Sleep(25 * time.Second) // a replica begins one within 20
 	}
+}
+
+// beginSegment restarts the nodes. An earlier segment then stays only if a store needs it.
+func (a *author) beginSegment() {
+	a.each(a.Nodes(), a.Stop)
+	a.each(a.Nodes(), a.restart)
+	check(a.t, a.WaitHealthy(patient(a.t)))
 }
 
 // fillSegment puts 10 MiB in the log that the archive can compress, so that the segment is worth keeping.
