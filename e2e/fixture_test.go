@@ -55,7 +55,11 @@ type change struct {
 
 func TestFixtures(t *testing.T) {
 	t.Parallel()
-	for _, archive := range must(filepath.Glob(filepath.Join(fixtures, "*.tar.gz"))) {
+	archives := must(filepath.Glob(filepath.Join(fixtures, "*.tar.gz")))
+	if len(archives) == 0 {
+		t.Fatalf("%s holds no fixture", fixtures)
+	}
+	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) { openFixture(t, archive) })
 	}
 }
