@@ -70,7 +70,7 @@ func (s *sim) mayForget(m *member) bool {
 
 // replace restarts a program on what change makes of a copy of its disk.
 func (s *sim) replace(p *program, change func(current *data) *data) bool {
-	if !s.mayForget(p.member) {
+	if !s.mayForget(p.member) || p.replaced() {
 		return false
 	}
 	if s.Chance(0.5) {

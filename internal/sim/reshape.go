@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -174,7 +175,10 @@ func (a reshaper) replaceAnchor() {
 	if !s.mayForget(m) || len(m.programs) > 2 {
 		return
 	}
-	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, len(m.programs)), s.newData(m.Identity))
+	if len(s.owed[m.index]) > 0 { // it has forgotten something, and no node will ever tell it again
+		defer s.retire(cmp.Or(m.newest, m.programs[0]))
+	}
+	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
 	p.address = p.machine.Name
 	if s.Chance(0.2) { // back to a process that has been running all along
 		if old := m.programs[0]; len(m.programs) == 3 {
@@ -202,4 +206,17 @@ func (s *sim) reshapeBound() time.Duration {
 		return 0
 	}
 	return progressBound
+}
+
+// replaced reports whether the program is an anchor whose place another has taken. Nobody writes to it again, so if
+// its disk forgot, it would count against the budget for ever, in the eyes of a node whose map is old.
+func (p *program) replaced() bool { return p.newest != nil && p.newest != p }
+
+// retire stops a replaced anchor for good, once every node has written to its successor.
+func (s *sim) retire(p *program) {
+	if len(s.owed[p.index]) > 0 {
+		s.After(s.election/20, func() { s.retire(p) })
+	} else if p.replaced() {
+		s.remove(p)
+	}
 }
