@@ -124,10 +124,9 @@ type StoreStatus struct {
 	Retention     *Retention             `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`             // without marks
 	FloorMs       int64                  `protobuf:"varint,2,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"` // 0 if there is none
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ScrubbedBytes uint64                 `protobuf:"varint,4,opt,name=scrubbed_bytes,json=scrubbedBytes,proto3" json:"scrubbed_bytes,omitempty"` // this and the rest count from the node's start
-	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`                                    // that reached the end
-	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`                                    // versions whose contents were damaged, and came from a peer
-	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"`                                // versions whose contents are damaged now, and that no peer could supply
+	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`     // that reached the end
+	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`     // versions whose contents were damaged, and came from a peer
+	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"` // versions whose contents are damaged now, and that no peer could supply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,13 +178,6 @@ func (x *StoreStatus) GetFloorMs() int64 {
 func (x *StoreStatus) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
-	}
-	return 0
-}
-
-func (x *StoreStatus) GetScrubbedBytes() uint64 {
-	if x != nil {
-		return x.ScrubbedBytes
 	}
 	return 0
 }
@@ -558,12 +550,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xe6\x01\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xbf\x01\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
-	"\x0escrubbed_bytes\x18\x04 \x01(\x04R\rscrubbedBytes\x12\x16\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
 	"\bunmended\x18\a \x01(\x04R\bunmended\"\xe7\x02\n" +

@@ -76,7 +76,6 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r.Retention = m.Retention.CloneVT()
 	r.FloorMs = m.FloorMs
 	r.Epoch = m.Epoch
-	r.ScrubbedBytes = m.ScrubbedBytes
 	r.Scrubs = m.Scrubs
 	r.Mended = m.Mended
 	r.Unmended = m.Unmended
@@ -255,9 +254,6 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
-		return false
-	}
-	if this.ScrubbedBytes != that.ScrubbedBytes {
 		return false
 	}
 	if this.Scrubs != that.Scrubs {
@@ -563,11 +559,6 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scrubs))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.ScrubbedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedBytes))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -896,9 +887,6 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
-	}
-	if m.ScrubbedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedBytes))
 	}
 	if m.Scrubs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Scrubs))
@@ -1415,25 +1403,6 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedBytes", wireType)
-			}
-			m.ScrubbedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ScrubbedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2551,25 +2520,6 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedBytes", wireType)
-			}
-			m.ScrubbedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ScrubbedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

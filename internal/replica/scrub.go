@@ -33,7 +33,7 @@ type scrubber struct {
 	foundIn   *store.Store  // in this one
 	notBefore time.Duration // when to act on that
 	nextScrub time.Duration // 0 at first
-	counts    struct{ bytes, scrubs, mended uint64 }
+	counts    struct{ scrubs, mended uint64 }
 }
 
 type unmended struct {
@@ -93,7 +93,7 @@ func (r *Replica) Scrub() bool {
 	}
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
-	if r.counts.bytes += uint64(step.Bytes); step.Finished {
+	if step.Finished {
 		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
 		if r.found != nil { // in case this store is put back
 			r.nextScrub = r.elections(damagePatience)
@@ -165,7 +165,7 @@ func (r *Replica) serveContents(ctx context.Context, conn *wire.Conn, chunk stor
 func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
-	status.ScrubbedBytes, status.Scrubs, status.Mended = r.counts.bytes, r.counts.scrubs, r.counts.mended
+	status.Scrubs, status.Mended = r.counts.scrubs, r.counts.mended
 	for _, u := range r.unmended {
 		status.Unmended += uint64(u.count)
 	}

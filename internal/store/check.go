@@ -8,14 +8,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // Census is what the rows of a whole store hold.
 type Census struct {
-	Objects, Receipts, Closures, Contents int
-	NewestMillis                          int64             // the date of the last record
-	Values                                map[string][]byte // the state machine's
+	Objects, Receipts, Closures int
+	NewestMillis                int64             // the date of the last record
+	Values                      map[string][]byte // the state machine's
 }
 
 // Rows returns the rows of a Snapshot since 0, one at a time, and then io.EOF.
@@ -62,9 +61,7 @@ func Check(rows, again Rows, matches func(receipt *proof.Statement, request []by
 // NoteValue adds a row to the state machine's values, if it is one.
 func NoteValue(values map[string][]byte, row *pb.Transfer_Row) {
 	if len(row.Key) > 0 && row.Key[0] == valueRow {
-		in := wal.NewCursor(row.Value)
-		in.Number()
-		values[string(row.Key[1:])] = bytes.Clone(in.Rest())
+		values[string(row.Key[1:])] = bytes.Clone(namedValue(row.Value))
 	}
 }
 
@@ -112,16 +109,12 @@ func (c *checker) record(r *Found) {
 	case r.Previous != end.head.Hash || r.Head.Version != end.head.Version+1:
 		c.err = fmt.Errorf("the chain of %q breaks at version %d", r.Object, r.Head.Version)
 	}
-	if c.Receipts++; request != nil {
-		c.Contents++
-	}
+	c.Receipts++
 	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
 }
 
 func (c *checker) object(name string, row []byte) error {
-	in := wal.NewCursor(row)
-	in.Number()
-	o, err := parseObject(in.Rest())
+	o, err := parseObject(namedValue(row))
 	if err != nil || o.Head.Version == 0 {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 
 // Collection drops three things, at a checkpoint and never on the path of a commit:
 //   - A refusal, once its ID has a later record. No request can hit it.
-//   - With a contents retention, replaced contents (retention.go).
+//   - With a contents retention, replaced contents (sweep.go).
 //   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
 //     last receipt before the horizon stays: it is the head, or was replaced less than a retention ago.
 //
@@ -73,8 +73,7 @@ func storedRetention(p *pebble.DB) (r Retention, err error) {
 }
 
 func parseRetention(row []byte) (r Retention, err error) {
-	in := wal.NewCursor(row)
-	in.Number()
+	in := wal.NewCursor(namedValue(row))
 	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {
 		return Retention{}, corrupt("its retention is malformed")
 	}

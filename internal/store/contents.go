@@ -133,16 +133,6 @@ func (s *Store) Request(receipt *Found) ([]byte, error) {
 	return request, err
 }
 
-// pin is a segment that pointers lead into. Its row holds the positions of the first and the last.
-type pin struct {
-	segment     wal.SegmentID
-	first, last position
-}
-
-func (p pin) key() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{pinRow}, p.segment.Incarnation), p.segment.Number)
-}
-
 // copies are records whose requests go into Pebble.
 type copies struct {
 	chunks [][]record
@@ -185,60 +175,4 @@ func (s *Store) writePointers(b *pebble.Batch, chunk []record, scratch *pointers
 		_ = b.Set(chunk[0].chunk().key(pointersRow), scratch.appendTo(make([]byte, 0, 512)), nil)
 	}
 	return nil
-}
-
-// pinned reports whether a segment is, or has just become, the last of the pins.
-func (s *Store) pinned(segment wal.SegmentID, at position) bool {
-	if n := len(s.pins); n > 0 && s.pins[n-1].segment.Compare(segment) >= 0 {
-		return s.pins[n-1].segment == segment
-	}
-	if !s.log.PinIfDense(segment) {
-		return false
-	}
-	s.pins = append(s.pins, pin{segment, at, at})
-	return true
-}
-
-// loadPins pins the segments that the store points into, and checks that they are there. The newest
-// is read through, since a copy of a running directory may have caught it half written.
-func (s *Store) loadPins(p *pebble.DB) error {
-	err := scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
-		if len(key) != len(pin{}.key()) || len(row) != 16 {
-			return corrupt("a pin is malformed")
-		}
-		segment := wal.SegmentID{Incarnation: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}
-		s.pins = append(s.pins, pin{segment, positionIn(row[:8]), positionIn(row)})
-		if !s.log.Pin(segment) {
-			return wal.ErrMissing
-		}
-		return nil
-	})
-	if err != nil || len(s.pins) == 0 {
-		return err
-	}
-	newest := s.pins[len(s.pins)-1]
-	return scan(p, newest.first.chunk().key(pointersRow), (newest.last + 1).key(pointersRow), func(key, row []byte) error {
-		return s.readPointed(key, row, everything, func(position, []byte) {})
-	})
-}
-
-// errStop ends a scan early.
-var errStop = errors.New("stop")
-
-// scan visits the rows with keys from one up to another. Their bytes are valid during the visit.
-func scan(r pebble.Reader, from, to []byte, visit func(key, row []byte) error) error {
-	rows, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return err
-	}
-	for rows.First(); rows.Valid() && err == nil; rows.Next() {
-		var row []byte
-		if row, err = rows.ValueAndErr(); err == nil {
-			err = visit(rows.Key(), row)
-		}
-	}
-	if errors.Is(err, errStop) {
-		err = nil
-	}
-	return errors.Join(err, rows.Close())
 }

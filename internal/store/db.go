@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -225,9 +226,7 @@ func (d *db) getNamed(row byte, name string) (value []byte, err error) {
 		value, err = get(p, namedKey(row, name))
 		return err
 	})
-	in := wal.NewCursor(value)
-	in.Number()
-	return in.Rest(), err
+	return namedValue(value), err
 }
 
 func readApplied(r pebble.Reader) (Point, error) {
@@ -254,4 +253,34 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.Error("the state store cannot go on", "error", fmt.Sprintf(format, args...))
 	os.Exit(1)
+}
+
+// errStop ends a scan early.
+var errStop = errors.New("stop")
+
+// scan visits the rows with keys from one up to another. Their bytes are valid during the visit.
+func scan(r pebble.Reader, from, to []byte, visit func(key, row []byte) error) error {
+	rows, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		var row []byte
+		if row, err = rows.ValueAndErr(); err == nil {
+			err = visit(rows.Key(), row)
+		}
+	}
+	if errors.Is(err, errStop) {
+		err = nil
+	}
+	return errors.Join(err, rows.Close())
+}
+
+func getPosition(p pebble.Reader, row byte) (position, error) {
+	value, err := get(p, []byte{row})
+	return position(wal.NewCursor(value).Number()), err
+}
+
+func setPosition(b *pebble.Batch, row byte, at position) {
+	_ = b.Set([]byte{row}, binary.AppendUvarint(nil, uint64(at)), nil)
 }

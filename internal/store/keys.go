@@ -70,6 +70,16 @@ func positionIn(key []byte) position { return position(binary.BigEndian.Uint64(k
 
 func namedKey(row byte, name string) []byte { return append([]byte{row}, name...) }
 
+// modifiedIn reads the start of an object's row, or of that of a state machine's value.
+func modifiedIn(row []byte) uint64 { return wal.NewCursor(row).Number() }
+
+// namedValue is the rest of such a row.
+func namedValue(row []byte) []byte {
+	in := wal.NewCursor(row)
+	in.Number()
+	return in.Rest()
+}
+
 // Point is an entry of the log.
 type Point struct{ Index, Term uint64 }
 
@@ -104,3 +114,6 @@ func parseObject(value []byte) (o Object, err error) {
 	o.Head.Hash, o.highestID = proof.Hash(in.Rest()), proof.ID(in.Rest()[len(o.Head.Hash):])
 	return o, nil
 }
+
+// changes reports whether a row is of a kind that later entries overwrite.
+func changes(key []byte) bool { return key[0] == objectRow || key[0] == valueRow }

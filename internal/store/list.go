@@ -5,8 +5,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // Named is an object with its name.
@@ -80,9 +78,7 @@ func (s *Store) listStored(prefix, after string, limit int) (page []Named, err e
 			if len(page) == limit {
 				return errStop
 			}
-			in := wal.NewCursor(row)
-			in.Number()
-			o, err := parseObject(in.Rest())
+			o, err := parseObject(namedValue(row))
 			page = append(page, Named{string(key[1:]), o})
 			return err
 		})

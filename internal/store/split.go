@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
@@ -82,9 +81,8 @@ func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
 	from := namedKey(valueRow, bequestPrefix)
 	err = s.db.use(func(*pebble.DB) error {
 		return scan(snapshot.snapshot, from, append(from[:len(from):len(from)], 0xff), func(key, row []byte) error {
-			in, b := wal.NewCursor(row), new(pb.Bequest)
-			in.Number()
-			err := parseBequest(in.Rest(), b)
+			b := new(pb.Bequest)
+			err := parseBequest(namedValue(row), b)
 			if heir != nil && string(key[1:]) == bequestName(heir.Id) {
 				c.Bequest = b
 			} else if b.Spent {
@@ -164,5 +162,5 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 
 // inherits reports whether a child gets one of its parent's values. While it has an heir, a parent overwrites none that the heir needs.
 func (c *Cut) inherits(row *pb.Transfer_Row) bool {
-	return wal.NewCursor(row.Value).Number() <= c.Index && !strings.HasPrefix(string(row.Key[1:]), bequestPrefix)
+	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), bequestPrefix)
 }

@@ -1,13 +1,7 @@
-// Package store holds one replica's state: its objects, and a record of every verdict and refusal.
-//
-// Changes gather in memory, in a table, and reach Pebble in bulk at a checkpoint. The log holds
-// what has not reached it yet, so the store always reopens exactly as of one entry.
-// The replica's task makes all changes. Any task may read.
 package store
 
 import (
 	"errors"
-	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -219,37 +213,8 @@ func (s *Store) tables() []*table {
 	return []*table{s.active, s.frozen}
 }
 
-// Checkpoint sets aside the changes so far, between two entries. The result writes them, and may run
-// in another task while more entries are applied. It must succeed before the next Checkpoint.
-func (s *Store) Checkpoint() (write func() error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.active
-	if t.through == (Point{}) {
-		return func() error { return nil }
-	}
-	t.freeze()
-	if s.spare == nil {
-		s.spare = newTable(s.seed)
-	}
-	s.active, s.frozen, s.spare = s.spare, t, nil
-	s.active.after = t.through.Index
-	return func() error {
-		if err := s.save(t); err != nil {
-			return err
-		}
-		s.retire(t)
-		return s.collect()
-	}
-}
-
-// retire takes a table that Pebble now holds out of use.
-func (s *Store) retire(t *table) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stored, s.frozen, s.spare = t.through, nil, t
-	t.reset()
-	if len(s.objects) > maxCached {
-		maps.DeleteFunc(s.objects, func(_ string, o *cached) bool { return o.modified <= s.stored.Index })
-	}
+// Discard closes a store whose files are about to be deleted, and frees its memory, even if somebody still refers to it.
+func (s *Store) Discard() {
+	_ = s.Close() // nothing that it could still write is wanted
+	_ = s.load()  // which fails once it has forgotten everything
 }

@@ -2,10 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
@@ -115,48 +112,4 @@ func (t *table) writeRecords(set func(key, row []byte)) {
 		row, holes = punch(key, row, holes)
 		set(key, row)
 	}
-}
-
-// save makes a frozen table durable.
-func (s *Store) save(t *table) error {
-	for more := true; more; { // in steps, since look-ups share the index
-		s.mu.Lock()
-		more = t.file(1024)
-		s.mu.Unlock()
-	}
-	sizeHint := 32*len(t.records) + 128*len(t.states)
-	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
-		copies := s.writeTable(b, t)
-		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
-			return err
-		}
-		return s.writeRows(p, b, len(t.encoded), t.writeRecords)
-	})
-}
-
-// writeTable puts a frozen table in a batch, but for its records and the requests that it returns.
-// Batch.Set fails only on an indexed batch.
-func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
-	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
-	s.writeMark(b, t.through.Index)
-	var key, row []byte
-	for i := range t.states {
-		o := &t.states[i]
-		key, row = append(append(key[:0], objectRow), o.name...), o.appendTo(binary.AppendUvarint(row[:0], o.modified))
-		_ = b.Set(key, row, nil)
-	}
-	t.writeTo(b)
-	var scratch pointers
-	touched := max(len(s.pins)-1, 0)
-	for chunk := range t.chunks {
-		c.add(s.writePointers(b, chunk, &scratch))
-	}
-	for _, p := range s.pins[touched:] {
-		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
-	}
-	for _, name := range slices.Sorted(maps.Keys(t.values)) {
-		v := t.values[name]
-		_ = b.Set(namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...), nil)
-	}
-	return c
 }

@@ -3,14 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // Snapshot is a store as of its last checkpoint. It gives another store only the rows that that one lacks.
@@ -156,7 +153,7 @@ func (s *Snapshot) nextNamed(f *frame) error {
 			span.from = bytes.Clone(key)
 			s.spans = slices.Insert(s.spans, 0, span)
 			return errStop
-		case wal.NewCursor(value).Number() > s.since:
+		case modifiedIn(value) > s.since:
 			f.add(bytes.Clone(key), bytes.Clone(value))
 		default:
 			f.room -= len(key)
@@ -165,117 +162,10 @@ func (s *Snapshot) nextNamed(f *frame) error {
 	})
 }
 
-// changes reports whether a row is of a kind that later entries overwrite.
-func changes(key []byte) bool { return key[0] == objectRow || key[0] == valueRow }
-
 // Close releases the snapshot.
 func (s *Snapshot) Close() {
 	_ = s.store.db.use(func(*pebble.DB) error {
 		s.store.db.snapshots.Delete(s.snapshot)
 		return s.snapshot.Close()
 	})
-}
-
-// ErrBadRow means that a peer sent a row that no store holds.
-var ErrBadRow = errors.New("malformed row")
-
-// Import brings a store up to another's snapshot. No entry may be applied meanwhile, and none may
-// wait for a checkpoint. Until Finish returns, the store is still exactly as of its old entry.
-type Import struct {
-	store   *Store
-	pending []*pb.Transfer_Row // the rows that change, which go in together at the end
-	marks   []uint64           // an entry for each frame of records, so that a retention sweeps them in steps
-	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
-	progress *pb.Progress
-	newest   uint64
-	swept    []position // by each source
-}
-
-// Import starts an import.
-func (s *Store) Import() *Import { return &Import{store: s} }
-
-// Progress is what the next source may skip. It is nil at first.
-func (im *Import) Progress() *pb.Progress {
-	if im == nil {
-		return nil
-	}
-	return im.progress
-}
-
-// Restart forgets what only the last source's snapshot could complete.
-func (im *Import) Restart() { im.pending = nil }
-
-// Took notes the progress, which may be nil, of a source whose snapshot is at an index.
-func (im *Import) Took(p *pb.Progress, index uint64) {
-	if swept := position(p.GetSwept()); p != nil && !slices.Contains(im.swept, swept) {
-		im.swept = append(im.swept, swept)
-	}
-	if p.GetContents() > im.progress.GetContents() || p.GetRecords() > im.progress.GetRecords() {
-		im.progress, im.newest = p, max(im.newest, index)
-	}
-}
-
-// ErrBehind means that the rows of an import are from a later entry than the one at which it was to end.
-var ErrBehind = errors.New("its store is behind that of an earlier source")
-
-// Add takes the result of one Snapshot.Next.
-func (im *Import) Add(rows []*pb.Transfer_Row) error {
-	var facts []*pb.Transfer_Row
-	index, stored := newIndex(im.store.seed), im.store.Stored().Index
-	for _, row := range rows {
-		switch {
-		case len(row.Key) > 0 && changes(row.Key):
-			im.pending = append(im.pending, row)
-			continue
-		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
-			return ErrBadRow
-		case positionIn(row.Key).index() <= stored: // as from a backup, which has all
-			continue
-		case row.Key[0] == recordsRow:
-			err := eachRecord(row.Key, row.Value, func(r *Found) { index.add(&r.Statement, r.Object, proof.Locate(r.Object), r.position) })
-			if err != nil {
-				return fmt.Errorf("%w: %w", ErrBadRow, err)
-			}
-		}
-		facts = append(facts, row)
-	}
-	if len(facts) > 0 && facts[0].Key[0] == recordsRow {
-		im.marks = append(im.marks, positionIn(facts[0].Key).index())
-	}
-	return im.store.db.write(0, false, func(_ *pebble.DB, b *pebble.Batch) error {
-		index.writeTo(b)
-		return setAll(b, facts)
-	})
-}
-
-// Finish makes the store durable as of the snapshot's entry.
-func (im *Import) Finish(at Point) error {
-	if at.Index < im.newest {
-		return ErrBehind
-	}
-	err := im.store.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error {
-		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
-		var swept position
-		if im.store.Stored().Index == 0 && len(im.swept) > 0 {
-			swept = slices.Min(im.swept)
-			setPosition(b, sweptRow, swept)
-		}
-		for _, index := range append(im.marks, at.Index) {
-			if firstOf(index+1) > swept || index == at.Index {
-				im.store.writeMark(b, index)
-			}
-		}
-		return setAll(b, append(im.pending, &pb.Transfer_Row{Key: []byte{appliedRow}, Value: at.encode()}))
-	})
-	if err != nil {
-		return err
-	}
-	return im.store.load()
-}
-
-func setAll(b *pebble.Batch, rows []*pb.Transfer_Row) (err error) {
-	for _, row := range rows {
-		err = errors.Join(err, b.Set(row.Key, row.Value, nil))
-	}
-	return err
 }

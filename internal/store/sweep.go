@@ -60,15 +60,6 @@ func (s *Store) due(p *pebble.DB, r Retention) (from, to position, err error) {
 	return from, to, err
 }
 
-func getPosition(p pebble.Reader, row byte) (position, error) {
-	value, err := get(p, []byte{row})
-	return position(wal.NewCursor(value).Number()), err
-}
-
-func setPosition(b *pebble.Batch, row byte, at position) {
-	_ = b.Set([]byte{row}, binary.AppendUvarint(nil, uint64(at)), nil)
-}
-
 // sweep drops the contents that were replaced longer ago than the retention.
 func (s *Store) sweep(r Retention) error {
 	var from, to position

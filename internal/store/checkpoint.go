@@ -1,0 +1,88 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Checkpoint sets aside the changes so far, between two entries. The result writes them, and may run
+// in another task while more entries are applied. It must succeed before the next Checkpoint.
+func (s *Store) Checkpoint() (write func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.active
+	if t.through == (Point{}) {
+		return func() error { return nil }
+	}
+	t.freeze()
+	if s.spare == nil {
+		s.spare = newTable(s.seed)
+	}
+	s.active, s.frozen, s.spare = s.spare, t, nil
+	s.active.after = t.through.Index
+	return func() error {
+		if err := s.save(t); err != nil {
+			return err
+		}
+		s.retire(t)
+		return s.collect()
+	}
+}
+
+// save makes a frozen table durable.
+func (s *Store) save(t *table) error {
+	for more := true; more; { // in steps, since look-ups share the index
+		s.mu.Lock()
+		more = t.file(1024)
+		s.mu.Unlock()
+	}
+	sizeHint := 32*len(t.records) + 128*len(t.states)
+	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
+		copies := s.writeTable(b, t)
+		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
+			return err
+		}
+		return s.writeRows(p, b, len(t.encoded), t.writeRecords)
+	})
+}
+
+// writeTable puts a frozen table in a batch, but for its records and the requests that it returns.
+// Batch.Set fails only on an indexed batch.
+func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
+	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
+	s.writeMark(b, t.through.Index)
+	var key, row []byte
+	for i := range t.states {
+		o := &t.states[i]
+		key, row = append(append(key[:0], objectRow), o.name...), o.appendTo(binary.AppendUvarint(row[:0], o.modified))
+		_ = b.Set(key, row, nil)
+	}
+	t.writeTo(b)
+	var scratch pointers
+	touched := max(len(s.pins)-1, 0)
+	for chunk := range t.chunks {
+		c.add(s.writePointers(b, chunk, &scratch))
+	}
+	for _, p := range s.pins[touched:] {
+		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.values)) {
+		v := t.values[name]
+		_ = b.Set(namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...), nil)
+	}
+	return c
+}
+
+// retire takes a table that Pebble now holds out of use.
+func (s *Store) retire(t *table) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stored, s.frozen, s.spare = t.through, nil, t
+	t.reset()
+	if len(s.objects) > maxCached {
+		maps.DeleteFunc(s.objects, func(_ string, o *cached) bool { return o.modified <= s.stored.Index })
+	}
+}

@@ -1,0 +1,16 @@
+// Package store holds one replica's state: its objects, and a record of every verdict and refusal.
+//
+// Changes gather in memory, in a table, and reach Pebble in bulk at a checkpoint. The log holds
+// what has not reached it yet, so the store always reopens exactly as of one entry.
+// The replica's task makes all changes. Any task may read.
+//
+//	keys.go, db.go                       the rows, and Pebble under them
+//	store.go, table.go, index.go         changes in memory
+//	checkpoint.go, ingest.go             how they reach the disk
+//	contents.go, pins.go                 contents that stay in the log
+//	find.go, list.go                     look-ups
+//	collect.go, sweep.go                 dropping records, and contents
+//	snapshot.go, split.go, import.go     sending rows to another store, and taking them
+//	scrub.go, mend.go, aside.go          damage
+//	check.go                             verifying a backup's rows
+package store

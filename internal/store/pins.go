@@ -1,0 +1,54 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/wal"
+)
+
+// pin is a segment that pointers lead into. Its row holds the positions of the first and the last.
+type pin struct {
+	segment     wal.SegmentID
+	first, last position
+}
+
+func (p pin) key() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{pinRow}, p.segment.Incarnation), p.segment.Number)
+}
+
+// pinned reports whether a segment is, or has just become, the last of the pins.
+func (s *Store) pinned(segment wal.SegmentID, at position) bool {
+	if n := len(s.pins); n > 0 && s.pins[n-1].segment.Compare(segment) >= 0 {
+		return s.pins[n-1].segment == segment
+	}
+	if !s.log.PinIfDense(segment) {
+		return false
+	}
+	s.pins = append(s.pins, pin{segment, at, at})
+	return true
+}
+
+// loadPins pins the segments that the store points into, and checks that they are there. The newest
+// is read through, since a copy of a running directory may have caught it half written.
+func (s *Store) loadPins(p *pebble.DB) error {
+	err := scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
+		if len(key) != len(pin{}.key()) || len(row) != 16 {
+			return corrupt("a pin is malformed")
+		}
+		segment := wal.SegmentID{Incarnation: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}
+		s.pins = append(s.pins, pin{segment, positionIn(row[:8]), positionIn(row)})
+		if !s.log.Pin(segment) {
+			return wal.ErrMissing
+		}
+		return nil
+	})
+	if err != nil || len(s.pins) == 0 {
+		return err
+	}
+	newest := s.pins[len(s.pins)-1]
+	return scan(p, newest.first.chunk().key(pointersRow), (newest.last + 1).key(pointersRow), func(key, row []byte) error {
+		return s.readPointed(key, row, everything, func(position, []byte) {})
+	})
+}
