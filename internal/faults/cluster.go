@@ -2,10 +2,7 @@ package faults
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -163,16 +160,4 @@ func each(names []string, do func(string) error) error {
 		}
 	}
 	return nil
-}
-
-var panicReport = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*(\n.*){0,30}`)
-
-// panics reports the first panic or data race in each machine's log. No fault excuses one.
-func (c *cluster) panics() (err error) {
-	for _, name := range c.Machines() {
-		if report := panicReport.FindString(c.Log(name)); report != "" {
-			err = errors.Join(err, fmt.Errorf("%s: %s", name, report))
-		}
-	}
-	return err
 }

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"path/filepath"
 	"sync"
 	"time"
@@ -65,18 +64,6 @@ func (r *run) retain(retention admin.Retention) {
 	_, err := r.admin.library.Admin().SetRetention(r.ctx, func(old *admin.Retention) { *old = retention })
 	r.must(err)
 	r.say("history stays for %v, and contents for %v", retention.History, retention.Contents)
-}
-
-func sizeOf(dir string) (bytes int64) {
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if info, err := entry.Info(); err == nil { // files come and go
-				bytes += info.Size()
-			}
-		}
-		return nil
-	})
-	return bytes
 }
 
 // replayEvery is the number of calls for each that is a replay.

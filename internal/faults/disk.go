@@ -26,6 +26,11 @@ func listFiles(dir string) (files []file, total int64) {
 	return files, total
 }
 
+func sizeOf(dir string) int64 {
+	_, total := listFiles(dir)
+	return total
+}
+
 // corrupt damages one to three files under a directory. Most files are small and hold little,
 // so half of the picks go by size.
 func corrupt(r *rand.Rand, dir string) error {

@@ -172,7 +172,7 @@ func restoreNode(r *run) {
 			return
 		}
 		took := r.recovery()
-		_, size := listFiles(r.cluster.DataDir(nodes[i]))
+		size := sizeOf(r.cluster.DataDir(nodes[i]))
 		r.say("rejoined %v after its start, with %d MB on its disk", took.Round(time.Millisecond), size/1e6)
 		r.wait(r.Duration / 4)
 		r.latency(name, at, now(), everyone)

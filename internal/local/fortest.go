@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"regexp"
 	"time"
 )
 
@@ -36,11 +35,8 @@ func StartTest(t TB, o Options) *Cluster {
 		t.Fatalf("starting a cluster: %v", err)
 	}
 	t.Cleanup(func() {
-		bug := regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*(\n.*){0,60}`)
-		for _, name := range c.Machines() {
-			if report := bug.FindString(c.Log(name)); report != "" {
-				t.Errorf("%s: %s", name, report)
-			}
+		if err := c.Panics(); err != nil {
+			t.Errorf("%v", err)
 		}
 		if t.Failed() {
 			t.Logf("the ends of the machines' logs:\n%s", c.logTails())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -112,6 +113,18 @@ func (c *Cluster) crash(name string, p *Process) error {
 		return nil
 	}
 	return fmt.Errorf("%s has ended (%s). The last line of %s:\n  %s", name, p.cmd.ProcessState, c.LogPath(name), tail(c.Log(name), 1))
+}
+
+var panicReport = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*(\n.*){0,60}`)
+
+// Panics reports the first panic or data race in each machine's log. No fault excuses one.
+func (c *Cluster) Panics() (err error) {
+	for _, name := range c.Machines() {
+		if report := panicReport.FindString(c.Log(name)); report != "" {
+			err = errors.Join(err, fmt.Errorf("%s: %s", name, report))
+		}
+	}
+	return err
 }
 
 // LogPath is the file that gets the output of all of a machine's processes.
