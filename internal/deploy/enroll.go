@@ -1,4 +1,3 @@
-// Package deploy makes a cluster's files, and runs a machine from its folder.
 package deploy
 
 import (

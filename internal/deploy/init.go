@@ -147,3 +147,27 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 	s.Development = t.Development
 	return m
 }
+
+func mustBeFree(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s exists already, and a machine's files are never replaced", path))
+	}
+	return nil
+}
+
+// install writes a machine's folder, which appears whole or not at all.
+func (c newCluster) install(dir string, role pki.Role, m *Machine) error {
+	top, err := host.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp(dir, ".new-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	if err := c.writeMachine(filepath.Join(scratch, m.Name), role, m); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(filepath.Join(scratch, m.Name), filepath.Join(dir, m.Name)), top.SyncDir())
+}
