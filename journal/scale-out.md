@@ -30,7 +30,7 @@ We read the code for it, and then ran 100 nodes on one machine, and in the simul
 ## Machines that would not start
 
 About one machine in seven did not come up. Adding to a running cluster keeps the others, which is how we reached 166 for the curve and the drill.
-We gave those back to ask for exactly 1,000. That failed, and so did a start of two, ten minutes later. We should have kept them, and added more.
+We gave those back to ask for exactly 1,000. That failed, and so did a start of two and a start of 100, each ten minutes after the last. We should have kept them, and added more.
 An earlier drill, on 33 machines, kept every promise but ended unhealthy, because its destroyed node's replacement never started.
 
 ## One core

@@ -173,6 +173,28 @@ func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
 	}
 }
 
+// A segment that is missing at a start gets the whole store put aside. Its other segments must stay.
+func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	for version := 1; version <= 12; version++ {
+		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
+	}
+	segment, saved := c.a.disk.Names()[2], c.a.disk.Copy()
+	c.a.disk.Delete(segment)
+	c.b.restore(c.empty())
+	c.c.restore(c.empty())
+	c.a.restart()
+	c.refuses()
+
+	saved.CopyFile(segment, c.a.disk)
+	c.a.restart()
+	c.awaitLeader(c.a)
+	for version := range ledgerlock.Version(12) {
+		get(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.GetVersion(ctx, object, version+1) })
+	}
+}
+
 // If the disk said so, restoring it would revive a replica that was deleted.
 func TestAnchoredRecordSaysWhichReplicasExist(t *testing.T) {
 	c := newCluster(t)
