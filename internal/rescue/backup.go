@@ -108,9 +108,11 @@ func (v view) owners() (shards []*pb.ShardInfo) {
 }
 
 func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, error) {
-	for {
+	for doubt := ""; ; {
 		v, err := a.look(ctx)
-		if err != nil {
+		if err != nil && doubt != "" && ctx.Err() != nil {
+			return v, nil, fmt.Errorf("%s: %w; --salvage takes what is left", doubt, context.Cause(ctx))
+		} else if err != nil {
 			return v, nil, err
 		}
 		shards := v.owners()
@@ -124,7 +126,8 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 		if i < 0 || scope.Salvage {
 			return v, shards, nil
 		}
-		if err := a.pause(ctx, v.doubt(shards[i].Id)); err != nil {
+		doubt = v.doubt(shards[i].Id)
+		if err := a.pause(ctx, doubt); err != nil {
 			return v, nil, fmt.Errorf("%w; --salvage takes what is left", err)
 		}
 	}
