@@ -302,7 +302,8 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 			return must(os.Stat(path)).Size() < 16<<20
 		})
 		segment := must(os.ReadFile(segments[0]))
-		segment[(3+5*i)<<20+1<<19] ^= 1
+		// Past its first quarter: a checkpoint that comes before that is written copies the contents, and needs them no more.
+		segment[(10+5*i)<<20+1<<19] ^= 1
 		check(t, os.WriteFile(segments[0], segment, 0o600))
 	}
 	c.each(c.Nodes(), c.restart)
