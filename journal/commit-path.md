@@ -86,6 +86,9 @@ in alternating runs, and a write with its fsync from 13 to 5.5 ms. We had tried 
 Copied contents and records now go to Pebble as finished files, synced as they are written. Through a batch, each checkpoint at a light load allocated up to 64 MB at once.
 For 15,000 clients at 10,000/s, the servers' memory fell from 3.2 to 1.9 GB, and p99 from 15 to 11 ms (one run each; 18 ms without the syncing).
 
-**What is left.** At 240,000/s, p50 is 12 to 16 ms, and p99 52 to 77. The worst tenths of a second follow the load's own garbage collections: with a heap so large that it makes none,
+**A wrong guess about the load.** Twice as many calls in flight raised saturation, so we made 8,192 the default. Then 180,000/s missed its p99 twice (52 and 59 ms), and 200,000/s gave 59, 50 and 59.
+With 4,096 they gave 36, 46 and 37, and with 8 clients in place of 12, 200,000/s gave 30, 33 and 35. We think that each stall starts thousands of goroutines, whose stacks then have to grow. So it is 4,096 again.
+
+**What is left.** With 8,192 in flight at 240,000/s, p50 is 12 to 16 ms, and p99 52 to 77. The worst tenths of a second follow the load's own garbage collections: with a heap so large that it makes none,
 p99 was 42 and 48. On tmpfs too it was 32. `GOGC=300` in the nodes, 4 or 12 threads for each, four load processes and never shrinking stacks changed nothing that we could see.
-One run at 260,000/s fell to about half its rate after 13 s, when it had written some 17 GB. We suspect the host's write cache, and did not confirm it.
+Long runs fell to half their rate after some 17 GB. That is the disk: `fio` alone gets 1.4 to 2.0 GB/s for 23 GB, and then 510 MB/s.

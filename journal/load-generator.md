@@ -19,6 +19,6 @@ is a time, not a queue. A call that is 3 s late is counted as not started, enter
 - Against a call that only sleeps, the generator offered 250,000/s on 12 cores, and added 2 ms to p99 (`BenchmarkOffer`).
 - The number of clients mattered little. Saturated, with the servers' data on tmpfs, 4, 32 and 64 clients gave 128,000, 120,000
   and 136,000 commits/s, with the servers' cores full. That spread is within the noise. With 4, about a tenth of the load's CPU went to locks.
-  The default was 64 at first. It went to 16 and then 12, which is 36 connections on three nodes, since a faster server showed the cost of more: see [commit-path.md](commit-path.md).
+  The default was 64 at first. It went to 16 and then 8, which is 24 connections on three nodes, since a faster server showed the cost of more: see [commit-path.md](commit-path.md).
 
 **Wrong guess.** The load's own CPU was first read with that of its children. The peers' servers are its children, so etcd's load seemed to need 8 cores.
