@@ -303,7 +303,10 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 		})
 		segment := must(os.ReadFile(segments[0]))
 		// Past its first quarter: a checkpoint that comes before that is written copies the contents, and needs them no more.
-		segment[(10+5*i)<<20+1<<19] ^= 1
+		// In three entries, since one may be the unused copy of a request that was sent twice.
+		for entry := range 3 {
+			segment[(10+5*i+entry)<<20+1<<19] ^= 1
+		}
 		check(t, os.WriteFile(segments[0], segment, 0o600))
 	}
 	c.each(c.Nodes(), c.restart)
