@@ -35,3 +35,10 @@ name to nothing. So the leader signs, and each certificate crosses each connecti
 An appliance with a wrong clock must connect. So both ends check the peer against the cluster's CA and its role, and only
 servers check expiry. Host names are not in certificates, which lets a load balancer stand in front.
 Session resumption is off: it would save 250 µs of 700†, and needs ticket keys shared between nodes to help after a failover.
+
+## Distant links
+
+On an emulated link with a 600 ms round trip and 2% loss, a `Put` of 1 MiB took 26.7 s with CUBIC, which slows down at every loss, and 1.8 s with BBR.
+At first the manual only told users so, which left the default wrong for the very links that the product is for. Now both ends ask for BBR on a socket
+whose round trip is 50 ms or more. With CUBIC as the route's default, that `Put` took 2.1 s (one call, as root). Linux may refuse a process that isn't root, and it then keeps what it had.
+Nearer sockets keep the system's choice: on loopback we saw no difference between the two.
