@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks what operators install: the alert rules, the archives and the systemd unit.
+# Checks what operators install: the alert rules, the archives, the Dockerfile's sources and the systemd unit.
 set -euo pipefail
 cd "$(dirname "$0")"
 work=$(mktemp -d)
@@ -12,6 +12,11 @@ RELEASE=checked ./build.sh "$work"
 tar -C "$work" -xzf "$work/ledgerlock-linux-$(go env GOARCH).tar.gz" --strip-components=1
 "$work/ledgerlock" version | grep '^ledgerlock checked,'
 bash -n "$work/completions/ledgerlock.bash"
+
+# The Dockerfile builds from only what .dockerignore lets in.
+mkdir "$work/context"
+sed -n 's/^!//p' ../.dockerignore | while read -r pattern; do compgen -G "../$pattern"; done | xargs cp -r -t "$work/context"
+CGO_ENABLED=0 go -C "$work/context" build -trimpath -o /dev/null ./cmd/ledgerlock
 
 # systemd-analyze looks for the program, and only warns of a misspelt setting.
 sed "s|/usr/local/bin|$work|" ledgerlock@.service >"$work/ledgerlock@.service"
