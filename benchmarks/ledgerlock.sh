@@ -25,19 +25,8 @@ shift
 
 ledgerlock=${LEDGERLOCK:-ledgerlock}
 parts=${PARTS:-1}
-work=$(mktemp -d "${DATA_DIR:-${TMPDIR:-/tmp}}/ledgerlock-bench.XXXXXX")
-state=
-clean_up() {
-	trap '' INT TERM
-	local running
-	mapfile -t running < <(jobs -p)
-	((${#running[@]} == 0)) || kill -KILL "${running[@]}" || true
-	wait
-	rm -rf "$work" ${state:+"$state"}
-} 2>/dev/null
-trap clean_up EXIT
-trap 'exit 130' INT TERM
-state=$(mktemp -d "${STATE_DIR:-/dev/shm}/ledgerlock-bench.XXXXXX")
+# shellcheck source-path=SCRIPTDIR
+source "$(dirname "$0")/scratch.sh"
 logs=${LOG_DIR:-$work}
 mkdir -p "$logs"
 

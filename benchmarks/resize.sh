@@ -23,19 +23,8 @@ remove | remove-dead) nodes=4 ;;
 esac
 ledgerlock=${LEDGERLOCK:-ledgerlock}
 fill=${FILL_S:-15}
-work=$(mktemp -d "${DATA_DIR:-${TMPDIR:-/tmp}}/ledgerlock-resize.XXXXXX")
-state=
-clean_up() {
-	trap '' INT TERM
-	local running
-	mapfile -t running < <(jobs -p)
-	((${#running[@]} == 0)) || kill -KILL "${running[@]}" || true
-	wait
-	rm -rf "$work" ${state:+"$state"}
-} 2>/dev/null
-trap clean_up EXIT
-trap 'exit 130' INT TERM
-state=$(mktemp -d "${STATE_DIR:-/dev/shm}/ledgerlock-resize.XXXXXX")
+# shellcheck source-path=SCRIPTDIR
+source "$(dirname "$0")/scratch.sh"
 export LEDGERLOCK_PROFILE=$work/admin.toml LEDGERLOCK_STATE=$state
 
 declare -A pid
