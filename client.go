@@ -20,7 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-// Client speaks to one cluster as one identity. It is safe for concurrent use, and does nothing while idle.
+// Client speaks to one cluster as one identity. It is safe for concurrent use, and sends nothing while idle.
 type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
@@ -48,6 +48,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
+	c.pool.Remember(c.state)
 	if c.intents == nil {
 		c.intents = c.state
 	}

@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -83,6 +84,38 @@ func TestClientRemembersOtherNodes(t *testing.T) {
 		s.nodes["node-1"].Pause()
 		s.putWithin(time.Second, c)
 	})
+}
+
+// The node of the profile was removed, and its address now belongs to a stranger.
+func TestRememberedNodeOutweighsAStranger(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		s.advertise = []string{"node-2"}
+		c := s.clientOn(disk, "node-1")
+		s.put(c, "a")
+		s.is(c.Close(), nil)
+		s.network = withStranger{s.app, "node-1"}
+		s.putWithin(time.Second, s.clientOn(disk, "node-1"))
+		_, err := s.clientOn(disk, "node-1").NewID(s.ctx)
+		s.is(err, nil)
+
+		s.Cut(s.app.Machine, s.nodes["node-2"].Machine)
+		_, err = s.clientOn(disk, "node-1").NewID(s.within(10 * time.Second))
+		s.is(err, wire.ErrCertificate)
+		s.equal("it ran out of time", errors.Is(err, context.DeadlineExceeded), false)
+	})
+}
+
+type withStranger struct {
+	wire.Network
+	at string
+}
+
+func (n withStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+	if address == n.at {
+		return nil, wire.ErrCertificate
+	}
+	return n.Network.Dial(ctx, address, role, timeout)
 }
 
 func TestBusyNodeKeepsItsClients(t *testing.T) {

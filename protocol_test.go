@@ -125,7 +125,7 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 	return fields{
 		"certificates": c, "cluster": v.cluster.String(), "signer_id": fmt.Sprint(proofs[0].Signer),
 		"hello_frame":      frame(&pb.Hello{WireFormat: wire.Format}),
-		"node_hello_frame": frame(&pb.Hello{WireFormat: wire.Format, TimeMs: receipt.TimeMillis, Addresses: []string{"node-2.example:7000"}}),
+		"node_hello_frame": frame(&pb.Hello{WireFormat: wire.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
 		"read":             v.read(put, proofs[5], proofs[0]),
 		"locate":           fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
 		"sealings":         sealings, "statements": v.describe(statements), "bad_statements": v.badStatements(receipt),

@@ -115,7 +115,7 @@ func (s *stage) apply(request *pb.Request) (result ledger.Result) {
 }
 
 func (s *stage) serve(p *machine.Process, stream wire.Stream) {
-	c := wire.NewConn(p, stream, &pb.Hello{TimeMs: s.now().UnixMilli(), Addresses: s.advertise})
+	c := wire.NewConn(p, stream, &pb.Hello{TimeMs: s.now().UnixMilli(), Nodes: &pb.NodeList{Addresses: s.advertise}})
 	s.conns = append(s.conns, c)
 	for _, err := c.ReceiveHello(); err == nil; {
 		request := new(pb.Request)

@@ -35,4 +35,19 @@ None of these was measured against another. They differ in what must be proven, 
 | A replaced anchor is harmless whatever happens to it | One seed in 2,760. Two replaced anchors ran on at their old addresses with wiped disks, and a node with an old map joined on an old record. | Not solved: it is beyond the budget, and the manual says so. The simulator's replaced anchors live on only with intact disks. |
 | `init` places replicas as the planner would | A test of 960 layouts. In about a third of them the planner began to move replicas at once. | `init` makes those moves on paper |
 | A removed node can go on telling clients to try elsewhere | With a profile that named only that node, the slowest call took 3.4 s when it closed each connection, and 17 s when it answered "unavailable". It kept winning the clients' dials. | It stops listening |
-| Clients learn enough addresses when they connect | With the node no longer listening, those that had connected before it had any successors never found one | A leaving node tells its clients of others. The slowest call then took 19 ms. |
+| Clients learn enough addresses when they connect | With the node no longer listening, those that had connected before it had any successors never found one | A leaving node told its clients of others. The slowest call then took 19 ms. |
+| That farewell is enough | `TestEveryNodeIsReplacedUnderLoad` failed once. A busy client's first node was killed, so it said no farewell. The client went on through its leader's connection, whose greeting it ignored, and had nowhere to go when that node was killed too. | See below |
+
+## How a client follows the nodes
+
+`internal/scenario/addresses_test.go` reproduces that failure, and five others that reading the code suggested. All six failed before the change.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who tells a client? | The node that leaves; or every node, after each change | Every node. A dead one says nothing. It costs one small frame a connection, paced like the notice of a rotation. |
+| Which list counts? | The last; all of them merged; or the newest | The newest. A wiped node's list replaced a good one, and merging keeps dead addresses, each of which can cost a second. |
+| What is newest? | The map's version; or a count of nodes added and leaving, under the cluster's first epoch | The count. The version changes with every move, which would have a fleet write to its flash each time, and falls in a restore. |
+| Where is it kept? | A file of its own; or a record in the intent log | The record, which needs no second lock, checksum or sync of the directory. A client whose profile names every node writes none. |
+| An idle client that loses its connection? | Waits for its next call; dials at once; or dials after some minutes | After 5 to 10 minutes: 60,000 clients of dead nodes then make 200 handshakes a second, not one storm. |
+
+Not solved: a client sends no keep-alives, so an idle one doesn't notice a node that vanishes without closing the connection.

@@ -31,6 +31,7 @@ const (
 	kindSettled                     // ID
 	kindHeads                       // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
 	kindCertificate                 // a signing certificate that proofs name; no object
+	kindNodes                       // a pb.NodeList; no object
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -21,6 +21,7 @@ type state struct {
 	dirty       []dirtyHeads // those that differ from the log, oldest first
 	headBytes   int
 	signers     []signer
+	nodes       nodes
 }
 
 type key struct {
@@ -95,16 +96,20 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		s.count(h, recordOverhead+len(object)+len(fields))
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
+	case k == kindNodes:
+		s.nodes.apply(fields)
 	}
 }
 
 // forgetLog prepares for reading a log that has replaced the one that was read.
 func (s *state) forgetLog() {
 	s.intents, s.intentBytes = nil, 0
-	s.forgetSigners()
+	s.forgetShared()
 }
 
-func (s *state) forgetSigners() {
+// forgetShared notes that the log lacks the records that belong to no object.
+func (s *state) forgetShared() {
+	s.nodes.unlogged = s.nodes.list != nil
 	for i := range s.signers {
 		s.signers[i].logged = false
 	}
@@ -117,6 +122,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
+	b = s.nodes.appendTo(b)
 	for ; len(s.dirty) > 0 && s.dirty[0].since <= by; s.dirty = s.dirty[1:] {
 		b = s.appendHeads(b, s.dirty[0].Heads)
 	}
@@ -134,7 +140,7 @@ func (s *state) appendAll(b []byte, now time.Duration) []byte {
 	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
 		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k].request)
 	}
-	s.forgetSigners()
+	s.forgetShared()
 	s.dirty = slices.DeleteFunc(s.dirty, func(h dirtyHeads) bool { return h.size > 0 })
 	old := s.all
 	b = s.appendDirty(b, now)

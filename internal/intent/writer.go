@@ -48,7 +48,9 @@ func (d *Directory) startWriter() {
 	}
 }
 
-func (d *Directory) unwritten() bool { return len(d.queue) > 0 || len(d.state.dirty) > 0 }
+func (d *Directory) unwritten() bool {
+	return len(d.queue) > 0 || len(d.state.dirty) > 0 || d.state.nodes.unlogged && d.loaded.Load()
+}
 
 // unlocked runs f, which may wait, without the mutex.
 func (d *Directory) unlocked(f func() error) error {

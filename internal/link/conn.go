@@ -102,6 +102,7 @@ func (p *Pool) read(c *conn) {
 	hello, err := c.wire.ReceiveHello()
 	if err == nil {
 		p.greet(c, hello)
+		p.learn(hello.Nodes)
 	}
 	for err == nil {
 		reply := new(pb.Reply)
@@ -112,10 +113,8 @@ func (p *Pool) read(c *conn) {
 			err = fmt.Errorf("%w: the node says %q", wire.ErrProtocol, reply.Detail)
 			break
 		}
-		if len(reply.Addresses) > 0 {
-			p.mu.Lock()
-			p.search.learn(reply.Addresses)
-			p.mu.Unlock()
+		if reply.Nodes != nil {
+			p.learn(reply.Nodes)
 		}
 		for _, certificate := range reply.Certificates {
 			_ = p.verifier.Learn(certificate) // a bad one fails the proofs that name it
@@ -141,7 +140,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
-		p.search.succeeded(hello.Addresses)
+		p.search.succeeded()
 	}
 }
 
@@ -286,6 +285,7 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address
+		p.stayInTouch()
 	}
 	if c.leader != nil {
 		c.leader.detach()

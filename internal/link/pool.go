@@ -3,6 +3,7 @@
 // A pool has one main connection, to any node, and a busy pool has more, to leaders (routes.go).
 // Each connection has a task that reads it. Nothing else runs while no reply is owed: the calls that wait
 // are the ones that notice silence (conn.go), and that keep a search for another node going (search.go).
+// The one exception is a slow timer while the main connection is lost (addresses.go).
 package link
 
 import (
@@ -26,11 +27,13 @@ type Pool struct {
 	rt       host.Runtime
 	network  wire.Network
 	verifier *proof.Verifier
+	memory   Memory // may be nil
 
 	mu      sync.Mutex // guards all below, and every conn and call
 	closed  bool
-	main    *conn   // nil if there is none
-	waiting []*call // for a main connection
+	main    *conn       // nil if there is none
+	waiting []*call     // for a main connection
+	absence host.Signal // of the task that replaces a lost main connection; nil if none runs
 	lastTag uint64
 	timing  timing
 	search  search
@@ -74,14 +77,18 @@ func (p *Pool) connection(ctx context.Context, w *call) *conn {
 			w.err = p.search.failure
 			break
 		}
-		p.waiting = append(p.waiting, w)
-		p.startSearch()
-		p.unlocked(func() { w.signal.Wait(ctx, host.Forever) })
-		if i := slices.Index(p.waiting, w); i >= 0 {
-			p.waiting = slices.Delete(p.waiting, i, i+1)
-		}
+		p.awaitMain(ctx, w, host.Forever)
 	}
 	return nil
+}
+
+func (p *Pool) awaitMain(ctx context.Context, w *call, timeout time.Duration) {
+	p.waiting = append(p.waiting, w)
+	p.startSearch()
+	p.unlocked(func() { w.signal.Wait(ctx, timeout) })
+	if i := slices.Index(p.waiting, w); i >= 0 {
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+	}
 }
 
 // release wakes the calls that wait for a connection. An error ends them.
@@ -117,6 +124,7 @@ func (p *Pool) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
+	p.inTouch()
 	p.search.stop()
 	p.release(ErrClosed)
 	for _, l := range p.routes.leaders {

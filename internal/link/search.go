@@ -11,24 +11,25 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
-const maxLearned = 8
-
 // search finds a main connection. It dials one address after another, without waiting long for any:
 // earlier dials run on, and the first to succeed wins.
 type search struct {
-	stable  []string // the profile's addresses, in this client's own order
-	learned []string // others that nodes have named; they may be out of this client's reach
-	next    int      // counts through the addresses
-	avoid   string   // the node that last failed this client
+	stable            []string // the profile's addresses, in this client's own order
+	learned           []string // others that nodes have named; they may be out of this client's reach
+	edition           uint64   // of the list that they are from
+	asked, recalling  bool     // the memory has been asked, and has yet to answer
+	next, nextLearned int      // count through the addresses
+	avoid             string   // the node that last failed this client
 
 	wake     host.Signal // of the task that starts dials; nil if none runs
 	attempts []*attempt  // the dials under way
 
 	// Since a node last greeted this client:
-	dials, failures int
-	nextDial        time.Duration
-	failure         error // the latest
-	refused         error // the latest that would only be repeated
+	dials             int
+	failures, strayed int // of dials to stable addresses, and to learned ones
+	nextDial          time.Duration
+	failure           error // the latest
+	refused           error // the latest that would only be repeated
 
 	// Since a node last served it:
 	moves    int
@@ -88,8 +89,11 @@ func (p *Pool) runSearch(wake host.Signal) {
 		address := s.stable[s.next%len(s.stable)]
 		p.startDial(address)
 		// A learned address never takes the turn of a stable one.
-		if len(s.learned) > 0 && (s.dials > 1 || address == s.avoid) {
-			p.startDial(s.learned[(s.dials-1)%len(s.learned)])
+		if s.dials > 1 || address == s.avoid || s.moves > 0 {
+			if p.recall(); len(s.learned) > 0 {
+				s.nextLearned++
+				p.startDial(s.learned[s.nextLearned%len(s.learned)])
+			}
 		}
 	}
 	s.wake = nil
@@ -100,18 +104,21 @@ func (p *Pool) install(c *conn) {
 		p.drop(old, cmp.Or(old.doubt, errSilent))
 	}
 	p.main = c
+	p.inTouch()
 	p.search.stop()
 	p.release(nil)
 }
 
-// dialFailed brings the next dial forward, if it was waiting for this one. Once every stable address has failed,
-// and one of them for good, it ends the calls that wait, and returns the reason.
+// dialFailed brings the next dial forward, if it was waiting for this one. Once every address has failed,
+// and a stable one for good, it ends the calls that wait, and returns the reason.
 func (p *Pool) dialFailed(address string, awaited bool, err error) (refused error) {
 	s := &p.search
 	if !slices.Contains(s.stable, address) {
+		s.strayed++
 		return nil
 	}
 	s.failures++
+	p.recall()
 	s.failure = fmt.Errorf("cannot reach the cluster at %s: %w", address, err)
 	if awaited {
 		s.nextDial = min(s.nextDial, p.rt.Elapsed()+Backoff(s.failures-len(s.stable)+1))
@@ -120,7 +127,7 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 	if refused = refusal(address, err); refused != nil {
 		s.refused = refused
 	}
-	if s.refused == nil || s.failures < len(s.stable) {
+	if s.refused == nil || s.failures < len(s.stable) || !s.triedLearned() {
 		return nil
 	}
 	refused, s.refused = s.refused, nil
@@ -128,16 +135,14 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 	return refused
 }
 
-func (s *search) succeeded(advertised []string) {
-	s.dials, s.failures, s.nextDial, s.failure, s.refused = 0, 0, 0, nil, nil
-	s.learn(advertised)
+// triedLearned reports whether the learned addresses have had their chance. Some may never answer.
+func (s *search) triedLearned() bool {
+	const patience = 8
+	return !s.recalling && s.strayed >= len(s.learned) || s.dials > len(s.learned)+patience
 }
 
-func (s *search) learn(advertised []string) {
-	others := slices.DeleteFunc(shuffled(advertised), func(a string) bool { return slices.Contains(s.stable, a) })
-	if len(others) > 0 {
-		s.learned = slices.Clone(others[:min(len(others), maxLearned)])
-	}
+func (s *search) succeeded() {
+	s.dials, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, nil, nil
 }
 
 // stop ends the dials under way.

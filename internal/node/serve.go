@@ -7,18 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-const (
-	// maxUnread is how far a connection may fall behind with reading its replies before its requests wait.
-	maxUnread = 8 << 20
-	// maxAddresses is the number of other nodes that a client is told of.
-	maxAddresses = 8
-)
+// maxUnread is how far a connection may fall behind with reading its replies before its requests wait.
+const maxUnread = 8 << 20
 
 // accept serves one connection.
 func (n *node) accept(stream wire.Stream) {
@@ -27,8 +22,10 @@ func (n *node) accept(stream wire.Stream) {
 		wire.Refuse(n.ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
-	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: n.Runtime.Now().UnixMilli(), EarliestMs: n.earliest.Load(), Addresses: n.otherAddresses()})
+	nodes := n.nodeList()
+	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: n.Runtime.Now().UnixMilli(), EarliestMs: n.earliest.Load(), Nodes: nodes})
 	c := &client{node: n, conn: conn, who: who}
+	c.edition.Store(nodes.Edition)
 	defer n.conns.Add(conn, c)()
 	hello, err := conn.ReceiveHello()
 	from := n.peerWho(who)
@@ -55,23 +52,13 @@ func (n *node) accept(stream wire.Stream) {
 	}
 }
 
-func (n *node) otherAddresses() (addresses []string) {
-	peers := n.peers()
-	start := int(host.Random() % uint64(len(peers)))
-	for i := 0; i < len(peers) && len(addresses) < maxAddresses; i++ {
-		if p := peers[(start+i)%len(peers)]; p.Id != n.ID {
-			addresses = append(addresses, p.Address)
-		}
-	}
-	return addresses
-}
-
 // client is a connection that carries requests, from a client, an admin or a node that forwards.
 type client struct {
 	node    *node
 	conn    *wire.Conn
 	who     pki.Identity
 	told    atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
+	edition atomic.Uint64 // of the last list of nodes that it was sent
 	serving atomic.Bool   // its Hello has asked for that
 
 	watches map[uint64]*watcher // by tag; guarded by the node's watches
@@ -84,6 +71,7 @@ type client struct {
 func (c *client) serve() error {
 	n := c.node
 	c.serving.Store(true)
+	c.tellNodes() // if they changed during the greeting
 	n.clients.Add(1)
 	defer n.clients.Add(-1)
 	defer n.watches.unwatchAll(c)

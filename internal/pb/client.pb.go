@@ -147,7 +147,7 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14, 0}
+	return file_client_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Hello is the first frame in each direction. Neither side waits for the other's.
@@ -155,8 +155,8 @@ type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WireFormat    uint32                 `protobuf:"varint,1,opt,name=wire_format,json=wireFormat,proto3" json:"wire_format,omitempty"`
 	Purpose       Hello_Purpose          `protobuf:"varint,2,opt,name=purpose,proto3,enum=ledgerlock.Hello_Purpose" json:"purpose,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`              // the server's clock
-	Addresses     []string               `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`                       // other nodes that a client may try
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // the server's clock
+	Nodes         *NodeList              `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                // an anchor's boot ID
 	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // why the server is closing this connection
 	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // new IDs must be dated no earlier, whatever the clock says
@@ -215,9 +215,9 @@ func (x *Hello) GetTimeMs() int64 {
 	return 0
 }
 
-func (x *Hello) GetAddresses() []string {
+func (x *Hello) GetNodes() *NodeList {
 	if x != nil {
-		return x.Addresses
+		return x.Nodes
 	}
 	return nil
 }
@@ -243,6 +243,59 @@ func (x *Hello) GetEarliestMs() int64 {
 	return 0
 }
 
+// NodeList names some of the cluster's nodes, for a client whose profile leads to none any more.
+type NodeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edition       uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"` // rises whenever a node is added or starts to leave
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_client_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeList) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *NodeList) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type Head struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -253,7 +306,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_client_proto_msgTypes[1]
+	mi := &file_client_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +318,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[1]
+	mi := &file_client_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +331,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{1}
+	return file_client_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -307,7 +360,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +372,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +385,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Writer) GetEpoch() uint32 {
@@ -402,7 +455,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +467,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +480,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -846,7 +899,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +911,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +924,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 // Probe is answered once the group has committed a new entry.
@@ -883,7 +936,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +948,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +961,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 // Split gives the hashes from first on to a new shard. Repeating it changes nothing.
@@ -924,7 +977,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +989,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1002,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetChild() uint32 {
@@ -989,7 +1042,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1054,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1067,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 // Transaction is answered with a receipt, a closure or a refusal. If that statement is about
@@ -1037,7 +1090,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1102,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1115,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transaction) GetId() []byte {
@@ -1146,7 +1199,7 @@ type Wrap struct {
 
 func (x *Wrap) Reset() {
 	*x = Wrap{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1211,7 @@ func (x *Wrap) String() string {
 func (*Wrap) ProtoMessage() {}
 
 func (x *Wrap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1224,7 @@ func (x *Wrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wrap.ProtoReflect.Descriptor instead.
 func (*Wrap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Wrap) GetGeneration() uint64 {
@@ -1207,7 +1260,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1272,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1285,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Open) GetReplaces() *Writer {
@@ -1266,7 +1319,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1331,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1344,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -1311,7 +1364,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1376,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1389,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetId() []byte {
@@ -1363,7 +1416,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1428,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1441,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Read) GetNonce() []byte {
@@ -1428,7 +1481,7 @@ func (x *Read) GetRotations() bool {
 
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation or addresses, or of a protocol error
+	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation or nodes, or of a protocol error
 	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.Reply_Status" json:"status,omitempty"`
 	Detail       string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -1449,7 +1502,7 @@ type Reply struct {
 	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
 	Revision      uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
-	Addresses     []string       `protobuf:"bytes,51,rep,name=addresses,proto3" json:"addresses,omitempty"`                    // in a notice from a node that is being removed: others that the client may try
+	Nodes         *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
 	LastOwned     uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1457,7 +1510,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1522,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1535,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1618,9 +1671,9 @@ func (x *Reply) GetRevision() uint64 {
 	return 0
 }
 
-func (x *Reply) GetAddresses() []string {
+func (x *Reply) GetNodes() *NodeList {
 	if x != nil {
-		return x.Addresses
+		return x.Nodes
 	}
 	return nil
 }
@@ -1651,7 +1704,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1716,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1729,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Proof) GetStatement() []byte {
@@ -1765,7 +1818,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1830,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1843,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Keys) GetSecret() []byte {
@@ -1852,7 +1905,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1917,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1930,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sealed) GetTransaction() *Transaction {
@@ -1908,7 +1961,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1973,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1986,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetFirst() uint64 {
@@ -1976,13 +2029,13 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xb3\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xc1\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
 	"\apurpose\x18\x02 \x01(\x0e2\x19.ledgerlock.Hello.PurposeR\apurpose\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x12\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12*\n" +
+	"\x05nodes\x18\x04 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x12\n" +
 	"\x04boot\x18\x05 \x01(\x04R\x04boot\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
@@ -1994,7 +2047,10 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\x06ANCHOR\x10\x03\x12\b\n" +
 	"\x04SEED\x10<\x12\a\n" +
-	"\x03MAP\x102\"4\n" +
+	"\x03MAP\x102\"B\n" +
+	"\bNodeList\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"L\n" +
@@ -2081,7 +2137,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xd5\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xe3\a\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2104,8 +2160,8 @@ const file_client_proto_rawDesc = "" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x122\n" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
-	"\brevision\x18F \x01(\x04R\brevision\x12\x1c\n" +
-	"\taddresses\x183 \x03(\tR\taddresses\x12\x1d\n" +
+	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
+	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
 	"\x06Status\x12\x06\n" +
@@ -2165,98 +2221,101 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),        // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),         // 1: ledgerlock.Reply.Status
 	(*Hello)(nil),             // 2: ledgerlock.Hello
-	(*Head)(nil),              // 3: ledgerlock.Head
-	(*Writer)(nil),            // 4: ledgerlock.Writer
-	(*Request)(nil),           // 5: ledgerlock.Request
-	(*Ping)(nil),              // 6: ledgerlock.Ping
-	(*Probe)(nil),             // 7: ledgerlock.Probe
-	(*Split)(nil),             // 8: ledgerlock.Split
-	(*Prepare)(nil),           // 9: ledgerlock.Prepare
-	(*Transaction)(nil),       // 10: ledgerlock.Transaction
-	(*Wrap)(nil),              // 11: ledgerlock.Wrap
-	(*Open)(nil),              // 12: ledgerlock.Open
-	(*Resolve)(nil),           // 13: ledgerlock.Resolve
-	(*Lookup)(nil),            // 14: ledgerlock.Lookup
-	(*Read)(nil),              // 15: ledgerlock.Read
-	(*Reply)(nil),             // 16: ledgerlock.Reply
-	(*Proof)(nil),             // 17: ledgerlock.Proof
-	(*Keys)(nil),              // 18: ledgerlock.Keys
-	(*Sealed)(nil),            // 19: ledgerlock.Sealed
-	(*Route)(nil),             // 20: ledgerlock.Route
-	(*List)(nil),              // 21: ledgerlock.List
-	(*Watch)(nil),             // 22: ledgerlock.Watch
-	(*Unwatch)(nil),           // 23: ledgerlock.Unwatch
-	(*Follow)(nil),            // 24: ledgerlock.Follow
-	(*ClusterStatusCall)(nil), // 25: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 26: ledgerlock.RotateKeys
-	(*MapChange)(nil),         // 27: ledgerlock.MapChange
-	(*UseRoot)(nil),           // 28: ledgerlock.UseRoot
-	(*NodeStatusCall)(nil),    // 29: ledgerlock.NodeStatusCall
-	(*Keyring)(nil),           // 30: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 31: ledgerlock.ControlCall
-	(*Retention)(nil),         // 32: ledgerlock.Retention
-	(*Release)(nil),           // 33: ledgerlock.Release
-	(*Listing)(nil),           // 34: ledgerlock.Listing
-	(*Followed)(nil),          // 35: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 36: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 37: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 38: ledgerlock.ControlState
+	(*NodeList)(nil),          // 3: ledgerlock.NodeList
+	(*Head)(nil),              // 4: ledgerlock.Head
+	(*Writer)(nil),            // 5: ledgerlock.Writer
+	(*Request)(nil),           // 6: ledgerlock.Request
+	(*Ping)(nil),              // 7: ledgerlock.Ping
+	(*Probe)(nil),             // 8: ledgerlock.Probe
+	(*Split)(nil),             // 9: ledgerlock.Split
+	(*Prepare)(nil),           // 10: ledgerlock.Prepare
+	(*Transaction)(nil),       // 11: ledgerlock.Transaction
+	(*Wrap)(nil),              // 12: ledgerlock.Wrap
+	(*Open)(nil),              // 13: ledgerlock.Open
+	(*Resolve)(nil),           // 14: ledgerlock.Resolve
+	(*Lookup)(nil),            // 15: ledgerlock.Lookup
+	(*Read)(nil),              // 16: ledgerlock.Read
+	(*Reply)(nil),             // 17: ledgerlock.Reply
+	(*Proof)(nil),             // 18: ledgerlock.Proof
+	(*Keys)(nil),              // 19: ledgerlock.Keys
+	(*Sealed)(nil),            // 20: ledgerlock.Sealed
+	(*Route)(nil),             // 21: ledgerlock.Route
+	(*List)(nil),              // 22: ledgerlock.List
+	(*Watch)(nil),             // 23: ledgerlock.Watch
+	(*Unwatch)(nil),           // 24: ledgerlock.Unwatch
+	(*Follow)(nil),            // 25: ledgerlock.Follow
+	(*ClusterStatusCall)(nil), // 26: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),        // 27: ledgerlock.RotateKeys
+	(*MapChange)(nil),         // 28: ledgerlock.MapChange
+	(*UseRoot)(nil),           // 29: ledgerlock.UseRoot
+	(*NodeStatusCall)(nil),    // 30: ledgerlock.NodeStatusCall
+	(*Keyring)(nil),           // 31: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 32: ledgerlock.ControlCall
+	(*Retention)(nil),         // 33: ledgerlock.Retention
+	(*Release)(nil),           // 34: ledgerlock.Release
+	(*Listing)(nil),           // 35: ledgerlock.Listing
+	(*Followed)(nil),          // 36: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 37: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 38: ledgerlock.NodeStatus
+	(*ControlState)(nil),      // 39: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
-	3,  // 1: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	6,  // 2: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	9,  // 3: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	10, // 4: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	12, // 5: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	13, // 6: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	14, // 7: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	15, // 8: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	17, // 9: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	21, // 10: ledgerlock.Request.list:type_name -> ledgerlock.List
-	22, // 11: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	23, // 12: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	24, // 13: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	25, // 14: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	26, // 15: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	27, // 16: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	28, // 17: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	29, // 18: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	30, // 19: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	31, // 20: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	7,  // 21: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	8,  // 22: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	32, // 23: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	33, // 24: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	3,  // 25: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	4,  // 26: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	4,  // 27: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	11, // 28: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	4,  // 29: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	4,  // 30: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 31: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	17, // 32: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	3,  // 33: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	4,  // 34: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	18, // 35: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	19, // 36: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	20, // 37: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	34, // 38: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	35, // 39: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	36, // 40: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	37, // 41: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	38, // 42: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	10, // 43: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
+	4,  // 2: ledgerlock.Request.seen:type_name -> ledgerlock.Head
+	7,  // 3: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 4: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 5: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 6: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 7: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 8: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 9: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 10: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	22, // 11: ledgerlock.Request.list:type_name -> ledgerlock.List
+	23, // 12: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	24, // 13: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	25, // 14: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	26, // 15: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	27, // 16: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	28, // 17: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	29, // 18: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	30, // 19: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	31, // 20: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	32, // 21: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 22: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 23: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	33, // 24: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	34, // 25: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	4,  // 26: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 27: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 28: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 29: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 30: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 31: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 32: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 33: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 34: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 35: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 36: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 37: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 38: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	35, // 39: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	36, // 40: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	37, // 41: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	38, // 42: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	39, // 43: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	3,  // 44: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 45: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2268,7 +2327,7 @@ func file_client_proto_init() {
 	file_storage_proto_init()
 	file_watch_proto_init()
 	file_identity_proto_init()
-	file_client_proto_msgTypes[3].OneofWrappers = []any{
+	file_client_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
 		(*Request_Commit)(nil),
@@ -2299,7 +2358,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

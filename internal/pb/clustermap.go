@@ -46,6 +46,17 @@ func (m *ClusterMap) Removed(name string) bool {
 	return slices.ContainsFunc(m.GetFormerNodes(), func(n *NodeInfo) bool { return n.Name == name })
 }
 
+// NodesEdition orders the sets of nodes that stay, even across a restore. A node counts once when it is added, and again when it starts to leave.
+func (m *ClusterMap) NodesEdition() uint64 {
+	edition := uint64(m.GetSettings().GetFirstEpoch())<<32 + uint64(len(m.GetNodes())+2*len(m.GetFormerNodes()))
+	for _, n := range m.GetNodes() {
+		if n.Leaving {
+			edition++
+		}
+	}
+	return edition
+}
+
 // Anchor returns the anchor with a name, or nil.
 func (m *ClusterMap) Anchor(name string) *AnchorInfo {
 	return first(m.GetAnchors(), func(a *AnchorInfo) bool { return a.Name == name })

@@ -113,10 +113,10 @@ func serveAnchor(s *server, p *machine.Process) error {
 
 // nodeMain runs a node whose log is compacted, and leaves its memory, every few commits.
 func (c *cluster) nodeMain(info *pb.NodeInfo) func(*server, *machine.Process) error {
-	signer := c.issue(pki.Identity{Role: pki.Signer, Name: info.Name})
+	first, signer := c.layout, c.issue(pki.Identity{Role: pki.Signer, Name: info.Name})
 	return func(s *server, p *machine.Process) error {
 		return node.Run(p.Context(), node.Config{
-			ID: info.Id, Map: c.layout, Credentials: c.issue(s.identity), Signer: signer, RootKeys: s.roots,
+			ID: info.Id, Map: first, Credentials: c.issue(s.identity), Signer: signer, RootKeys: s.roots,
 			Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: p.Dir(s.disk), Logger: quiet,
 			StoreFS: watchedFS{s.store, s}, StoreDir: "store",
 			Sizes:     replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10},
