@@ -48,7 +48,10 @@ prepare() {
 	"$dir/ledgerlock" init --dir "$dir/cluster" --topology "$dir/topology.toml" >/dev/null
 	tr -d '\r' <"$1" >"$dir/hosts"
 	echo "--appliances $2 --rate $3" >"$dir/size"
-	timetable "$dir/cluster/node-1/cluster.json" | tee "$dir/steps"
+	# Every machine gets all the folders, and a map in each would grow with the square of their number.
+	mv "$dir/cluster/node-1/cluster.json" "$dir"
+	rm -f "$dir"/cluster/*/cluster.json
+	timetable "$dir/cluster.json" | tee "$dir/steps"
 }
 
 drill() {
@@ -65,7 +68,11 @@ play() {
 	mkdir -p "$work" "$results"
 	case $role in
 	node | anchor)
-		[[ -d $work/$role-$number ]] || { cp -a "$dir/cluster/$role-$number" "$work" && sync --file-system "$work"; }
+		if [[ ! -d $work/$role-$number ]]; then
+			cp -a "$dir/cluster/$role-$number" "$work"
+			[[ $role == anchor ]] || cp "$dir/cluster.json" "$work/$role-$number"
+			sync --file-system "$work"
+		fi
 		drill "$start" serve "$work/$role-$number" --binary "$dir/ledgerlock" "$@"
 		;;
 	admin) drill "$start" admin "$dir/cluster/admin.toml" "$work" "$results/admin.digest" "$@" ;;

@@ -134,7 +134,7 @@ func (a *appliance) work() {
 	case a.fleet.Mixed:
 		a.call(a.anyCall)
 	case a.fleet.Replays && a.random.IntN(replayEvery) == 0:
-		a.call(a.replay)
+		a.replay()
 	default:
 		a.call(a.commitInSession)
 	}

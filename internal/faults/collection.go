@@ -16,7 +16,9 @@ import (
 // of every age. Once the disks have levelled off, the storm of partition-storm hits that store.
 func collection(r *run) {
 	history := max(r.Duration/3, 10*time.Second)
-	r.retain(admin.Retention{Contents: min(history, 10*time.Second), History: history})
+	r.admin.record.Record(retainedFrom(time.Now(), history))
+	r.must(retain(r.ctx, r.admin.library.Admin(), history))
+	r.say("history stays for %v", history)
 	r.Rate *= float64(r.Clients) / (float64(r.Clients-r.victims) + quietPace*float64(r.victims))
 	r.setRate(r.Rate)
 	ctx, stop := context.WithCancel(r.ctx)
@@ -57,13 +59,17 @@ func (f *fleet) busyness() float64 {
 	return 1
 }
 
-// retain sets the cluster's retention, and tells the checker.
-func (r *run) retain(retention admin.Retention) {
-	at := time.Now()
-	r.admin.record.Record(check.RetainedFrom(at.UnixNano(), at, retention.History.Truncate(time.Millisecond), 101))
-	_, err := r.admin.library.Admin().SetRetention(r.ctx, func(old *admin.Retention) { *old = retention })
-	r.must(err)
-	r.say("history stays for %v, and contents for %v", retention.History, retention.Contents)
+// retain keeps history for a time, and contents for a moment.
+func retain(ctx context.Context, client *admin.Client, history time.Duration) error {
+	_, err := client.SetRetention(ctx, func(r *admin.Retention) {
+		*r = admin.Retention{Contents: min(history, 10*time.Second), History: history}
+	})
+	return err
+}
+
+// retainedFrom tells the checker of a retention that is set no earlier than at.
+func retainedFrom(at time.Time, history time.Duration) check.Event {
+	return check.RetainedFrom(at.UnixNano(), at, history.Truncate(time.Millisecond), 101)
 }
 
 // replayEvery is the number of calls for each that is a replay.
@@ -78,17 +84,26 @@ func (a *appliance) remember(c check.Change) {
 }
 
 // replay seals an old change again, on the current head and in the live session. Only its record, or the floor, keeps it from committing.
-func (a *appliance) replay(ctx context.Context) {
-	if old := a.done[a.random.IntN(len(a.done))]; old.Object != "" && a.session != nil {
-		v, _ := a.session.Commit(ctx, a.session.Head(), old)
-		name := "replays with no answer"
-		if v.Outcome == ledgerlock.Committed {
-			name = "replays that got their receipt"
-		} else if errors.Is(v.Cause, ledgerlock.ErrTooOld) {
-			name = "replays that were too old"
-		}
-		a.fleet.mu.Lock()
-		defer a.fleet.mu.Unlock()
-		a.fleet.faults[name]++
+// It asks until it has an answer, as the appliance does about any change.
+func (a *appliance) replay() {
+	old, session := a.done[a.random.IntN(len(a.done))], a.session
+	if old.Object == "" || session == nil {
+		return
 	}
+	name := ""
+	for life := a.process.Load().ctx; name == ""; {
+		a.call(func(ctx context.Context) {
+			switch v, err := session.Commit(ctx, session.Head(), old); {
+			case v.Outcome == ledgerlock.Committed:
+				name = "replays that got their receipt"
+			case errors.Is(v.Cause, ledgerlock.ErrTooOld):
+				name = "replays that were too old"
+			case err != nil || v.Outcome != ledgerlock.Unknown || life.Err() != nil || !sleep(a.fleet.working, 10*time.Millisecond):
+				name = "replays with neither answer"
+			}
+		})
+	}
+	a.fleet.mu.Lock()
+	defer a.fleet.mu.Unlock()
+	a.fleet.faults[name]++
 }

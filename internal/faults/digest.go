@@ -21,6 +21,7 @@ type digest struct {
 	First, Clients int   // the appliances; the admin has none
 	Failure        string
 	Part           *check.Part
+	Tally          Tally
 
 	// The spans, by their ends, in columns so that they compress.
 	Gaps     []int64 // since the end of the one before, in endUnit
@@ -34,13 +35,21 @@ type digest struct {
 const endUnit, waitUnit = int64(time.Millisecond), int64(100 * time.Microsecond)
 
 // digest checks a record, and writes its digest. It returns the failure that it was given, and what the check found.
-func (d *Drill) digest(config FleetConfig, path string, failure error) error {
+func (d *Drill) digest(config FleetConfig, path string, tally Tally, failure error) error {
 	records := []string{config.Record}
 	var history check.History
-	if err := check.Scan(records, history.Record); err != nil {
+	read := 0
+	if err := check.Scan(records, func(e check.Event) {
+		if history.Record(e); e.Client == auditorNumber && e.Op == check.Learn && e.Kind == check.Receipt && e.Contents == 0 {
+			read++
+		}
+	}); err != nil {
 		return errors.Join(failure, err)
 	}
-	g := &digest{Start: d.Start.UnixNano(), First: config.First, Clients: config.Clients, Part: history.Part(d.strictness())}
+	g := &digest{Start: d.Start.UnixNano(), First: config.First, Clients: config.Clients, Tally: tally, Part: history.Part(d.strictness())}
+	if read > 0 {
+		g.Tally["versions that the audit read"] = read
+	}
 	if failure != nil {
 		g.Failure = failure.Error()
 	}

@@ -26,7 +26,8 @@ type Drill struct {
 type Step struct {
 	At       time.Duration // after the start
 	Act      string
-	Machines []string // the nodes and anchors that it is about
+	Machines []string      // the nodes and anchors that it is about
+	History  time.Duration // the retention that it sets
 }
 
 // act is a kind of step.
@@ -48,6 +49,7 @@ const (
 	actRotate, actEmergency = "rotate", "emergency"
 	actCut, actHeal         = "cut", "heal"
 	actPartitionEnds        = "partition-ends"
+	actRetain               = "retain"
 	actRestoreShard         = "restore-shard"
 	actEnd                  = "end"
 )
@@ -56,6 +58,7 @@ var acts = map[string]act{
 	"measure":    {about: "starts a new line of figures", harmless: true},
 	actRotate:    {about: "the admin rotates the keys", harmless: true},
 	actEmergency: {about: "the admin rotates them in an emergency", harmless: true},
+	actRetain:    {about: "as TIME:retain:DURATION, the admin sets that history retention; one call in 20 of the whole drill replays an old change", harmless: true},
 	actCut:       {about: "the first fifth of the appliances are cut off, each in doubt", victims: firstFifth, storm: toEach((*appliance).cutOff)},
 	actHeal:      {about: "their links heal, and their connections stay dead", victims: firstFifth, storm: toEach((*appliance).reconnect), needs: actCut},
 	"lose-intent": {
@@ -134,6 +137,12 @@ func parseStep(word string, earlier []Step) (s Step, err error) {
 	at, rest, _ := strings.Cut(word, ":")
 	var names string
 	s.Act, names, _ = strings.Cut(rest, ":")
+	if s.Act == actRetain {
+		if s.History, err = time.ParseDuration(names); err != nil || s.History < time.Second {
+			return s, errors.New("it names no retention of a second or more")
+		}
+		names = ""
+	}
 	s.Machines = strings.FieldsFunc(names, func(r rune) bool { return r == ',' })
 	a, known := acts[s.Act]
 	switch s.At, err = time.ParseDuration(at); {
@@ -160,10 +169,18 @@ func parseStep(word string, earlier []Step) (s Step, err error) {
 }
 
 func (s Step) String() string {
+	if s.Act == actRetain {
+		return fmt.Sprintf("%.0fs %s %v", s.At.Seconds(), s.Act, s.History)
+	}
 	return strings.TrimSpace(fmt.Sprintf("%.0fs %s %s", s.At.Seconds(), s.Act, strings.Join(s.Machines, ",")))
 }
 
 func (d *Drill) time(s Step) int64 { return d.Start.Add(s.At).UnixNano() }
+
+// retains reports whether history is dropped, and so whether the appliances replay old changes.
+func (d *Drill) retains() bool {
+	return slices.ContainsFunc(d.Steps, func(s Step) bool { return s.Act == actRetain })
+}
 
 // follow does each step at its time. It skips those that were due before it began.
 func (d *Drill) follow(ctx context.Context, do func(Step) error) error {

@@ -17,13 +17,14 @@ import (
 )
 
 // Fleet runs one of some equal parts of the appliances, counted from 1, through the drill and its audit.
-// It checks their record, and writes the digest. It sets the configuration's First and Clients.
+// It checks their record, and writes the digest. It sets the configuration's First, Clients and Replays.
 func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, digestPath string) error {
 	if part < 1 || part > parts || parts > d.Appliances || !(d.Rate > 0) || config.Timeout <= 0 || config.Patience <= 0 {
 		return errors.New("a fleet needs a part from 1 to N, an appliance or more for each, and a positive rate, timeout and patience")
 	}
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
+	config.Replays = d.retains()
 	f, err := startFleet(ctx, config)
 	if err != nil {
 		return err
@@ -36,6 +37,8 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 		err = d.follow(ctx, func(s Step) error {
 			if a := acts[s.Act]; a.storm != nil {
 				a.storm(f, a.victims(d))
+			} else if s.Act == actRetain {
+				f.Record(retainedFrom(d.Start.Add(s.At), s.History))
 			}
 			return nil
 		})
@@ -43,12 +46,13 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	firstFault := d.Steps[slices.IndexFunc(d.Steps, func(s Step) bool { return !acts[s.Act].harmless })]
 	f.Record(check.Event{Op: check.Calm, Start: d.Start.UnixNano(), End: d.time(firstFault)})
 	f.Record(check.Event{Op: check.Calm, Start: d.time(d.Steps[len(d.Steps)-1]), End: check.Forever})
-	_, finishing := f.finish(err == nil)
-	return d.digest(config, digestPath, errors.Join(err, finishing))
+	tally, finishing := f.finish(err == nil)
+	return d.digest(config, digestPath, tally, errors.Join(err, finishing))
 }
 
-// statusEvery is how often a drill's admin looks at the cluster.
-const statusEvery = time.Second
+// A drill's admin looks at the cluster every second, or less often at a large one: a status costs the node that
+// gathers it two messages for each other node.
+const statusEvery, statusPerNode = time.Second, 10 * time.Millisecond
 
 // Admin rotates the keys where the timetable says so, and records which are reported retired.
 // It tells of the cluster's problems as they change, and of the nodes' costs at each step.
@@ -66,7 +70,7 @@ func (d *Drill) Admin(ctx context.Context, profilePath, recordPath, digestPath s
 	if err != nil {
 		return err
 	}
-	a := &drillAdmin{Drill: d, client: newWitness(record, p).Client(auditorNumber, library), out: out}
+	a := &drillAdmin{Drill: d, admin: library.Admin(), client: newWitness(record, p).Client(auditorNumber, library), out: out}
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { a.watch(watching) })
@@ -79,11 +83,12 @@ func (d *Drill) Admin(ctx context.Context, profilePath, recordPath, digestPath s
 	})
 	stop()
 	watcher.Wait()
-	return d.digest(FleetConfig{Record: recordPath}, digestPath, errors.Join(err, failures, record.Close()))
+	return d.digest(FleetConfig{Record: recordPath}, digestPath, nil, errors.Join(err, failures, record.Close()))
 }
 
 type drillAdmin struct {
 	*Drill
+	admin  *admin.Client
 	client *check.Client
 
 	mu   sync.Mutex
@@ -107,6 +112,8 @@ func (a *drillAdmin) step(ctx context.Context, s Step) (err error) {
 		if generation, err = a.client.RotateKeys(ctx, s.Act == actEmergency); err == nil {
 			a.say("generation %d is active everywhere after %v", generation, time.Since(began).Round(time.Millisecond))
 		}
+	case actRetain:
+		err = retain(ctx, a.admin, s.History)
 	case actEnd:
 		var status *admin.Status
 		for status, err = a.client.Status(ctx); err != nil || !status.Healthy(); status, err = a.client.Status(ctx) {
@@ -135,11 +142,12 @@ func (a *drillAdmin) costs() string {
 
 func (a *drillAdmin) watch(ctx context.Context) {
 	const examples = 3
-	for said := -1; sleep(ctx, statusEvery); {
+	for said, pause := -1, statusEvery; sleep(ctx, pause); {
 		status, err := a.client.Status(ctx)
 		if err != nil {
 			continue
 		}
+		pause = max(statusEvery, time.Duration(len(status.Nodes))*statusPerNode)
 		a.mu.Lock()
 		a.last = status
 		a.mu.Unlock()

@@ -18,7 +18,7 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 	var digests []*digest
 	var parts []*check.Part
 	var failures []error
-	t := newTimeline()
+	t, tally := newTimeline(), Tally{}
 	for _, path := range paths {
 		g, err := readDigest(path)
 		if err != nil {
@@ -32,6 +32,9 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 		}
 		digests, parts = append(digests, g), append(parts, g.Part)
 		g.unpack(t)
+		for name, n := range g.Tally {
+			tally[name] += n
+		}
 	}
 	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.end, b.end) })
 	for i, s := range d.Steps[:len(d.Steps)-1] {
@@ -40,6 +43,9 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 	for at := time.Duration(0); every > 0 && at < d.Steps[len(d.Steps)-1].At; at += every {
 		from, to := d.time(Step{At: at}), d.time(Step{At: at + every})
 		fmt.Fprintf(out, "%7.1fs  %s\n", at.Seconds(), t.during(from, to).latency(from, to, everyone))
+	}
+	for _, name := range slices.Sorted(maps.Keys(tally)) {
+		fmt.Fprintf(out, "%d %s\n", tally[name], name)
 	}
 	report := check.Merge(parts, d.strictness())
 	fmt.Fprintln(out, report)

@@ -10,7 +10,7 @@ import (
 
 // Figures come from the records. They are printed, and never decide whether a run passes.
 
-// span is the time from an ID's first offer until its client had a verdict.
+// span is the time from an ID's first offer until its client had a verdict, or knew that it is too old to tell.
 type span struct {
 	client     uint32
 	closed     bool
@@ -38,9 +38,10 @@ func readTimeline(records []string) (*timeline, error) {
 			return
 		case e.Op == check.Offer && !open:
 			offered[e.ID] = e.Start
-		case e.IsVerdict() && open:
-			t.spans = append(t.spans, span{e.Client, e.Kind == check.Closure, start, e.End})
-			t.shards[e.Client] = e.Shard
+		case open && (e.IsVerdict() || e.Outcome == check.TooOld):
+			if t.spans = append(t.spans, span{e.Client, e.Kind == check.Closure, start, e.End}); e.IsVerdict() {
+				t.shards[e.Client] = e.Shard
+			}
 			delete(offered, e.ID)
 		}
 		if e.Op == check.Learn || e.Op == check.Open && e.Outcome == check.Answered {
