@@ -31,6 +31,15 @@ func (p *peer) forward(c *call) bool {
 	return true
 }
 
+// opening reports whether the first dial for requests has only just begun. That says nothing against the peer,
+// and trying a group's other members meanwhile would leave this node with links to them all.
+func (p *peer) opening() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := &p.requests
+	return l.dialing && l.notYet == 0 && p.node.Runtime.Elapsed()-l.dialed < p.node.election/2
+}
+
 // silent reports whether a ping has gone unanswered for so long that another node may lead by now.
 func (p *peer) silent(now time.Duration) bool {
 	return p.requests.pinged && now-p.requests.heard > p.node.election/2

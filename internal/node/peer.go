@@ -31,9 +31,10 @@ type peer struct {
 
 // link is one connection to a peer.
 type link struct {
-	conn    *wire.Conn // nil unless it is up
-	dialing bool       // a task is dialing, or reading from conn
-	notYet  time.Duration
+	conn    *wire.Conn    // nil unless it is up
+	dialing bool          // a task is dialing, or reading from conn
+	dialed  time.Duration // when that task began
+	notYet  time.Duration // 0 until the first has ended
 	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
 	owed, pinged bool
 	heard        time.Duration
@@ -68,7 +69,7 @@ func (p *peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*wire.Con
 	if l.dialing || n.Runtime.Elapsed() < l.notYet || n.ctx.Err() != nil {
 		return
 	}
-	l.dialing = true
+	l.dialing, l.dialed = true, n.Runtime.Elapsed()
 	n.Runtime.Go(func() {
 		conn, release, err := p.dial(purpose)
 		if err == nil {

@@ -87,7 +87,9 @@ func (n *node) route(c *call) {
 		if leader == 0 {
 			n.park(c)
 		} else if p := n.peer(leader); p == nil || !p.forward(c) {
-			g.missed(leader, 0)
+			if p == nil || !p.opening() {
+				g.missed(leader, 0)
+			}
 			n.park(c)
 		}
 	}
