@@ -6,9 +6,10 @@
 # Runs a fleet and its faults on many machines. docs/scale.md has the steps.
 #
 # HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet".
-# It needs 12 nodes or more, anchors in threes, and one admin. DIR holds ledgerlock and ledgerlock-faults.
+# It needs anchors in threes, one admin, and 12 nodes or more for the whole timetable.
+# DIR holds ledgerlock and ledgerlock-faults.
 # "prepare" adds a new cluster and the timetable, DIR/steps, which may be edited. Copy DIR to every machine.
-# "play" is the part of the machine on line LINE of HOSTS, with the load beginning at START, in RFC 3339.
+# "play" is the part of the machine on line LINE of HOSTS, with the timetable beginning at START, in RFC 3339.
 # It keeps its data in WORK and its digest in RESULTS. The flags go to "ledgerlock-faults drill".
 set -euo pipefail
 
@@ -23,8 +24,9 @@ timetable() {
 		def names: map("node-\(.)") | join(",");
 		[.shards[] | [.members[].node]] as $groups
 		| $groups[-1] as $refusing
+		| ([3, (.nodes | length) / 40] | max) as $many
 		| def apart($taken): reduce (.nodes[].id | select(IN($taken[]) | not)) as $node ([];
-			. as $chosen | if length < 3 and all($groups[]; (index($node) | not) or all(.[]; IN($chosen[]) | not))
+			. as $chosen | if length < $many and all($groups[]; (index($node) | not) or all(.[]; IN($chosen[]) | not))
 			then . + [$node] else . end);
 		apart($refusing) as $restored
 		| apart($refusing + $restored) as $unpowered

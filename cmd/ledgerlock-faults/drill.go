@@ -18,14 +18,14 @@ func drillCommand() *cobra.Command {
 		Use: "drill", Short: "Play one machine's part in a timetable of faults on many machines",
 		Long: "Play one machine's part in a timetable of faults on many machines.\n\n" +
 			"Give every machine, and the report, the same flags. Their clocks must agree within --skew.\n" +
-			"The load begins at --start. A step is TIME:ACT or TIME:ACT:MACHINE,... The acts:\n\n" + faults.Acts(),
+			"The steps count from --start. A step is TIME:ACT or TIME:ACT:MACHINE,... The acts:\n\n" + faults.Acts(),
 		PersistentPreRunE: func(*cobra.Command, []string) (err error) {
 			d.Steps, err = faults.ParseSteps(steps)
 			return err
 		},
 	}
 	flags := cmd.PersistentFlags()
-	flags.TimeVar(&d.Start, "start", time.Time{}, []string{time.RFC3339}, "when the load begins, in RFC 3339; leave time to open the sessions")
+	flags.TimeVar(&d.Start, "start", time.Time{}, []string{time.RFC3339}, "when the timetable begins, in RFC 3339; leave time to open the sessions")
 	flags.StringVar(&steps, "steps", "", `the timetable, such as "10s:measure 1m:cut 2m:heal 3m:end"`)
 	flags.IntVar(&d.Appliances, "appliances", 60000, "in the whole fleet, each with its own identity, connection and state directory")
 	flags.Float64Var(&d.Rate, "rate", 20000, "commits a second, of the whole fleet")
@@ -53,6 +53,7 @@ func drillFleetCommand(d *faults.Drill) *cobra.Command {
 	var config faults.FleetConfig
 	flags := cmd.Flags()
 	share := flags.String("part", "1/1", "take share `I/N` of the appliances")
+	flags.IntVar(&d.Entries, "entries", 8, "how many of the nodes these appliances have in their profiles; 0 is all")
 	flags.Uint64Var(&config.Seed, "seed", 1, "picks the contents and the arrivals")
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Second, "limit on one call, after which the appliance makes another")
 	flags.DurationVar(&config.Patience, "patience", 3*time.Minute, "limit on the start, and on each step of the audit")

@@ -32,6 +32,8 @@ type digest struct {
 	Shards   map[uint32]uint32
 }
 
+const audited = "versions that the audit read"
+
 const endUnit, waitUnit = int64(time.Millisecond), int64(100 * time.Microsecond)
 
 // digest checks a record, and writes its digest. It returns the failure that it was given, and what the check found.
@@ -48,7 +50,7 @@ func (d *Drill) digest(config FleetConfig, path string, tally Tally, failure err
 	}
 	g := &digest{Start: d.Start.UnixNano(), First: config.First, Clients: config.Clients, Tally: tally, Part: history.Part(d.strictness())}
 	if read > 0 {
-		g.Tally["versions that the audit read"] = read
+		g.Tally[audited] = read
 	}
 	if failure != nil {
 		g.Failure = failure.Error()

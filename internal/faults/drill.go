@@ -18,6 +18,8 @@ type Drill struct {
 	// Appliances and Rate, in commits a second, are those of the whole fleet.
 	Appliances int
 	Rate       float64
+	// Entries is how many nodes the appliances of one machine have in their profiles. With 0 they have all.
+	Entries int
 	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
 	Bound, Skew time.Duration
 }

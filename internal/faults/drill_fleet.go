@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 
 // Fleet runs one of some equal parts of the appliances, counted from 1, through the drill and its audit.
 // It checks their record, and writes the digest. It sets the configuration's First, Clients and Replays.
+// The load begins as soon as the sessions are open, so that the timetable finds it steady.
 func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, digestPath string) error {
 	if part < 1 || part > parts || parts > d.Appliances || !(d.Rate > 0) || config.Timeout <= 0 || config.Patience <= 0 {
 		return errors.New("a fleet needs a part from 1 to N, an appliance or more for each, and a positive rate, timeout and patience")
@@ -25,14 +27,16 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
 	config.Replays = d.retains()
+	if err := d.narrowProfile(&config, part); err != nil {
+		return err
+	}
 	f, err := startFleet(ctx, config)
 	if err != nil {
 		return err
 	}
-	ready := time.Since(d.Start)
-	if ready > d.Steps[0].At {
+	if ready := time.Since(d.Start); ready > d.Steps[0].At {
 		err = fmt.Errorf("the appliances had their sessions only %v after the start, which is past the first step", ready.Round(time.Millisecond))
-	} else if sleep(ctx, -ready) {
+	} else {
 		f.setRate(d.Rate * float64(f.Clients) / float64(d.Appliances))
 		err = d.follow(ctx, func(s Step) error {
 			if a := acts[s.Act]; a.storm != nil {
@@ -48,6 +52,17 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	f.Record(check.Event{Op: check.Calm, Start: d.time(d.Steps[len(d.Steps)-1]), End: check.Forever})
 	tally, finishing := f.finish(err == nil)
 	return d.digest(config, digestPath, tally, errors.Join(err, finishing))
+}
+
+// narrowProfile gives a part its turn of the nodes' addresses, as a site has those of the nodes near it.
+func (d *Drill) narrowProfile(config *FleetConfig, part int) error {
+	p, err := profile.Load(config.Profile)
+	if err != nil || d.Entries <= 0 || d.Entries >= len(p.Addresses) {
+		return err
+	}
+	p.Addresses = slices.Concat(p.Addresses, p.Addresses)[(part-1)*d.Entries%len(p.Addresses):][:d.Entries]
+	config.Profile = config.Record + ".toml"
+	return os.WriteFile(config.Profile, p.Marshal(), 0o600)
 }
 
 // A drill's admin looks at the cluster every second, or less often at a large one: a status costs the node that
