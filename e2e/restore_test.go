@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,4 +129,41 @@ func TestRestoredClientLearnsWhatCommitted(t *testing.T) {
 	if again := restored.run(ok, "reconcile", "a", "--json").verdicts(); len(again) != 0 {
 		t.Fatalf("a second reconcile reported %+v", again)
 	}
+}
+
+func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, backup := c.admin(), t.TempDir()
+	admin.put("config", "kept")
+	admin.run(ok, "backup", "create", backup)
+	c.each(c.Machines(), c.Kill)
+	restore := func() string {
+		args := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", filepath.Join(c.Path("node-1"), "root-keys")}
+		admin.run(ok, append(args, "--confirm", admin.token(args...))...)
+		return args[4]
+	}
+	earlier, later := restore(), launch(t, restore())
+	admin.profile = later.Path("admin.toml")
+	lost := admin.put("config", "lost")
+	later.each(later.Machines(), later.Kill)
+
+	started := launch(t, earlier)
+	if slices.ContainsFunc(started.Machines(), func(name string) bool { return slices.Contains(later.Machines(), name) }) {
+		t.Errorf("%v could pass for one of %v", started.Machines(), later.Machines())
+	}
+	admin.profile = started.Path("admin.toml")
+	admin.learnsOfLoss("config", lost)
+
+	// Its own backup seeds a wiped node, which has to learn the cluster's date first.
+	own, node := t.TempDir(), started.Nodes()[0]
+	admin.run(ok, "backup", "create", own)
+	check(t, errors.Join(started.Kill(node), started.Wipe(node)))
+	admin.run(failed, "backup", "seed", backup, started.Path(node)).says("not a node of the cluster")
+	admin.run(ok, "backup", "seed", own, started.Path(node))
+	check(t, errors.Join(started.restart(node), started.WaitHealthy(patient(t))))
+	if strings.Contains(started.Log(node), "from another cluster") {
+		t.Errorf("the seed was refused:\n%s", started.Log(node))
+	}
+	admin.run(ok, "audit")
 }

@@ -31,6 +31,35 @@ That needed no new anchor protocol, and it fences a node that is only cut off.
 A leader admits IDs up to 10 minutes ahead, so the floor has to be that far ahead too. Waiting it out would add 11 minutes to an outage. Instead nodes tell clients the least date
 for a new ID, and admit IDs up to a second past that. IDs then crowd into one second of the index for a while. We did not measure what that costs a busy shard.
 
+## When a restored cluster takes its date
+
+No counter in a backup can tell whether it has been restored before, so the epoch and the floor come from a clock. They are safe against every cluster that had stopped by that reading.
+A scripted case showed a second verdict for each order that a row below leaves open.
+
+| The clock is read | Outcome |
+|---|---|
+| By `restore`, as we first did | Folders that are written first and started last close or commit the other restore's IDs. Only the manual forbade it. |
+| Once, at the first start | Open to a cluster that was started to have a look, and stopped, or that crashed while starting. |
+| At the first client's call | Not built. `status` could not say whether it serves, one read in a rehearsal would use it up, and an ID minted before that call would be too old. |
+| At every start, for ever | Not built. Each outage would leave the IDs in flight too old to tell. |
+| **At every start or break, until the first write** | Nothing has been decided, so a new date costs no verdict. It costs 2 seconds and a rotation each time. |
+
+A node's start is not enough: one can wait for days without a quorum or anchors. What counts is its unbroken touch with the control group.
+Each node insists on a date no older than its own reading, so the latest clock wins, as in an accepted loss.
+
+A cluster that has decided something stays open to this, as the original is. It would have to refuse after every outage, or hear of its successor, and only clients can bring that news.
+So it now closes no ID for a client with far later keys.
+
+Restores also shared their default names and addresses, so a machine of one passed for a machine of the other. Each now tags its names.
+
+## Key generations after a restore
+
+| The first generation is | Outcome |
+|---|---|
+| The backup's, plus 10,000, plus its age in seconds | Two restores could reach the same number. Nodes send keys only when the numbers differ, so a client kept the other's, and its commits failed until the next rotation. |
+| The same, with a hash of the key in each request | Not built: bytes and work in every commit of every cluster. |
+| **10,000 times the epoch** | Later restores have higher numbers. They take 6 bytes in place of 3, on restored clusters only. A change of root key walked every number, so a rotation now records where a gap ends. |
+
 ## What went wrong
 
 - We first measured the 10 minutes from the new floor, so IDs up to 21 minutes ahead could commit. An independent check restored one backup twice within a minute, and the second floor,
@@ -40,5 +69,4 @@ for a new ID, and admit IDs up to a second past that. IDs then crowd into one se
   The simulator's comparison of stores found it in 1 of the first 240 seeds. Such a replica now waits for its map.
 - One call acknowledged a loss while another was about to send the same proof as evidence. The second found no proof, and reported a rollback.
 - A backup that was taken during a split copied a parent that had already let its child's rows go.
-- We meant to skip key generations by the date, as a restored cluster's epoch does. A change of root key walks every generation's number, so the gap is 10,000 and the backup's age in seconds.
 - A new epoch that was not released yet counted toward a generation's retirement, while the old shard could still commit under it. The checker caught it in 2 of 700 seeds.

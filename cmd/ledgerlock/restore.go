@@ -17,7 +17,8 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --from DIR --dir D --root-keys FILE",
 		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
 		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
-same CA, so clients keep their profiles, but new nodes and anchors. Stop the old ones for good first.
+same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. Stop the old ones for good
+first, and those of any earlier restore that clients have written to.
 
 ` + lossConsequences,
 		Args: arguments(),

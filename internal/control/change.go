@@ -28,6 +28,8 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c.RemoveNode),
 		d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split),
 	)
+	Redate(d.ClusterMap, c.Redate)
+	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
 	d.settle(c.Settle)
 	d.dismiss()
 	if err = cmp.Or(err, d.checkRanges()); err != nil || d.EqualVT(old) {

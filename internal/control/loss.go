@@ -37,6 +37,15 @@ func LatestLoss(m *pb.ClusterMap) (epoch uint32, floorMillis int64) {
 	return epoch, floorMillis
 }
 
+// Redate gives a restored cluster a later first epoch, and keeps what its shards must take as the control group's release.
+// It changes nothing once the date is final: a higher floor would leave the IDs in flight without a verdict.
+func Redate(m *pb.ClusterMap, date *pb.Release) {
+	if latest, _ := LatestLoss(m); m.Settings.Provisional && date.GetEpoch() > latest {
+		m.Settings.FirstEpoch, m.Settings.LeastGeneration = date.Epoch, max(m.Settings.LeastGeneration, date.KeyGeneration)
+		_ = draft{ClusterMap: m}.setValues([]*pb.Value{ReleaseValue(Group, date)}) // it takes a few bytes, whatever the limit
+	}
+}
+
 // rotationTo is a plain rotation, unless that would not reach the least generation.
 func rotationTo(least uint64, from *pb.Keyring, roots seal.Roots) *pb.ControlCall {
 	if from == nil || from.Next >= least {

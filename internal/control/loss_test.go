@@ -27,3 +27,21 @@ func TestNewEpochCountsForRetirementOnlyOnceItIsReleased(t *testing.T) {
 	s.RunFor(time.Second)
 	must.Equal(t, s.state.RetiredBelow, 2)
 }
+
+func TestOnlyAProvisionalDateRises(t *testing.T) {
+	m := &pb.ClusterMap{Settings: control.DefaultSettings(), Shards: control.Place([]*pb.NodeInfo{{Id: 1}}, 1, 1)}
+	m.Settings.Provisional = true
+	for _, step := range []struct {
+		change *pb.MapChange
+		want   uint32
+	}{
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 7}}, 7},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 6}}, 7},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 9}}, 9},
+		{&pb.MapChange{FinalDate: true}, 9},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 11}}, 9},
+	} {
+		m = must.Get(control.Changed(m, step.change))
+		must.Equal(t, [...]uint32{m.Settings.FirstEpoch, control.ReleaseOf(m, control.Group).Epoch}, [...]uint32{step.want, step.want})
+	}
+}

@@ -3,11 +3,13 @@ package deploy
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -54,7 +56,7 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 		return nil, cmp.Or(err, fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", path))
 	}
 	self := f.credentials.Identity
-	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Parts[0].FirstEpoch != f.clusterMap.Settings.GetFirstEpoch() {
+	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
 		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
 	}
 	for _, part := range b.Parts {
@@ -126,21 +128,20 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 	return r, nil
 }
 
-// Write makes the cluster in dir, as Init does. Machines with default names are numbered on from the old ones.
+// Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
+// know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 func (r *Restore) Write(dir string, t *Topology) error {
-	old := r.Backup.Map
-	skip := len(old.Nodes) + len(old.FormerNodes) + len(old.Anchors)
+	const tagLength, longestName = 6, 63
+	tag := "-" + strings.ToLower(rand.Text()[:tagLength])
 	for at, m := range t.machines {
-		if m.Name == "" || m.Name == defaultName(at.table, at.index) {
-			m.Name = defaultName(at.table, skip+at.index)
-		}
+		m.Name = fmt.Sprintf("%.*s%s", longestName-len(tag), cmp.Or(m.Name, defaultName(at.table, at.index)), tag)
 	}
 	_, err := create(dir, t, func() (c newCluster, err error) {
 		c = r.newCluster
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		time.Sleep(rescue.Spacing)
+		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
 			for _, m := range shard.Members {

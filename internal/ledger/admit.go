@@ -25,6 +25,8 @@ func LatestID(clock, earliest int64) int64 {
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
 
+var errReplaced = errors.New("the client has keys from a later restore of this cluster, which may have decided the ID: this one must be stopped for good")
+
 // Gate is what admission needs from the node.
 type Gate struct {
 	Cluster  pki.ClusterID
@@ -45,6 +47,9 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Resolve:
+		if request.KeyGeneration > uint64(l.Generation())+GenerationGap {
+			return nil, errReplaced // a commit under such keys is ahead, and waits
+		}
 		return logged, l.checkID(request.Object, call.Resolve.GetId(), gate)
 	case *pb.Request_Open:
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -35,6 +36,9 @@ func (l *Ledger) use(shard *pb.ShardState) (err error) {
 
 func keyName(generation proof.KeyGeneration) string { return fmt.Sprintf("key/%d", generation) }
 
+// gapName names the value that says where a long run of skipped generations ends.
+func gapName(first proof.KeyGeneration) string { return fmt.Sprintf("gap/%d", first) }
+
 // rotate makes a later generation the active one. Its key stays for good, for reading.
 func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	generation := proof.KeyGeneration(keyring.Active)
@@ -44,6 +48,9 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	shard := s.CloneVT()
 	if err := l.adopt(shard, keyring); err != nil {
 		return err
+	}
+	if generation > s.generation()+rewrapStep {
+		l.store.SetValue(gapName(s.generation()+1), binary.AppendUvarint(nil, uint64(generation)))
 	}
 	l.recordRotation(s, generation, at)
 	l.store.SetValue(keyName(generation), shard.Keyring.ActiveKey)

@@ -60,13 +60,18 @@ func (l *Ledger) Held() bool {
 	return s.Held || s.Epoch < l.info.Loss.GetEpoch()
 }
 
+// Epoch is the one that the shard is in.
+func (l *Ledger) Epoch() uint32 { return l.state.Load().Epoch }
+
+// release lets a held epoch serve, or moves one that serves on to its restored cluster's later date.
 func (l *Ledger) release(s *state, r *pb.Release) error {
-	if !s.Held || r.Epoch != s.Epoch || uint64(s.generation()) < r.KeyGeneration {
+	due := s.Held && r.Epoch == s.Epoch || !s.Held && r.Epoch > s.Epoch
+	if !due || uint64(s.generation()) < r.KeyGeneration {
 		return nil
 	}
 	next := s.CloneVT()
 	raiseFloor(next, floorAt(r.FloorMs))
-	next.Held = false
+	next.Epoch, next.Held = r.Epoch, false
 	return l.save(next)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -39,25 +40,33 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 	}
 	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
 	for step := 0; shard.Rewrap != nil && shard.Heir == 0 && step < rewrapStep; step++ {
-		if err := l.rewrap(proof.KeyGeneration(shard.Rewrap.Next), seal.RootOf(shard.Keyring.Secret)); err != nil {
+		next, err := l.rewrap(proof.KeyGeneration(shard.Rewrap.Next), seal.RootOf(shard.Keyring.Secret))
+		if err != nil {
 			return err
 		}
-		if shard.Rewrap.Next++; shard.Rewrap.Next > shard.Keyring.Active {
+		if shard.Rewrap.Next = next; shard.Rewrap.Next > shard.Keyring.Active {
 			shard.Rewrap = nil
 		}
 	}
 	return l.save(shard)
 }
 
-func (l *Ledger) rewrap(generation proof.KeyGeneration, root string) error {
+// rewrap returns the next generation to look at.
+func (l *Ledger) rewrap(generation proof.KeyGeneration, root string) (next uint64, err error) {
+	next = uint64(generation) + 1
 	wrapped, err := l.store.Value(keyName(generation))
+	if err != nil {
+		return 0, err
+	}
 	if wrapped == nil { // it was never active here
-		return err
+		gap, err := l.store.Value(gapName(generation))
+		end, _ := binary.Uvarint(gap)
+		return max(next, end), err
 	}
 	if wrapped, err = l.roots.Current().Rewrap(generation, wrapped, root); err == nil {
 		l.store.SetValue(keyName(generation), wrapped)
 	}
-	return err
+	return next, err
 }
 
 // Installed returns the keyring once the shard has done all that it asks for, and nil until then.

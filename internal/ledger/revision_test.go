@@ -41,6 +41,26 @@ func TestEveryGenerationFollowsTheRootKey(t *testing.T) {
 	must.Equal(t, must.Get(seal.KeysOf(s.Keys(object, now))).Secret, s.issued[1].Secret)
 }
 
+// A restored cluster skips billions of generations.
+func TestAChangeOfRootKeyPassesOverSkippedGenerations(t *testing.T) {
+	s, all := newShard(t), seal.RootKeys{roots[0], {2}}
+	s.roots = all
+	generations := []proof.KeyGeneration{1}
+	for _, skip := range []uint64{1 << 40, 3, GenerationGap} {
+		s.keyring = s.keyring.CloneVT()
+		s.keyring.Next += skip
+		s.rotate(true)
+		generations = append(generations, s.Generation())
+	}
+	s.keyring = must.Get(control.RootChange(s.keyring, all, all[1].ID())).Rewrapped
+	s.keyring.Revision++
+	must.Do(s.apply(install(s.keyring)))
+	must.Equal(t, s.Installed() != nil, true)
+	for _, generation := range generations {
+		must.Equal(t, seal.RootOf(must.Get(s.store.Value(keyName(generation)))), all[1].ID())
+	}
+}
+
 func TestOldKeysStayAsTheyAreWhileAChildCopiesThem(t *testing.T) {
 	s, all := newShard(t), seal.RootKeys{roots[0], {2}}
 	s.roots = all

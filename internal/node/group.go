@@ -66,6 +66,8 @@ func (g *group) submit(c *call) {
 	case r == nil: // it has just been deleted
 		c.Drop()
 	case g.unvouched(c):
+	case g.undated(c.request):
+		c.wait(undatedDetail)
 	case c.request.GetPrepare() != nil:
 		g.prepare(c)
 	case c.request.GetList() != nil:

@@ -45,6 +45,7 @@ func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Con
 	}
 	n.Logger.Info("node has joined its anchors", "incarnation", record.Version.Incarnation, "replicas", len(record.Promises))
 	n.disk, n.stores = disk, stores
+	n.behind.Store(record.MapVersion)
 	for _, shard := range slices.Sorted(maps.Keys(logs)) {
 		if !slices.ContainsFunc(record.Promises, logs[shard].Promise.SameReplica) {
 			disk.Drop(shard)
@@ -137,7 +138,7 @@ func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Re
 		Runtime: n.Runtime, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled, Ready: g.reportReady,
 		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
-		Seeds: n.LogDir, Ours: n.ours,
+		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate,
 	}, promise, log)
 }
 

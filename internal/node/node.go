@@ -77,6 +77,7 @@ type node struct {
 	knownSigner atomic.Pointer[pki.Credentials] // that the verifier last learned
 
 	hosting
+	dating
 }
 
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
@@ -110,6 +111,7 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
 	n.tasks.Go(n.retain)
+	n.tasks.Go(n.date)
 	n.tasks.Go(n.scrub)
 	n.tasks.Go(n.announceRotations)
 	n.tasks.Go(n.dismissRevoked)
@@ -141,7 +143,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
 		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
-		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(),
+		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
 	}
 	n.gate.LatestID = n.latestID
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
@@ -162,6 +164,10 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	})
 	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
 	n.onMap(n.sayFarewell)
+	n.onMap(func(_, latest *pb.ClusterMap) {
+		_, floor := control.LatestLoss(latest)
+		n.noteEarliest(floor)
+	})
 	return n, nil
 }
 

@@ -35,14 +35,13 @@ func (n *node) retain() {
 	var asking atomic.Int64
 	for ; n.ctx.Err() == nil; host.Sleep(n.ctx, n.Runtime, n.election/2) {
 		settings := n.Map().Settings
-		_, earliest := control.LatestLoss(n.Map())
 		vouched := settings.RetentionSetMs
 		for _, g := range n.groups() {
 			if l := g.ledger.Load(); l != nil {
-				vouched, earliest = max(vouched, l.Retention().GetClockMs()), max(earliest, l.Earliest())
+				vouched = max(vouched, l.Retention().GetClockMs())
+				n.noteEarliest(l.Earliest())
 			}
 		}
-		n.earliest.Store(max(earliest, n.earliest.Load()))
 		now := clock.read(n.Runtime, vouched)
 		if asking.Load() > 0 {
 			continue
@@ -82,16 +81,30 @@ func isNews(call, has *pb.Retention) bool {
 	return has.GetHistoryMs() != 0 && call.ClockMs > has.ClockMs+step
 }
 
+func (n *node) noteEarliest(millis int64) {
+	for old := n.earliest.Load(); millis > old && !n.earliest.CompareAndSwap(old, millis); {
+		old = n.earliest.Load()
+	}
+}
+
 func (n *node) latestID() int64 {
 	return ledger.LatestID(n.Runtime.Now().UnixMilli(), n.earliest.Load())
 }
 
 // release returns the call that lets a new epoch serve, if this node leads it and the map allows it.
 func (g *group) release() *pb.Request {
-	if l := g.ledger.Load(); l != nil && g.leads() && l.Held() {
-		if release := control.ReleaseOf(g.node.Map(), g.Id); release != nil && uint64(l.Generation()) >= release.KeyGeneration {
-			return &pb.Request{Shard: g.Id, Call: &pb.Request_Release{Release: release}}
-		}
+	l, m := g.ledger.Load(), g.node.Map()
+	if l == nil || !g.leads() {
+		return nil
 	}
-	return nil
+	var release *pb.Release
+	if l.Held() {
+		release = control.ReleaseOf(m, g.Id)
+	} else if l.Epoch() < m.Settings.FirstEpoch {
+		release = control.ReleaseOf(m, control.Group)
+	}
+	if release == nil || uint64(l.Generation()) < release.KeyGeneration {
+		return nil
+	}
+	return &pb.Request{Shard: g.Id, Call: &pb.Request_Release{Release: release}}
 }

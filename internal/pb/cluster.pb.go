@@ -561,17 +561,20 @@ func (x *Member) GetLeaving() bool {
 
 // MapChange takes effect whole, or not at all. One that is in force already changes nothing.
 type MapChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfVersion     *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Values        []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
-	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	AddNode       *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
-	RemoveNode    string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
-	Anchors       []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
-	Shards        []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
-	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
-	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
-	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IfVersion  *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Values     []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
+	Settings   *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	AddNode    *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
+	RemoveNode string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	Anchors    []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
+	Shards     []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
+	DropShards []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
+	Settle     *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
+	Split      uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	// These act only while a restored cluster's date is provisional:
+	Redate        *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
+	FinalDate     bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +679,20 @@ func (x *MapChange) GetSplit() uint32 {
 	return 0
 }
 
+func (x *MapChange) GetRedate() *Release {
+	if x != nil {
+		return x.Redate
+	}
+	return nil
+}
+
+func (x *MapChange) GetFinalDate() bool {
+	if x != nil {
+		return x.FinalDate
+	}
+	return false
+}
+
 // MapNews is what nodes say to each other about the map. Each frame is answered with one.
 type MapNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +766,8 @@ type Settings struct {
 	HistoryRetentionMs  int64                  `protobuf:"varint,60,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`   // how long verdicts and superseded versions stay; 0 is for ever
 	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
 	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
-	FirstEpoch          uint32                 `protobuf:"varint,63,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                             // of a cluster that was restored from a backup; otherwise 0
+	FirstEpoch          uint32                 `protobuf:"varint,63,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                             // of a cluster that was restored from a backup, which is its date; otherwise 0
+	Provisional         bool                   `protobuf:"varint,65,opt,name=provisional,proto3" json:"provisional,omitempty"`                                             // no client has written to the restored cluster yet, so its first epoch may still rise
 	LeastGeneration     uint64                 `protobuf:"varint,64,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`              // key generations below this one may have been used in a past that was lost
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -860,6 +878,13 @@ func (x *Settings) GetFirstEpoch() uint32 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *Settings) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 func (x *Settings) GetLeastGeneration() uint64 {
@@ -1872,7 +1897,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xf5\x03\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xc1\x04\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -1887,7 +1912,10 @@ const file_cluster_proto_rawDesc = "" +
 	"dropShards\x124\n" +
 	"\x06settle\x18\t \x01(\v2\x1c.ledgerlock.MapChange.SettleR\x06settle\x12\x14\n" +
 	"\x05split\x18\n" +
-	" \x01(\rR\x05split\x1a8\n" +
+	" \x01(\rR\x05split\x12+\n" +
+	"\x06redate\x18\v \x01(\v2\x13.ledgerlock.ReleaseR\x06redate\x12\x1d\n" +
+	"\n" +
+	"final_date\x18\f \x01(\bR\tfinalDate\x1a8\n" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
@@ -1895,7 +1923,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
-	"\x06usable\x18\x03 \x01(\bR\x06usable\"\xfc\x03\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x9e\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -1908,7 +1936,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
 	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\x12\x1f\n" +
 	"\vfirst_epoch\x18? \x01(\rR\n" +
-	"firstEpoch\x12)\n" +
+	"firstEpoch\x12 \n" +
+	"\vprovisional\x18A \x01(\bR\vprovisional\x12)\n" +
 	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\"\xea\x01\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
@@ -2025,11 +2054,12 @@ var file_cluster_proto_goTypes = []any{
 	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
 	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
 	(*Loss)(nil),               // 23: ledgerlock.Loss
-	(*KeyringStatus)(nil),      // 24: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 25: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 26: ledgerlock.NodeFigures
-	(*StoreStatus)(nil),        // 27: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 28: ledgerlock.ReplicaFigures
+	(*Release)(nil),            // 24: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 25: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 26: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 27: ledgerlock.NodeFigures
+	(*StoreStatus)(nil),        // 28: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 29: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2048,29 +2078,30 @@ var file_cluster_proto_depIdxs = []int32{
 	3,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
 	4,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
 	21, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	0,  // 16: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	10, // 17: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	0,  // 18: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	22, // 19: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	7,  // 20: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	0,  // 21: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	10, // 22: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	0,  // 23: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	18, // 24: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	17, // 25: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	24, // 26: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	19, // 27: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	20, // 28: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	25, // 29: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	26, // 30: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	27, // 31: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	28, // 32: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 33: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 16: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	0,  // 17: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	10, // 18: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	0,  // 19: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	22, // 20: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	7,  // 21: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	0,  // 22: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	10, // 23: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	0,  // 24: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	18, // 25: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	17, // 26: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	25, // 27: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	19, // 28: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	20, // 29: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	26, // 30: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	27, // 31: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	28, // 32: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	29, // 33: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 34: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

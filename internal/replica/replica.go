@@ -59,6 +59,8 @@ type Config struct {
 	// Seeds is where a part of a backup may be put, and Ours says whether one is from this cluster.
 	Seeds host.Dir
 	Ours  func(*pb.Part) (cluster, life bool)
+	// LacksDate reports whether the node's map is too old to say which life of the cluster this is.
+	LacksDate func() bool
 	// Changed is called when Leader changes.
 	Changed func()
 }

@@ -76,8 +76,9 @@ func (r *Replica) dropSeed() error {
 
 // awaitLoss waits while the node's map is too old to have a shard that was neither there from the start nor split off.
 // Only the map says where in its log the new epoch starts, so without it the replica would decide differently from its peers.
+// It also waits for the date of a restored cluster, without which it would take that cluster's own seed for another's.
 func (r *Replica) awaitLoss(ctx context.Context) bool {
-	for s := r.Shard(); s.Id != 0 && s.Last == 0 && s.Version == 0 && s.Parent == 0; s = r.Shard() {
+	for s := r.Shard(); s.Id != 0 && s.Last == 0 && s.Version == 0 && s.Parent == 0 || s.Id != 0 && r.LacksDate(); s = r.Shard() {
 		if r.setProblem("waiting for a map that has its shard"); !host.Sleep(ctx, r.Runtime, r.ElectionTimeout/4) {
 			return false
 		}

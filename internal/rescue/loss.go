@@ -27,13 +27,6 @@ import (
 //  3. The deletion of a majority of the old replicas is anchored: by their nodes, or in the name of those that are gone.
 //  4. Only then are the nodes' clocks read, and the new epoch is released with a floor past them.
 
-const (
-	// clockSlack covers the clocks of nodes that can no longer be asked.
-	clockSlack = time.Minute
-	// generationGap skips the key generations that a lost past may have used: about ten weeks of them.
-	generationGap = 10000
-)
-
 // Plan is a loss that has yet to be accepted, with all that is known of what is missing.
 type Plan struct {
 	Shard    uint32
@@ -338,24 +331,15 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	}
 	settings := m.Settings.CloneVT()
 	if settings.LeastGeneration = max(settings.LeastGeneration, v.KeyGeneration+1); loss.RolledBack {
-		settings.LeastGeneration += generationGap
+		settings.LeastGeneration += ledger.GenerationGap
 	}
-	release := &pb.Release{Epoch: loss.Epoch, FloorMs: floorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
+	release := &pb.Release{Epoch: loss.Epoch, FloorMs: ledger.FloorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
 	a.Progress("the old replicas can never serve again")
-	if !host.Sleep(ctx, a.Runtime, Spacing) {
+	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
 		return ctx.Err()
 	}
 	_, err = a.change(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
-}
-
-// Spacing must pass between reading the clock for a new epoch and letting it serve. The floor and the epoch of
-// any later loss, which also come from the clock, are then above all that this one decides.
-const Spacing = 2 * time.Second
-
-// floorPast is above every ID that a node could have admitted, given the latest clock and least date for IDs.
-func floorPast(clock, earliest int64) int64 {
-	return ledger.LatestID(clock+clockSlack.Milliseconds(), earliest) + 1
 }
 
 // deleteAs does what a node that is gone would: it claims the node's anchors, and has them store that its replicas

@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
-// epochZero dates the epochs of restored clusters, which count seconds. No counter that a backup holds could tell
-// whether it, or a later one, has been restored before.
-var epochZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
 // Every shard starts a new epoch from its part. The old nodes and anchors have no place in it.
+// Its date is provisional, and ledger.Spacing must pass before it starts.
 func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.ClusterMap, error) {
 	old := b.Map
 	if now.UnixMilli() < b.TakenMs {
@@ -40,13 +38,14 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 			return nil, errOldName(a.Name)
 		}
 	}
-	epoch, floor := control.LatestLoss(old)
+	latest, floor := control.LatestLoss(old)
 	s := m.Settings
-	s.FirstEpoch = max(epoch+1, uint32(max(now.Sub(epochZero)/time.Second, 0)))
-	s.LeastGeneration = max(b.KeyGeneration, s.LeastGeneration) + generationGap + uint64(now.UnixMilli()-b.TakenMs)/1000
+	s.Provisional, s.LeastGeneration = true, max(b.KeyGeneration, s.LeastGeneration)+ledger.GenerationGap
+	date := ledger.Dated(max(ledger.EpochAt(now.UnixMilli()), latest+1))
+	control.Redate(m, date)
 	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
 	s.Development = machines.Settings.Development
-	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: floorPast(now.UnixMilli(), floor), KeyGeneration: s.LeastGeneration}
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(now.UnixMilli(), floor)), KeyGeneration: s.LeastGeneration}
 
 	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
 	for i, part := range b.Parts {

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// While a restored cluster is down, another restore of its backup may serve, and decide IDs above this one's floor.
+// So as long as its date is provisional:
+//
+//   - It decides nothing. Then a new date, with a new epoch, floor and keys, costs no ID its verdict.
+//   - A node serves reads only under a date that is no older than its own unbroken touch with the control group.
+//     Each start or break has the cluster dated anew.
+//   - The first write makes the date final, through a node that could serve reads.
+//
+// And a shard serves only once it has logged the map's date.
+
+// dating is a node's part in that.
+type dating struct {
+	trustedUntil atomic.Int64 // by the wall clock, in milliseconds: monotonic time may stand still with the machine
+	wanted       atomic.Bool  // a client waits to write
+	prompted     host.Signal
+	behind       atomic.Uint64 // the version of the map that the node had anchored before it started
+}
+
+const undatedDetail = "the restored cluster is taking its date, which needs the control group"
+
+// date runs until the cluster's date is final.
+func (n *node) date() {
+	longestBreak := max(ledger.Spacing, 6*n.election).Milliseconds()
+	var since, last int64 // the unbroken touch
+	for change := new(pb.MapChange); n.ctx.Err() == nil && n.Map().Settings.Provisional; {
+		answered, ok := n.Runtime.NewSignal(), false
+		asked := n.Runtime.Now().UnixMilli()
+		n.changeMap(change, func(reply *pb.Reply) { ok = reply.Status == pb.Reply_OK; answered.Notify() })
+		if !answered.Wait(n.ctx, host.Forever) {
+			return
+		}
+		now := n.Runtime.Now().UnixMilli()
+		if now-last > longestBreak || now < since {
+			since = now
+		}
+		if change = new(pb.MapChange); ok {
+			last = asked
+			if epoch := ledger.EpochAt(since); epoch <= n.Map().Settings.FirstEpoch {
+				n.trustedUntil.Store(last + longestBreak)
+				change.FinalDate = n.wanted.Load()
+			} else if now-since >= ledger.Spacing.Milliseconds() {
+				latest, _ := control.LatestLoss(n.Map())
+				change.Redate = ledger.Dated(max(epoch, latest+1))
+			}
+		}
+		if change.SizeVT() == 0 {
+			n.prompted.Wait(n.ctx, n.election)
+		}
+	}
+}
+
+// undated reports whether a request has to wait for the cluster's date.
+func (g *group) undated(request *pb.Request) bool {
+	n, settings := g.node, g.node.Map().Settings
+	if settings.FirstEpoch == 0 || g.Id == control.Group {
+		return false
+	}
+	switch request.Call.(type) {
+	case *pb.Request_InstallKeys, *pb.Request_Release, *pb.Request_Retain, *pb.Request_Split:
+		return false
+	case *pb.Request_Prepare, *pb.Request_Open, *pb.Request_Commit, *pb.Request_Resolve: // an ID is minted after a Prepare
+		if settings.Provisional {
+			if !n.wanted.Swap(true) {
+				n.prompted.Notify()
+			}
+			return true
+		}
+	}
+	return settings.Provisional && n.Runtime.Now().UnixMilli() > n.trustedUntil.Load() || g.ledger.Load().Epoch() < settings.FirstEpoch
+}
+
+// lacksDate reports whether the node has lost a map that may have had a later date.
+func (n *node) lacksDate() bool {
+	m := n.Map()
+	return m.Settings.Provisional && m.Version < n.behind.Load()
+}
