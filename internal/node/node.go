@@ -163,7 +163,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		Anchored: n.log.Anchored, Superseded: n.stop,
 	})
 	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
-	n.onMap(n.sayFarewell)
+	n.onMap(n.announceNodes)
 	n.onMap(func(_, latest *pb.ClusterMap) {
 		_, floor := control.LatestLoss(latest)
 		n.noteEarliest(floor)

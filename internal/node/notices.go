@@ -46,8 +46,8 @@ func (n *node) announceRotations() {
 	}
 }
 
-// sayFarewell keeps the clients' lists of nodes current. Any node may die before it can name its successors.
-func (n *node) sayFarewell(old, latest *pb.ClusterMap) {
+// announceNodes keeps the clients' lists of nodes current. Any node may die before it can name its successors.
+func (n *node) announceNodes(old, latest *pb.ClusterMap) {
 	if old != nil && old.NodesEdition() != latest.NodesEdition() {
 		n.Runtime.Go(func() { n.announce((*client).tellNodes) })
 	}

@@ -203,6 +203,10 @@ func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
 	restoreAll()
 	_, err := k.head()
 	must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
+	id := c.newID()
+	for i := range 10 { // some are logged while the new epoch is held, and decide nothing
+		c.sendAfter(time.Duration(i)*500*time.Millisecond, applianceID, c.a, resolveRequest(id))
+	}
 	must.Do(d.acceptLoss())
 	c.fill(2, 2)
 
@@ -218,4 +222,5 @@ func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
 	c.a.kill()
 	c.awaitLeader(c.b, c.c)
 	c.holds(3)
+	must.Equal(t, errors.Is(c.ends(c.newClient().resolve(id), "unknown").Cause, ledgerlock.ErrTooOld), true)
 }

@@ -130,11 +130,11 @@ func TestEveryRequestWaitsForTheNewDate(t *testing.T) {
 
 // They are stopped at any step of their start, or after they have answered reads.
 func TestFoldersThatHaveDecidedNothingStartAgainAfterOthersHaveServed(t *testing.T) {
-	for _, ran := range []time.Duration{0, 300, 700, 1500, 2300, 2600, 2900, 3300, 8000} {
+	for _, millis := range []int{0, 300, 700, 1500, 2300, 2600, 2900, 3300, 8000} {
 		c, restore := backedUp(t)
 		earlier := restore()
 		c.switchTo(earlier)
-		if c.RunFor(ran * time.Millisecond); ran == 8000 {
+		if c.RunFor(time.Duration(millis) * time.Millisecond); millis == 8000 {
 			c.holds(1)
 		}
 		each(c.servers(), (*server).losePower)
