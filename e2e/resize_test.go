@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -206,31 +208,113 @@ func TestAnchorsAreReplacedAndAdded(t *testing.T) {
 	l.finish(0)
 }
 
+func TestAnAnchorIsReplacedWhileTheClusterWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	l := c.startLoad()
+	check(t, c.Kill("anchor-1"))
+	check(t, os.RemoveAll(c.Path("anchor-1")))
+	check(t, c.Restart("anchor-2"))
+	eventually(t, "the cluster waits", func() bool {
+		status := c.admin().spawn("status")
+		return status.code() == failed && status.said("is not trusted until")
+	})
+	c.resize(failed, "anchor", "replace", "anchor-1").says("mend those first", "--others-intact")
+	c.resize(usage, "anchor", "replace", "anchor-1", "--others-intact", "--address", c.AdminProfile().Addresses[0])
+	c.resize(ok, "anchor", "replace", "anchor-1", "--others-intact")
+	check(t, c.Restart("anchor-1"))
+	c.flawless()
+	l.progress()
+	l.finish(0)
+}
+
+// startZoned starts three anchors and three nodes, each node in a zone of its own, at the first six addresses.
+func startZoned(t *testing.T, addresses []string) cluster {
+	dir := t.TempDir()
+	newShell(t, filepath.Join(dir, "admin.toml")).run(ok, "init", "--dir", dir, "--topology", zoned(t, addresses[:6]))
+	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	t.Cleanup(func() { check(t, errors.Join(c.Close(), c.Panics())) })
+	c.flawless()
+	return c
+}
+
+// zoned writes a topology of three anchors, and nodes that take turns among three zones.
+func zoned(t *testing.T, addresses []string) string {
+	text := "development = true\n"
+	for i, address := range addresses {
+		if i < 3 {
+			text += fmt.Sprintf("[[anchor]]\naddress = %q\n", address)
+		} else {
+			text += fmt.Sprintf("[[node]]\naddress = %q\nzone = \"zone-%d\"\n", address, i%3)
+		}
+	}
+	return file(t, []byte(text))
+}
+
+func TestNodesAreAddedWithTheirAddressesZonesAndAnchorSets(t *testing.T) {
+	t.Parallel()
+	ports := must(deploy.ReservePorts(11))
+	defer ports.Release()
+	c, spare := startZoned(t, ports.Addresses), ports.Addresses[6:]
+	l := c.startLoad()
+	c.resize(ok, append([]string{"anchor", "add", "b"}, spare[:3]...)...)
+
+	// This node is reached through a forwarded port.
+	front, forwarder := must(net.Listen("tcp", "127.0.0.1:0")), new(local.Trap)
+	defer front.Close()
+	go forwarder.Serve(front, spare[3])
+	behind := []string{"node", "add", "--name", "behind", "--address", front.Addr().String(), "--listen", spare[3], "--zone", "zone-0", "--anchor-set", "b"}
+	c.resize(failed, behind...).says("0 of the node's 3 anchors answer")
+	check(t, c.Adopt())
+	c.resize(failed, append(behind, "--anchor-set", "c")...).says(`no anchor is in the set "c"`)
+	c.resize(failed, append(behind, "--listen", "7400")...).says(`listen: "7400" is not host:port`)
+	c.resize(failed, append(behind, "--address", ports.Addresses[3])...).says("is the address of node-1")
+	c.resize(failed, "node", "add", "--zone", "zone-0", "--listen", spare[3]).says("give --address")
+	eventually(t, "the new anchors answer", func() bool { return c.admin().spawn(behind...).code() == ok })
+	c.resize(ok, "node", "add", "--name", "beside", "--address", spare[4], "--zone", "zone-0", "--anchor-set", "b")
+	check(t, c.Adopt())
+
+	// The three nodes of one zone share its third of the replicas, however much more the other two then hold.
+	groups := c.balanced()
+	for _, nodes := range groups {
+		if len(nodes) != 3 || !slices.Contains(nodes, "node-2") || !slices.Contains(nodes, "node-3") {
+			t.Errorf("a group lives on %v", nodes)
+		}
+	}
+	if all := slices.Concat(groups...); !slices.Contains(all, "behind") || !slices.Contains(all, "beside") {
+		t.Errorf("a new node holds nothing: %v", groups)
+	}
+	c.flawless()
+	if addresses := must(ledgerlock.LoadProfile(c.Path("admin.toml"))).Addresses; !slices.Contains(addresses, front.Addr().String()) || slices.Contains(addresses, spare[3]) {
+		t.Errorf("admin.toml names %v", addresses)
+	}
+
+	// Only the new nodes depend on the second set, and it exposes the loss of their disks.
+	c.each([]string{"anchor-4", "anchor-5"}, c.Kill)
+	client := c.client()
+	eventually(t, "the new nodes alone wait for their anchors", func() bool {
+		return !slices.ContainsFunc(must(client.Admin().Status(patient(t))).Nodes, func(n admin.NodeStatus) bool {
+			return strings.Contains(n.Problem, "waiting for its anchors") == strings.HasPrefix(n.Name, "node-")
+		})
+	})
+	l.progress()
+	c.each([]string{"anchor-4", "anchor-5"}, c.restart)
+	check(t, errors.Join(c.Kill("behind"), c.Wipe("behind"), c.Restart("behind")))
+	c.flawless()
+	check(t, c.Kill("node-2")) // so that the new nodes are needed
+	l.progress()
+	l.finish(0)
+}
+
 func TestATopologyGrowsAcrossZones(t *testing.T) {
 	t.Parallel()
 	ports := must(deploy.ReservePorts(9))
 	defer ports.Release()
-	topology := func(nodes int) string {
-		text := "development = true\n"
-		for i, address := range ports.Addresses[:3+nodes] {
-			if i < 3 {
-				text += fmt.Sprintf("[[anchor]]\naddress = %q\n", address)
-			} else {
-				text += fmt.Sprintf("[[node]]\naddress = %q\nzone = \"zone-%d\"\n", address, i%3)
-			}
-		}
-		return file(t, []byte(text))
-	}
-	dir := t.TempDir()
-	admin := newShell(t, filepath.Join(dir, "admin.toml"))
-	admin.run(ok, "init", "--dir", dir, "--topology", topology(3))
-	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
-	t.Cleanup(func() { check(t, c.Close()) })
-	c.flawless()
+	c := startZoned(t, ports.Addresses)
 	l := c.startLoad()
 
-	c.resize(failed, "node", "add", "--dir", dir).says("give --zone")
-	c.resize(ok, "node", "add", "--dir", dir, "--topology", topology(6)).says("node-4", "node-6")
+	c.resize(failed, "node", "add").says("give --zone")
+	c.resize(ok, "node", "add", "--topology", zoned(t, ports.Addresses)).says("node-4", "node-6")
 	check(t, c.Adopt())
 	groups, leaders := c.balanced(), map[string]bool{}
 	for _, nodes := range groups[1:] {

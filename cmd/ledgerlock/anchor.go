@@ -20,23 +20,33 @@ Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wa
 	}
 	var anchor deploy.Machine
 	addPlaceFlags(cmd, &anchor, "the old one")
-	return resizeCommand(cmd, func(r *resizing, args []string) error {
-		status, err := r.Admin().Status(r.ctx)
+	intact := cmd.Flags().Bool("others-intact", false, "no other anchor of its set was emptied or restored: replace it at its old address, though the cluster waits for it")
+	cmd.MarkFlagsMutuallyExclusive("others-intact", "address")
+	return resizeCommand(cmd, func(r *resizing, args []string) (err error) {
+		if anchor.Name = args[0]; *intact {
+			err = r.resizer.ReplaceAnchorInPlace(r.ctx, r.dir, &anchor)
+		} else {
+			err = r.replaceAnchor(&anchor)
+		}
 		if err != nil {
-			return err
-		}
-		var usable []string
-		for _, a := range status.Anchors {
-			if a.Problem == "" {
-				usable = append(usable, a.Name)
-			}
-		}
-		anchor.Name = args[0]
-		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &anchor, usable); err != nil {
 			return err
 		}
 		return r.printFolders([]deploy.Machine{anchor}, "The nodes then fill it by themselves.")
 	})
+}
+
+func (r *resizing) replaceAnchor(anchor *deploy.Machine) error {
+	status, err := r.Admin().Status(r.ctx)
+	if err != nil {
+		return err
+	}
+	var usable []string
+	for _, a := range status.Anchors {
+		if a.Problem == "" {
+			usable = append(usable, a.Name)
+		}
+	}
+	return r.resizer.ReplaceAnchor(r.ctx, r.dir, anchor, usable)
 }
 
 func anchorAddCommand() *cobra.Command {

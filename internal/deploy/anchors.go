@@ -22,7 +22,11 @@ const replacedDir = "replaced"
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
 // An empty address is a free port on loopback.
 func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []Machine, _ error) {
-	m, c, err := r.forAnchors(ctx)
+	c, err := r.forAnchors()
+	if err != nil {
+		return nil, err
+	}
+	m, err := r.Change(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -57,20 +61,56 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	return anchors, nil
 }
 
-// forAnchors returns the map, and what writes an anchor's folder with no records. Each node then writes its own.
-func (r *Resizer) forAnchors(ctx context.Context) (*pb.ClusterMap, newCluster, error) {
-	m, err := r.Change(ctx, nil)
-	if err != nil {
-		return nil, newCluster{}, err
-	}
-	c, err := r.newCluster(new(pb.ClusterMap))
-	return m, c, err
-}
-
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of the one with that name, and tells the nodes its address,
 // which is the old one unless another is given. Usable are the anchors that store every node's writes now.
 func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usable []string) error {
-	m, c, err := r.forAnchors(ctx)
+	status, err := r.status(ctx) // if too few anchors work, the control group can't answer
+	if err != nil {
+		return err
+	}
+	if err := checkSpare(topologyOf(status.Map), a.Name, usable); err != nil {
+		return err
+	}
+	m, err := r.Change(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := r.writeAnchor(dir, m, a); err != nil {
+		return err
+	}
+	_, err = r.Change(ctx, &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}})
+	return err
+}
+
+// ReplaceAnchorInPlace is ReplaceAnchor for a cluster that waits for the anchor, and so can't hear of a new address.
+// The caller vouches that no other anchor of the set has lost data: the nodes can't tell that from a restart.
+func (r *Resizer) ReplaceAnchorInPlace(ctx context.Context, dir string, a *Machine) error {
+	status, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	return r.writeAnchor(dir, status.Map, a)
+}
+
+// checkSpare makes sure that an anchor's set works without it.
+func checkSpare(t *Topology, name string, usable []string) error {
+	i := slices.IndexFunc(t.Anchors, func(a Machine) bool { return a.Name == name })
+	if i < 0 || !slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.AnchorSet == t.Anchors[i].AnchorSet }) {
+		return nil
+	}
+	set := t.anchorSet(t.Anchors[i].AnchorSet)
+	others := slices.DeleteFunc(slices.Clone(set), func(other string) bool { return other == name || !slices.Contains(usable, other) })
+	if len(others) > len(set)/2 {
+		return nil
+	}
+	return fmt.Errorf("only %d of the %d anchors of its set would be left working, so %s may hold what no other does: mend those first.\n"+
+		"One that has restarted is not trusted until %[3]s answers. If they all run on their own disks, neither emptied nor restored, "+
+		"add --others-intact, and start %[3]s at its old address, %s", len(others), len(set), name, t.Anchors[i].Address)
+}
+
+// writeAnchor puts an anchor's folder aside, and writes one with no records.
+func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
+	c, err := r.forAnchors()
 	if err != nil {
 		return err
 	}
@@ -84,11 +124,6 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usa
 	if f, err := readFolder(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
 		a.Listen = cmp.Or(a.Listen, f.listen)
 	}
-	set := t.anchorSet(a.AnchorSet)
-	others := slices.DeleteFunc(slices.Clone(set), func(name string) bool { return name == a.Name || !slices.Contains(usable, name) })
-	if used := slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.AnchorSet == a.AnchorSet }); used && len(others) <= len(set)/2 {
-		return fmt.Errorf("only %d of the %d anchors of its set would be left working, so %s may hold what no other does: mend those first", len(others), len(set), a.Name)
-	}
 	t.Anchors[i] = *a
 	if err := t.checkMachines(); err != nil {
 		return err
@@ -97,12 +132,11 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usa
 	if err := putAside(dir, a.Name); err != nil {
 		return err
 	}
-	if err := c.install(dir, pki.Anchor, a); err != nil {
-		return err
-	}
-	_, err = r.Change(ctx, &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}})
-	return err
+	return c.install(dir, pki.Anchor, a)
 }
+
+// forAnchors returns what writes an anchor's folder with no records. Each node then writes its own.
+func (r *Resizer) forAnchors() (newCluster, error) { return r.newCluster(new(pb.ClusterMap)) }
 
 // putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.
 func putAside(dir, name string) error {

@@ -55,6 +55,12 @@ func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.Cluster
 	return reply.Control.GetMap(), err
 }
 
+// status is the cluster as one node sees it. It needs no control group.
+func (r *Resizer) status(ctx context.Context) (*pb.ClusterStatus, error) {
+	reply, err := r.pool.Call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+	return reply.GetClusterStatus(), err
+}
+
 // AddNode registers a node with its anchors and with the control group, and writes its folder in dir.
 // It fills in the node's defaults. The root keys come from a file, or if that is empty, from another node's folder.
 func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKeysPath string) error {
@@ -148,11 +154,11 @@ func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, err
 // checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
 func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
 	if r.root == "" { // a status is costly, so it is asked for once
-		reply, err := r.pool.Call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+		status, err := r.status(ctx)
 		if err != nil {
 			return err
 		}
-		r.root = strings.Clone(reply.ClusterStatus.GetKeyring().GetRoot())
+		r.root = strings.Clone(status.GetKeyring().GetRoot())
 	}
 	if r.root != "" && keys.Named(r.root) == nil {
 		return fmt.Errorf("the cluster uses the root key %s, which those at hand lack: give --root-keys, with a copy of a running node's %s", r.root, rootKeysFile)
@@ -193,6 +199,9 @@ func completeNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	}
 	if m.Removed(node.Name) {
 		return nil, fmt.Errorf("%s was removed, and a node's name is never used again", node.Name)
+	}
+	if node.Address == "" && node.Listen != "" {
+		return nil, fmt.Errorf("others must know how to reach a node that listens on %s: give --address", node.Listen)
 	}
 	if node.Address, err = addressOrFreePort(t, node.Address); err != nil {
 		return nil, err
