@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,4 +86,8 @@ func TestEnrollFromARequest(t *testing.T) {
 	again := sh.run(ok, "request", "a1", "--key-file", filepath.Join(filepath.Dir(sh.profile), "key.pem")).stdout.String()
 	sh.run(ok, "get", "a1/config") // its key has stayed
 	c.admin().run(failed, "enroll", "a2", "--request", file(t, []byte(again)), "--write", "a2/", "--out", file(t, nil)).says(`the request of "a1"`)
+
+	block, _ := pem.Decode([]byte(again))
+	block.Bytes[len(block.Bytes)-1] ^= 1
+	c.admin().run(failed, "enroll", "a1", "--request", file(t, pem.EncodeToMemory(block)), "--write", "a1/", "--out", file(t, nil)).says("its signature is wrong")
 }
