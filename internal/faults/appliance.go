@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -195,7 +196,10 @@ func (a *appliance) send(ctx context.Context, how func(context.Context, check.Ch
 
 // conclude acts on the answer about the pending change's ID.
 func (a *appliance) conclude(v ledgerlock.Verdict, err error) {
+	a.acknowledge(errors.Join(err, v.Cause))
 	switch {
+	case errors.Is(errors.Join(err, v.Cause), ledgerlock.ErrTooOld):
+		a.pending.ID, a.session = ledgerlock.ID{}, nil // it can never commit now, and the history tells whether it has
 	case err != nil:
 		a.pending.resend = nil // its session may have ended
 	case v.Outcome == ledgerlock.Committed:
@@ -228,6 +232,7 @@ func (a *appliance) pursue(ctx context.Context) {
 func (a *appliance) open(ctx context.Context) (err error) {
 	if a.session == nil {
 		a.session, err = a.client().Open(ctx, a.object)
+		a.acknowledge(err)
 	}
 	return err
 }
@@ -250,6 +255,9 @@ func (a *appliance) redo(ctx context.Context) {
 				a.pending = nil
 			}
 		})
+		if a.acknowledge(err); errors.Is(err, ledgerlock.ErrDropped) {
+			a.pending, a.known = nil, max(a.known, head.Version) // nobody can tell any more, so it must not be made again
+		}
 		if err != nil || a.pending == nil {
 			return
 		}

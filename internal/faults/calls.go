@@ -67,11 +67,13 @@ func (a *appliance) read(ctx context.Context) {
 	if a.random.IntN(3) > 0 {
 		object = a.anyShared()
 	}
+	var err error
 	if a.random.IntN(2) == 0 {
-		_, _ = a.client().Head(ctx, object)
+		_, err = a.client().Head(ctx, object)
 	} else {
-		_, _ = a.client().Get(ctx, object)
+		_, err = a.client().Get(ctx, object)
 	}
+	a.acknowledge(err)
 }
 
 // reconcile opens a new session, which settles the intents on disk.

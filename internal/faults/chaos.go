@@ -19,31 +19,46 @@ type chaos struct {
 	saved    map[string][]string
 	// damaged are the nodes that were ever corrupted. Damage can lie unnoticed, so they count as losing data for good.
 	damaged map[string]bool
+	// spared are machines that no round hits, and banned says which faults none uses.
+	spared []string
+	banned func(machineFault) bool
+}
+
+func (r *run) newChaos() chaos {
+	return chaos{run: r, saved: map[string][]string{}, damaged: map[string]bool{}, banned: func(machineFault) bool { return false }}
 }
 
 func (r *run) chaos(reckless bool) {
-	c := chaos{r, reckless, map[string][]string{}, map[string]bool{}}
+	c := r.newChaos()
+	c.reckless = reckless
 	r.tell(order{Do: abuse, Gap: 10 * time.Second / time.Duration(min(r.Clients, clientsPerFleet))})
-	for end := time.Now().Add(r.Duration); time.Now().Before(end) && r.ctx.Err() == nil; {
-		if nodes, anchors := c.round(); len(nodes)+len(anchors) > 0 {
-			if c.awaitRepair(nodes); r.safetyOnly {
-				return
-			}
-		}
-		c.revive()
-		r.must(r.cluster.Crashed())
-		r.wait(between(r.random, 0, 500*time.Millisecond))
+	if c.rounds(r.Duration); r.safetyOnly {
+		return
 	}
 	r.tell(order{Do: spare})
 	r.admin.calm(now())
 	c.awaitRepair(nil)
 }
 
+// rounds begins one round after another for a time.
+func (c chaos) rounds(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end) && c.ctx.Err() == nil; {
+		if nodes, anchors := c.round(); len(nodes)+len(anchors) > 0 {
+			if c.awaitRepair(nodes); c.safetyOnly {
+				return
+			}
+		}
+		c.revive()
+		c.must(c.cluster.Crashed())
+		c.wait(between(c.random, 0, 500*time.Millisecond))
+	}
+}
+
 // round hits a few machines, or sometimes all, and returns those that lost data.
 func (c chaos) round() (nodes, anchors []string) {
 	var strikes sync.WaitGroup
 	defer strikes.Wait()
-	machines := c.cluster.Machines()
+	machines := slices.DeleteFunc(c.cluster.Machines(), func(name string) bool { return slices.Contains(c.spared, name) })
 	c.random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 	if c.random.IntN(5) > 0 {
 		machines = machines[:1+c.random.IntN(3)]
@@ -83,6 +98,8 @@ func (c chaos) round() (nodes, anchors []string) {
 // allows reports whether a machine may have a fault, when so many others of its role lose data in this round.
 func (c chaos) allows(f machineFault, machine string, isNode bool, lost int) bool {
 	switch {
+	case c.banned(f), f.ofLinks && len(c.cluster.proxies) == 0:
+		return false
 	case isNode && c.reckless:
 		return f.losesData || c.random.IntN(3) == 0
 	case f.nodesOnly && !isNode, f.losesData && lost > 0:

@@ -38,6 +38,21 @@ func collection(r *run) {
 	from = now()
 	r.wait(max(r.Duration-history, history/4))
 	r.latency("with collection", from, now(), everyone)
+	r.floorsHaveRisen()
+	r.Duration = min(history/3, 2*time.Minute) // an ID that is in doubt for longer than the retention has no verdict
+	partitionStorm(r)
+}
+
+// collectionUnderFire keeps history for less time than an appliance's snapshot, or a node's, may be old.
+func collectionUnderFire(r *run) {
+	history := max(r.Duration/12, time.Second)
+	r.admin.record.Record(retainedFrom(time.Now(), history))
+	r.must(retain(r.ctx, r.admin.library.Admin(), history))
+	r.chaos(false)
+	r.floorsHaveRisen()
+}
+
+func (r *run) floorsHaveRisen() {
 	status, err := r.admin.library.Admin().Retention(r.ctx)
 	for i := 0; r.must(err) && i < len(status.Shards); i++ {
 		if status.Shards[i].Floor.IsZero() {
@@ -45,8 +60,6 @@ func collection(r *run) {
 		}
 	}
 	r.must(err)
-	r.Duration = min(history/3, 2*time.Minute) // an ID that is in doubt for longer than the retention has no verdict
-	partitionStorm(r)
 }
 
 // quietPace is that of the storm's victims. A busy client's state directory takes up to 1 MiB, and one machine has them all.

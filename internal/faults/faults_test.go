@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,9 @@ func TestScenarios(t *testing.T) {
 			size := Size{Clients: 50, Rate: 150, Duration: 2 * time.Second}
 			if s.mixed {
 				size.Clients, size.Duration = 20, 15*time.Second
+			}
+			if slices.Contains([]string{"identity", "disaster", "collection-under-fire"}, s.Name) { // their steps take time of their own
+				size.Duration = 4 * time.Second
 			}
 			var out strings.Builder
 			dir := t.TempDir()

@@ -3,9 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -31,13 +29,8 @@ var resizeSteps = []struct {
 
 // operate runs one of the admin's commands. One that makes no progress within the bound fails the run.
 func (r *run) operate(args ...string) {
-	if r.ctx.Err() != nil {
-		return
-	}
-	flags := []string{"--dir", r.cluster.Path(""), "--timeout", r.Bound.String()}
-	if out, err := exec.CommandContext(r.ctx, r.Binary, slices.Concat(args, flags)...).CombinedOutput(); err != nil {
-		r.fail(fmt.Errorf("ledgerlock %s: %w\n%s", strings.Join(args, " "), err, out))
-	}
+	_, err := r.command(r.ctx, append(args, "--timeout", r.Bound.String())...)
+	r.must(err)
 }
 
 func (r *run) addNode() {

@@ -78,6 +78,16 @@ var Scenarios = []Scenario{
 		script: resizeUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
 	{
+		Name: "identity", About: "clients are enrolled and revoked, certificates renewed and the root key changed, amid faults",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 40 * time.Second},
+		script: identity, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
+		Name: "disaster", About: "a backup is taken, a repair seeded, an anchor replaced and a shard's loss accepted, amid faults",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 30 * time.Second, Nodes: 5},
+		script: disaster, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
 		Name: "partition-storm", About: "a fifth of the clients are cut off in doubt, and reconcile at once",
 		Size:   Size{Clients: fleetSize, Rate: peakRate, Duration: 2 * time.Minute},
 		script: partitionStorm, victims: 0.2, timeout: usualTimeout,
@@ -86,6 +96,11 @@ var Scenarios = []Scenario{
 		Name: "collection", About: "old requests are replayed while a retention drops history, and then four fifths of the clients reconcile at once",
 		Size:   Size{Clients: 15000, Rate: peakRate, Duration: time.Hour},
 		script: collection, victims: 0.8, timeout: usualTimeout, replays: true,
+	},
+	{
+		Name: "collection-under-fire", About: "the faults and calls of mixed, while a retention drops history",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: time.Minute},
+		script: collectionUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
 	{
 		Name: "rotation-storm", About: "scheduled and emergency rotations at full load",

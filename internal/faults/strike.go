@@ -27,6 +27,7 @@ type machineFault struct {
 	losesData bool
 	lingers   bool // it may go unnoticed
 	nodesOnly bool
+	ofLinks   bool // it needs proxies
 	do        func(strike) error
 }
 
@@ -34,13 +35,13 @@ var machineFaults = []machineFault{
 	{name: "killed", do: func(s strike) error { return s.during(s.cluster.Kill, s.cluster.start) }},
 	{name: "stopped", do: func(s strike) error { return s.during(s.cluster.Stop, s.cluster.start) }},
 	{name: "paused", do: func(s strike) error { return s.during(s.cluster.Pause, s.cluster.Resume) }},
-	{name: "cut off", do: func(s strike) error { return s.suffer(weather{Cut: true}, true, true) }},
-	{name: "cut off one way", do: func(s strike) error {
+	{name: "cut off", ofLinks: true, do: func(s strike) error { return s.suffer(weather{Cut: true}, true, true) }},
+	{name: "cut off one way", ofLinks: true, do: func(s strike) error {
 		out := s.random.IntN(2) == 0
 		return s.suffer(weather{Cut: true}, out, !out)
 	}},
-	{name: "on lossy links", do: func(s strike) error { return s.suffer(weather{Loss: 0.1}, true, true) }},
-	{name: "on slow links", do: func(s strike) error {
+	{name: "on lossy links", ofLinks: true, do: func(s strike) error { return s.suffer(weather{Loss: 0.1}, true, true) }},
+	{name: "on slow links", ofLinks: true, do: func(s strike) error {
 		return s.suffer(weather{Delay: between(s.random, 5*time.Millisecond, 300*time.Millisecond)}, true, true)
 	}},
 	{name: "disk full", do: strike.fillDisk},
