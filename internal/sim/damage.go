@@ -51,26 +51,20 @@ func (s *sim) copySlowly(m *member, from *data) {
 }
 
 // mayForget keeps damage within what the design covers: any client, the nodes that this seed has drawn,
-// and no more anchors at once than the budget. An anchor counts until every node has written to it again.
+// and no more anchors at once than the budget. An anchor counts until every node of its set has written to it again.
 func (s *sim) mayForget(m *member) bool {
 	switch m.Role {
 	case pki.Node:
 		return slices.Contains(s.victims, m)
 	case pki.Anchor:
-		others := 0
-		for i, owed := range s.owed {
-			if i != m.index && len(owed) > 0 {
-				others++
-			}
-		}
-		return others < s.budget
+		return s.withinBudget(m)
 	}
 	return true
 }
 
 // replace restarts a program on what change makes of a copy of its disk.
 func (s *sim) replace(p *program, change func(current *data) *data) bool {
-	if !s.mayForget(p.member) || p.replaced() {
+	if !s.mayForget(p.member) {
 		return false
 	}
 	if s.Chance(0.5) {
@@ -81,7 +75,7 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 	next := change(p.data.copy())
 	p.saved, p.data, p.damaged = append(p.saved, p.data), next, true
 	if p.Role == pki.Anchor {
-		s.owed[p.index] = slices.Clone(s.nodes)
+		s.forgets(p)
 	}
 	s.startAfter(p, s.downtime())
 	return true

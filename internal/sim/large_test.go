@@ -11,7 +11,7 @@ var largeNodes = flag.Int("nodes", 12, "how many nodes, and shards, TestALargeCl
 func TestALargeCluster(t *testing.T) {
 	s := newSim(t, *first, nil)
 	s.nodeCount, s.shards, s.replicas, s.objects = *largeNodes, *largeNodes, 3, *largeNodes
-	s.applianceCount = *largeNodes / 2
+	s.applianceCount, s.setCount = *largeNodes/2, 1+*largeNodes/8
 	s.begin()
 	s.startFaults()
 	s.RunFor(s.storm)

@@ -18,7 +18,8 @@ import (
 // member is an identity in the cluster: a node, an anchor or an appliance. Its name is its address.
 type member struct {
 	pki.Identity
-	index               int // among those of its role
+	index               int        // among those of its role, or an anchor's in its set
+	set                 *anchorSet // of a node or an anchor
 	credentials, signer *pki.Credentials
 	main                func(*program) error
 	programs            []*program      // the original, and any clones
@@ -27,8 +28,8 @@ type member struct {
 	rotted              bool            // its disk may hold damage that nothing has read yet
 	damaged             bool            // it has run on something other than its own intact disk
 	folder              *pb.ClusterMap  // of a node that was added later
-	newest              *program        // of an anchor that has been replaced
 	newestIncarnation   uint64          // of a node, among those that have anchored anything
+	forgetting
 }
 
 // program is a member installed on a machine, under a supervisor that starts it again whenever it ends.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 )
 
-// reshaping is an admin who adds and removes nodes, splits shards and replaces anchors, in the middle of the storm.
+// reshaping is an admin who adds and removes nodes, splits shards, and adds and replaces anchors, in the middle of the storm.
 type reshaping struct {
 	current  *pb.ClusterMap   // the newest that anyone has been sent
 	reshaper *machine.Process // nil if the seed has none
@@ -45,7 +44,7 @@ func (s *sim) startReshaper() {
 		return
 	}
 	s.moments = append(s.moments, swarm(s, 0.6, []moment{membersSent, membersSent, rosterSent, mapSent, splitAsked, bequestOffered})...)
-	acts := swarm(s, 0.6, []func(reshaper){reshaper.addNode, reshaper.removeNode, reshaper.removeNode, reshaper.split, reshaper.split, reshaper.replaceAnchor})
+	acts := swarm(s, 0.6, []func(reshaper){reshaper.addNode, reshaper.removeNode, reshaper.removeNode, reshaper.split, reshaper.split, reshaper.replaceAnchor, reshaper.replaceAnchor, reshaper.addAnchors})
 	s.reshaper = s.administer(func(a reshaper) {
 		for left := pick(s, 1, 2, 4, 6); left > 0; left-- {
 			if host.Sleep(context.Background(), a.process, s.elections(0.1, pick(s, 2.0, 12))); !s.calm {
@@ -100,7 +99,9 @@ func (s *sim) sawMap(m *pb.ClusterMap) (news bool) {
 	return news
 }
 
-func (a reshaper) addNode() {
+func (a reshaper) addNode() { a.addNodeTo(pick(a.sim, a.sets...)) }
+
+func (a reshaper) addNodeTo(set *anchorSet) {
 	s := a.sim
 	if len(s.nodes) >= s.nodeCount+3 {
 		return
@@ -112,9 +113,10 @@ func (a reshaper) addNode() {
 		s.victims = append(s.victims, m)
 	}
 	s.nodes, s.incarnations = append(s.nodes, m), append(s.incarnations, nil)
+	info := set.enrol(m)
 	for registered := false; !registered; host.Sleep(context.Background(), a.process, s.election/2) {
 		registrar := s.NewMachine("registrar").Start(id, func(p *machine.Process) {
-			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.Anchors, Budget: s.budget, Timeout: s.election})
+			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.AnchorsOf(info), Budget: s.budget, Timeout: s.election})
 			s.log.Info("registering", "node", id.Name, "error", err)
 			registered = err == nil
 		})
@@ -122,7 +124,7 @@ func (a reshaper) addNode() {
 			host.Sleep(context.Background(), a.process, s.election/10)
 		}
 	}
-	if !a.change(&pb.MapChange{AddNode: &pb.NodeInfo{Name: id.Name, Address: id.Name, Anchors: s.cluster.Nodes[0].Anchors}}) {
+	if !a.change(&pb.MapChange{AddNode: info}) {
 		s.failf("%s was not added", id.Name)
 	}
 	m.folder, m.saved = s.current, []*data{s.newData(id)}
@@ -168,16 +170,34 @@ func (a reshaper) split() {
 	}
 }
 
-// replaceAnchor starts an empty one at another address. The old process lives on, and still answers whoever dials it.
+// addAnchors makes another set, and mostly gives it a node at once.
+func (a reshaper) addAnchors() {
+	s := a.sim
+	if len(s.sets) > s.setCount {
+		return
+	}
+	listed := s.newAnchorSet()
+	set := s.sets[len(s.sets)-1]
+	for _, m := range set.anchors {
+		m.saved = []*data{s.newData(m.Identity)}
+		s.startAfter(m.programs[0], s.elections(0.01, 2))
+	}
+	if !a.change(&pb.MapChange{Anchors: listed}) {
+		s.failf("the anchors %v were not added", listed)
+	}
+	if s.note("reshape: anchor set added"); s.Chance(0.8) {
+		a.addNodeTo(set)
+	}
+}
+
+// replaceAnchor starts an empty one at another address. The old process lives on, answers whoever dials it, and may forget.
 func (a reshaper) replaceAnchor() {
 	s := a.sim
 	m := pick(s, s.anchors...)
 	if !s.mayForget(m) || len(m.programs) > 2 {
 		return
 	}
-	if len(s.owed[m.index]) > 0 { // it has forgotten something, and no node will ever tell it again
-		defer s.retire(cmp.Or(m.newest, m.programs[0]))
-	}
+	m.lapsed = m.lapsed || len(m.owed) > 0 // it has forgotten something, and no node will ever tell it again
 	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
 	p.address = p.machine.Name
 	if s.Chance(0.2) { // back to a process that has been running all along
@@ -186,7 +206,8 @@ func (a reshaper) replaceAnchor() {
 			p = old
 		}
 	}
-	m.newest, s.owed[m.index] = p, slices.Clone(s.nodes)
+	m.newest = p
+	s.forgets(p)
 	s.start(p)
 	if !a.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
 		s.failf("%s was not replaced", m.Name)
@@ -206,17 +227,4 @@ func (s *sim) reshapeBound() time.Duration {
 		return 0
 	}
 	return progressBound
-}
-
-// replaced reports whether the program is an anchor whose place another has taken. Nobody writes to it again, so if
-// its disk forgot, it would count against the budget for ever, in the eyes of a node whose map is old.
-func (p *program) replaced() bool { return p.newest != nil && p.newest != p }
-
-// retire stops a replaced anchor for good, once every node has written to its successor.
-func (s *sim) retire(p *program) {
-	if len(s.owed[p.index]) > 0 {
-		s.After(s.election/20, func() { s.retire(p) })
-	} else if p.replaced() {
-		s.remove(p)
-	}
 }

@@ -16,9 +16,9 @@ import (
 
 // shape is what a seed decides before anything runs.
 type shape struct {
-	nodeCount, anchorCount, applianceCount int
-	shards, replicas, budget, objects      int
-	sizes                                  replica.Sizes
+	nodeCount, setCount, applianceCount int
+	shards, replicas, budget, objects   int
+	sizes                               replica.Sizes
 	// Most times are drawn in proportion to the election time-out.
 	election, rotateEvery      time.Duration
 	storm                      time.Duration // how long faults go on
@@ -31,13 +31,10 @@ type shape struct {
 }
 
 func (s *sim) drawShape() {
-	s.nodeCount, s.anchorCount, s.applianceCount = pick(s, 3, 3, 3, 3, 4, 5), pick(s, 3, 3, 5), 2+s.Rand.IntN(3)
-	s.shards, s.replicas, s.budget, s.objects = pick(s, 1, 1, 1, 2, 2, 3), 3, 1, pick(s, 1, 2, 3, 6)
+	s.nodeCount, s.setCount, s.applianceCount = pick(s, 3, 3, 3, 3, 4, 5), pick(s, 1, 1, 1, 1, 2, 2, 3), 2+s.Rand.IntN(3)
+	s.shards, s.replicas, s.budget, s.objects = pick(s, 1, 1, 1, 2, 2, 3), 3, pick(s, 1, 1, 1, 1, 1, 2), pick(s, 1, 2, 3, 6)
 	if s.nodeCount == 5 {
 		s.replicas = pick(s, 3, 5)
-	}
-	if s.anchorCount == 5 {
-		s.budget = pick(s, 1, 2)
 	}
 	s.sizes = replica.Sizes{Segment: pick(s, 4, 16, 64) << 10, Checkpoint: pick(s, 4, 12, 32, 1024) << 10, Keep: pick(s, 0, 2, 16) << 10}
 	s.election = time.Duration(pick(s, 100, 200, 300)) * time.Millisecond
@@ -76,17 +73,14 @@ func (s *sim) build() {
 		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
 	}}
 	s.retain(s.cluster.Settings)
-	var anchorNames []string
-	for i := range s.anchorCount {
-		m := s.newMember(pki.Identity{Role: pki.Anchor, Name: fmt.Sprint("anchor-", i+1)}, i, s.runAnchor)
-		s.anchors, anchorNames = append(s.anchors, m), append(anchorNames, m.Name)
-		s.cluster.Anchors = append(s.cluster.Anchors, &pb.AnchorInfo{Name: m.Name, Address: m.Name})
+	for range s.setCount {
+		s.cluster.Anchors = append(s.cluster.Anchors, s.newAnchorSet()...)
 	}
 	for i := range s.nodeCount {
 		m := s.newMember(pki.Identity{Role: pki.Node, Name: fmt.Sprint("node-", i+1)}, i, s.runNode)
 		m.credentials, m.signer = s.issue(m.Identity), s.issue(pki.Identity{Role: pki.Signer, Name: m.Name})
 		s.nodes = append(s.nodes, m)
-		s.cluster.Nodes = append(s.cluster.Nodes, &pb.NodeInfo{Id: uint32(i + 1), Name: m.Name, Address: m.Name, Anchors: anchorNames})
+		s.cluster.Nodes = append(s.cluster.Nodes, s.sets[i%s.setCount].enrol(m))
 	}
 	s.cluster.Shards = control.Place(s.cluster.Nodes, s.shards, s.replicas)
 	s.current = s.cluster

@@ -1,6 +1,6 @@
 // Package sim runs the real client, node and anchor on simulated machines, under faults that a seed draws.
 //
-// A run draws a cluster (shape.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
+// A run draws a cluster (shape.go, anchors.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
 // while faults strike (faults.go, damage.go, replay.go), many of them in the protocol's narrow windows (aim.go).
 // Then the faults stop, the cluster must recover, and the history must pass the checker (operator.go).
 // All along, watchers check the protocol's rules from outside, by its frames and disks (tap.go, watch_*.go).
@@ -40,6 +40,7 @@ type sim struct {
 	roots   seal.RootKeys
 
 	nodes, anchors, appliances []*member
+	sets                       []*anchorSet
 	running                    map[*machine.Process]*program
 
 	history check.History

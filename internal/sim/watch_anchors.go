@@ -12,6 +12,7 @@ import (
 )
 
 // anchorWatcher works out which records are anchored, and checks that:
+//   - a node uses only its own set;
 //   - a promise leaves for an anchor only after the node's own fsync;
 //   - an anchor acknowledges a new record only after an fsync of its own, and never goes back on it;
 //   - a node writes to an anchor only after a sufficient round of claims that began after that anchor did;
@@ -19,7 +20,6 @@ import (
 type anchorWatcher struct {
 	incarnations [][]*incarnation // of each node
 	newest       map[[2]*member]*pb.Stamp
-	owed         [][]*member // for each restored anchor, the nodes that have not written to it since
 }
 
 // incarnation is one node's, from the time that it sends its first record.
@@ -55,12 +55,16 @@ type recordWrite struct {
 }
 
 func (s *sim) startAnchorWatcher() {
-	s.incarnations, s.owed = make([][]*incarnation, s.nodeCount), make([][]*member, s.anchorCount)
+	s.incarnations = make([][]*incarnation, s.nodeCount)
 	s.newest = map[[2]*member]*pb.Stamp{}
 }
 
 func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 	node, record := at.actor, request.Record
+	if node.set != at.other.set {
+		s.failf("%s speaks to %s, which is of another set", node, at.other)
+		return
+	}
 	if record == nil {
 		l.claims = append(l.claims, claim{sentAt: s.Now(), anchor: at.other.index, atLeast: at.other.data.acknowledged[node.member]})
 		if node.incarnation == nil || node.incarnation.anchored == nil || s.Chance(0.2) {
@@ -69,11 +73,11 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		return
 	}
 	if node.incarnation == nil || node.incarnation.number != request.Incarnation {
-		node.incarnation = &incarnation{request.Incarnation, node.data, record, make([]*pb.Record, s.anchorCount), nil}
+		node.incarnation = &incarnation{request.Incarnation, node.data, record, make([]*pb.Record, len(node.set.anchors)), nil}
 		s.incarnations[node.index] = append(s.incarnations[node.index], node.incarnation)
 	}
 	if anchor := at.pipe.To; anchor.Alive() && !slices.Contains(node.admitted, anchor) {
-		if node.admitted = append(node.admitted, anchor); !s.sufficient(node.claims, at.other.since) {
+		if node.admitted = append(node.admitted, anchor); !s.sufficient(node, at.other.since) {
 			s.failf("%s wrote to %s with no sufficient round of claims since that started", node, at.other)
 		}
 	}
@@ -110,9 +114,9 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 
 // sufficient reports whether the claims sent since some time must include one that was granted by an anchor
 // that has every anchored record.
-func (s *sim) sufficient(claims []claim, since time.Duration) bool {
+func (s *sim) sufficient(node *program, since time.Duration) bool {
 	trusted := map[int]bool{}
-	for _, c := range claims {
+	for _, c := range node.claims {
 		if c.sentAt >= since {
 			trusted[c.anchor] = trusted[c.anchor] || !c.suspect
 		}
@@ -123,7 +127,7 @@ func (s *sim) sufficient(claims []claim, since time.Duration) bool {
 			suspects++
 		}
 	}
-	return len(trusted)-min(suspects, s.budget) > s.anchorCount/2
+	return len(trusted)-min(suspects, s.budget) > len(node.set.anchors)/2
 }
 
 // hasOnDisk looks in the durable bytes of a node's log for a stamp, or a later one of its incarnation.
@@ -180,14 +184,14 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
 		anchor.data.acknowledged[node.member] = w.record.Version
 	}
-	if anchor.newest == nil || anchor.newest == anchor {
-		s.owed[anchor.index] = slices.DeleteFunc(s.owed[anchor.index], func(m *member) bool { return m == node.member || m == s.dead })
+	if !anchor.replaced() {
+		anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead })
 	}
 	if w.record.Version.Compare(w.stored[anchor.index].GetVersion()) > 0 {
 		w.stored[anchor.index] = w.record
 	}
 	byVersion := func(a, b *pb.Record) int { return a.GetVersion().Compare(b.GetVersion()) }
-	majority := slices.SortedFunc(slices.Values(w.stored), byVersion)[s.anchorCount/2]
+	majority := slices.SortedFunc(slices.Values(w.stored), byVersion)[len(w.stored)/2]
 	if byVersion(majority, w.anchored) <= 0 {
 		s.reach(recordStored, at)
 		return
