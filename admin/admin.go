@@ -33,28 +33,10 @@ func On(rt host.Runtime, cluster pki.ClusterID, pool *link.Pool) *Client {
 	return &Client{rt, cluster, pool}
 }
 
-func (c *Client) call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
-	reply, err := c.pool.Call(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return reply, link.StatusError(reply)
-}
-
-func (c *Client) clusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	reply, err := c.call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
-	return reply.GetClusterStatus(), err
-}
-
-func (c *Client) changeMap(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
-	reply, err := c.call(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
-	return reply.GetControl().GetMap(), err
-}
-
 // awaitCluster asks for the cluster's status until lacks has nothing to report.
 func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus) error) (lack error) {
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		s, err := c.clusterStatus(ctx)
+		s, err := c.pool.ClusterStatus(ctx)
 		if err != nil && lack != nil {
 			return fmt.Errorf("%w: %w", lack, err)
 		} else if err != nil {

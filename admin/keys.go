@@ -37,7 +37,7 @@ func (c *Client) RotateKeys(ctx context.Context, emergency bool) (KeyGeneration,
 	// A scheduled rotation may get in first. That is as good as a plain one, but leaves the announced key in use.
 	for active < goal {
 		rotate := &pb.RotateKeys{From: uint64(active), Emergency: emergency}
-		reply, err := c.call(ctx, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: rotate}})
+		reply, err := c.pool.Ask(ctx, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: rotate}})
 		if err != nil {
 			return 0, err
 		}

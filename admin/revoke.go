@@ -16,7 +16,7 @@ type Revocations map[string]uint64
 
 // Revocations lists the revoked names, with those that have been enrolled again since.
 func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
-	m, err := c.changeMap(ctx, new(pb.MapChange))
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 // no shard takes a new request from them, through any node. It decides nothing about the requests that they
 // have made already. After an error it may be in force in part, and can be repeated.
 func (c *Client) Revoke(ctx context.Context, names ...string) error {
-	m, err := c.changeMap(ctx, new(pb.MapChange))
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	for len(names) > 0 && err == nil {
 		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
 		now, _ := c.pool.Now()
@@ -42,9 +42,9 @@ func (c *Client) Revoke(ctx context.Context, names ...string) error {
 			change.Values, size = append(change.Values, v), size+v.SizeVT()+4
 		}
 		var after *pb.ClusterMap
-		if after, err = c.changeMap(ctx, change); err == nil {
+		if after, err = c.pool.ChangeMap(ctx, change); err == nil {
 			names = names[len(change.Values):]
-		} else if after, _ = c.changeMap(ctx, new(pb.MapChange)); after.GetVersion() > m.Version {
+		} else if after, _ = c.pool.ChangeMap(ctx, new(pb.MapChange)); after.GetVersion() > m.Version {
 			err = nil // another change got in first, or the first copy of this one
 		}
 		m = after

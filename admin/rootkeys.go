@@ -86,7 +86,7 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 		}
 		switch {
 		case !begun:
-			_, err := c.call(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
+			_, err := c.pool.Ask(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
 			return cmp.Or(err, errors.New("the control group has not confirmed the change"))
 		case !status.Settled:
 			return errors.New("some shard is still wrapping its keys")

@@ -79,6 +79,8 @@ type ReplicaStatus struct {
 	Applied uint64 `json:"applied"`
 	Last    uint64 `json:"last"`
 	Commits uint64 `json:"commits"` // that it has answered as leader, since its node started
+	// CopiedBytes is set while it copies from a peer or a backup, and says how far it is.
+	CopiedBytes *uint64 `json:"copied_bytes,omitempty"`
 }
 
 // Healthy reports whether every shard serves and every replica has joined.
@@ -121,7 +123,7 @@ func (s ShardStatus) Name() string {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	m, err := c.clusterStatus(ctx)
+	m, err := c.pool.ClusterStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +198,7 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 			if r.Shard == info.Id {
 				replica = ReplicaStatus{
 					Node: replica.Node, Joined: r.Joined, Problem: link.Printable(r.Problem),
-					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(),
+					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(), CopiedBytes: r.CopiedBytes,
 				}
 				if r.Leader && r.Figures.GetOverdue() && s.Problem == "" {
 					s.Problem = "it refuses commits: its key is long overdue, and it has not heard from the control group"

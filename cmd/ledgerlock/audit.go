@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -40,7 +41,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 			if *export != "" {
 				c.timer.Stop()
 				return c.audit(plan, func(plan ledgerlock.Audit) (counts ledgerlock.AuditCounts, err error) {
-					err = replaceFile(*export, func(file *os.File) (err error) {
+					err = replaceFile(*export, func(file io.Writer) (err error) {
 						counts, err = c.Export(c.ctx, plan, file, *withContents)
 						return err
 					})
@@ -98,24 +99,12 @@ func versionsChecked(versions, opened, dropped int) string {
 }
 
 // replaceFile leaves what is at path alone unless write succeeds.
-func replaceFile(path string, write func(*os.File) error) error {
+func replaceFile(path string, write func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a plain file", quote(path))
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
-	}
-	if err = cmp.Or(write(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name()) // the first error is the one that matters
-		return err
-	}
-	dir, err := host.OpenDir(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return dir.SyncDir()
+	name := filepath.Base(path)
+	return host.Replace(host.DirAt(filepath.Dir(path)), name, fmt.Sprintf("%s.%x.tmp", name, host.Random()), func(f host.File) error {
+		return write(io.NewOffsetWriter(f, 0))
+	})
 }

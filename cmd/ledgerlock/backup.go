@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
@@ -52,29 +51,47 @@ type partReport struct {
 	Index   uint64 `json:"index"`
 	Current bool   `json:"current"` // it holds every verdict that was given before the backup began
 	Bytes   int64  `json:"bytes"`
-	// These leave out the entries after the source's last checkpoint.
-	Objects   int    `json:"objects"`
-	Receipts  int    `json:"receipts"`
-	Closures  int    `json:"closures"`
-	Uncounted uint64 `json:"uncounted_entries"`
+	// These leave out the entries after the source's last checkpoint,
+	Objects  int `json:"objects"`
+	Receipts int `json:"receipts"`
+	Closures int `json:"closures"`
+	// whose commits are yet to be decided, and may make more objects.
+	LoggedCommits int `json:"logged_commits"`
+	LoggedObjects int `json:"logged_objects"`
 }
 
-func verifyBackup(dir host.Dir, b *pb.Backup) (report backupReport, text string, err error) {
-	report = backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
+// verifyBackup checks a backup, and prints what it holds.
+func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
+	b, err := rescue.Load(dir)
+	if err != nil {
+		return err
+	}
+	report := backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
 	var t table
-	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "ENTRIES NOT COUNTED", "BYTES", "")
+	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
 	for _, part := range b.Parts {
-		census, failure := rescue.Verify(dir, part)
-		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, census.Objects, census.Receipts, census.Closures,
-			part.Log.GetLastIndex() - part.Log.GetStoreIndex()}
+		c, failure := rescue.Verify(dir, part)
+		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects}
 		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
-		t.row(p.Shard, p.Index, p.Objects, p.Receipts, p.Closures, p.Uncounted, p.Bytes, map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
+		t.row(p.Shard, p.Index, upTo(p.Objects, p.LoggedObjects), upTo(p.Receipts, p.LoggedCommits), p.Closures, p.Bytes,
+			map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
 	}
-	text = fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken))
-	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.Uncounted > 0 }) {
-		text += "\nIt holds more than the counts say: the entries that no checkpoint had reached may each have many verdicts."
+	if err != nil {
+		return err
 	}
-	return report, text, err
+	text := fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken))
+	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.LoggedCommits > 0 }) {
+		text += "\n\"Up to\" counts the commits that are still in a log. Any that was a retry, or was closed, makes no receipt."
+	}
+	return f.print(cmd, report, text)
+}
+
+// upTo is a count, to which the log may add.
+func upTo(stored, logged int) string {
+	if logged == 0 {
+		return fmt.Sprint(stored)
+	}
+	return fmt.Sprint("up to ", stored+logged)
 }
 
 func backupCreateCommand() *cobra.Command {
@@ -94,15 +111,10 @@ that was given before the command began. Contents stay sealed: keep the root key
 			if err != nil {
 				return err
 			}
-			b, err := admin.Backup(c.ctx, dir, *scope)
-			if err != nil {
+			if _, err := admin.Backup(c.ctx, dir, *scope); err != nil {
 				return err
 			}
-			report, text, err := verifyBackup(dir, b)
-			if err != nil {
-				return err
-			}
-			return f.print(cmd, report, text)
+			return f.verifyBackup(cmd, dir)
 		})
 	}
 	return cmd
@@ -112,16 +124,7 @@ func backupVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify DIR", Short: "Check a backup's files, chains and contents, offline", Args: arguments("DIR")}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir := deploy.ReadOnly(args[0])
-		b, err := rescue.Load(dir)
-		if err != nil {
-			return err
-		}
-		report, text, err := verifyBackup(dir, b)
-		if err != nil {
-			return err
-		}
-		return f.print(cmd, report, text)
+		return f.verifyBackup(cmd, deploy.ReadOnly(args[0]))
 	}
 	return cmd
 }

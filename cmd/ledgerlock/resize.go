@@ -110,7 +110,7 @@ func describeChanges(m *pb.ClusterMap, status *admin.Status) (lines []string) {
 		line := groupName(s) + ": " + describeChange(m, s)
 		if i := slices.IndexFunc(shardsOf(status), func(shard admin.ShardStatus) bool { return shard.ID == s.Id }); i >= 0 {
 			for _, replica := range status.Shards[i].Replicas {
-				if strings.Contains(replica.Problem, "MiB") {
+				if replica.CopiedBytes != nil {
 					line += fmt.Sprintf("; on %s it is %s", replica.Node, replica.Problem)
 				}
 			}

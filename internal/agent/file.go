@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -70,44 +69,22 @@ func unchanged(path string, seen fs.FileInfo) bool {
 // replace gives the file new contents, atomically and durably, with the mode and owner that it last had.
 // The temporary file always has the same name, so crashes leave at most one behind, until the next change.
 func (t *target) replace(contents []byte, reached func(step string)) error {
-	temporary := filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path))))
-	if err := os.Remove(temporary); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	reached("created")
-	written, err := t.fill(f, contents)
-	if err = errors.Join(err, f.Close()); err == nil {
-		reached("written")
-		err = os.Rename(temporary, t.path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary))
-	}
-	reached("renamed")
-	t.seen = written
-	dir, err := host.OpenDir(filepath.Dir(t.path))
-	if err != nil {
-		return err
-	}
-	return dir.SyncDir()
-}
-
-func (t *target) fill(f *os.File, contents []byte) (fs.FileInfo, error) {
-	if _, err := f.Write(contents); err != nil {
-		return nil, err
-	}
-	if t.seen != nil {
-		owner := t.seen.Sys().(*syscall.Stat_t)
-		if err := errors.Join(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(t.seen.Mode())); err != nil {
-			return nil, fmt.Errorf("cannot keep its owner and mode: %w", err)
+	dir, temporary := filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path)))
+	var written fs.FileInfo
+	err := host.Replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
+		reached("created")
+		if _, err = f.WriteAt(contents, 0); err == nil && t.seen != nil {
+			err = host.Imitate(f, t.seen)
 		}
+		if err == nil {
+			written, err = os.Stat(filepath.Join(dir, temporary))
+			reached("written")
+		}
+		return err
+	})
+	if err == nil || unchanged(t.path, written) { // only the directory's sync may have failed
+		reached("renamed")
+		t.seen = written
 	}
-	if err := f.Sync(); err != nil {
-		return nil, err
-	}
-	return f.Stat()
+	return err
 }

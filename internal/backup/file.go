@@ -39,63 +39,36 @@ func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
 // ErrDamaged means that a file is not as it was written.
 var ErrDamaged = errors.New("it is damaged or cut short")
 
-// Writer writes a file, which has its name only once it is whole and durable.
-type Writer struct {
-	dir    host.Dir
-	name   string
-	file   host.File // nil once it is closed
-	size   int64
-	digest hash.Hash
+// save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
+func save(dir host.Dir, name string, frames func(write func(wire.Outgoing) error) error) (sum []byte, size int64, err error) {
+	digest := sha256.New()
+	err = host.Replace(dir, name, name+".tmp", func(f host.File) error {
+		add := func(b []byte) error {
+			digest.Write(b)
+			n, err := f.WriteAt(b, size)
+			size += int64(n)
+			return err
+		}
+		if err := add(fmt.Appendf(nil, heading, Format)); err != nil {
+			return err
+		}
+		return frames(func(m wire.Outgoing) error {
+			frame := make([]byte, 8+m.SizeVT())
+			if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
+				return err
+			}
+			binary.BigEndian.PutUint32(frame, uint32(len(frame)-8))
+			binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
+			return add(frame)
+		})
+	})
+	return digest.Sum(nil), size, err
 }
 
-// Create starts a file.
-func Create(dir host.Dir, name string) (*Writer, error) {
-	file, err := dir.Create(name + ".tmp")
-	if err != nil {
-		return nil, err
-	}
-	w := &Writer{dir: dir, name: name, file: file, digest: sha256.New()}
-	if err := w.append(fmt.Appendf(nil, heading, Format)); err != nil {
-		w.Abandon()
-		return nil, err
-	}
-	return w, nil
-}
-
-func (w *Writer) append(b []byte) error {
-	w.digest.Write(b)
-	n, err := w.file.WriteAt(b, w.size)
-	w.size += int64(n)
+// SaveManifest finishes a backup.
+func SaveManifest(dir host.Dir, b *pb.Backup) error {
+	_, _, err := save(dir, Manifest, func(write func(wire.Outgoing) error) error { return write(b) })
 	return err
-}
-
-// Write adds a frame.
-func (w *Writer) Write(m wire.Outgoing) error {
-	frame := make([]byte, 8+m.SizeVT())
-	if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
-		return err
-	}
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-8))
-	binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
-	return w.append(frame)
-}
-
-// Finish returns the file's SHA-256 and size.
-func (w *Writer) Finish() (digest []byte, size int64, err error) {
-	if err := w.file.Sync(); err != nil {
-		return nil, 0, err
-	}
-	if err = errors.Join(w.file.Close(), w.dir.Rename(w.name+".tmp", w.name)); err == nil {
-		w.file, err = nil, w.dir.SyncDir()
-	}
-	return w.digest.Sum(nil), w.size, err
-}
-
-// Abandon removes the file, unless it was finished.
-func (w *Writer) Abandon() {
-	if w.file != nil {
-		_ = errors.Join(w.file.Close(), w.dir.Remove(w.name+".tmp")) // what is left is never read
-	}
 }
 
 // Reader reads a file.
@@ -177,22 +150,20 @@ func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
 
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
 func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
-	w, err := Create(dir, name)
-	if err != nil {
-		return nil, err
-	}
-	defer w.Abandon()
-	err = w.Write(part)
-	for frame := new(pb.Transfer); err == nil && !frame.End; {
-		frame.Reset()
-		if err = next(frame); err == nil {
-			err = w.Write(frame)
+	sum, size, err := save(dir, name, func(write func(wire.Outgoing) error) error {
+		err := write(part)
+		for frame := new(pb.Transfer); err == nil && !frame.End; {
+			frame.Reset()
+			if err = next(frame); err == nil {
+				err = write(frame)
+			}
 		}
-	}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	part = part.CloneVT()
-	part.Sha256, part.Bytes, err = w.Finish()
-	return part, err
+	part.Sha256, part.Bytes = sum, size
+	return part, nil
 }

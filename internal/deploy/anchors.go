@@ -64,7 +64,7 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of the one with that name, and tells the nodes its address,
 // which is the old one unless another is given. Usable are the anchors that store every node's writes now.
 func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usable []string) error {
-	status, err := r.status(ctx) // if too few anchors work, the control group can't answer
+	status, err := r.pool.ClusterStatus(ctx) // if too few anchors work, the control group can't answer
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usa
 // ReplaceAnchorInPlace is ReplaceAnchor for a cluster that waits for the anchor, and so can't hear of a new address.
 // The caller vouches that no other anchor of the set has lost data: the nodes can't tell that from a restart.
 func (r *Resizer) ReplaceAnchorInPlace(ctx context.Context, dir string, a *Machine) error {
-	status, err := r.status(ctx)
+	status, err := r.pool.ClusterStatus(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,9 @@ package deploy
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,33 +29,13 @@ func (f *newFile) write() error {
 	if err != nil {
 		return err
 	}
-	if f.like != nil {
-		dir = imitating{dir, f.like}
-	}
-	return host.WriteFile(dir, filepath.Base(f.path), f.data)
-}
-
-// imitating gives a new file an owner and a mode. It uses the open file, since the name could be made to lead elsewhere.
-type imitating struct {
-	host.Dir
-	like fs.FileInfo
-}
-
-type ownable interface {
-	Chown(uid, gid int) error
-	Chmod(fs.FileMode) error
-}
-
-func (d imitating) Create(name string) (host.File, error) {
-	f, err := d.Dir.Create(name)
-	if err != nil {
-		return nil, err
-	}
-	file, owner := f.(ownable), d.like.Sys().(*syscall.Stat_t)
-	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(d.like.Mode())); err != nil {
-		return nil, errors.Join(err, f.Close(), d.Remove(name))
-	}
-	return f, nil
+	name := filepath.Base(f.path)
+	return host.Replace(dir, name, name+".tmp", func(file host.File) error {
+		if _, err := file.WriteAt(f.data, 0); err != nil || f.like == nil {
+			return err
+		}
+		return host.Imitate(file, f.like)
+	})
 }
 
 // writeAll prepares each item's file, which may be none, and writes them only if none has failed.

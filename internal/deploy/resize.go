@@ -45,20 +45,7 @@ func (r *Resizer) Close() { r.pool.Close() }
 
 // Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
 func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
-	reply, err := r.pool.Call(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
-	if err != nil {
-		return nil, err
-	}
-	if reply.Status != pb.Reply_OK {
-		err = errors.New(reply.Detail)
-	}
-	return reply.Control.GetMap(), err
-}
-
-// status is the cluster as one node sees it. It needs no control group.
-func (r *Resizer) status(ctx context.Context) (*pb.ClusterStatus, error) {
-	reply, err := r.pool.Call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
-	return reply.GetClusterStatus(), err
+	return r.pool.ChangeMap(ctx, change)
 }
 
 // AddNode registers a node with its anchors and with the control group, and writes its folder in dir.
@@ -154,7 +141,7 @@ func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, err
 // checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
 func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
 	if r.root == "" { // a status is costly, so it is asked for once
-		status, err := r.status(ctx)
+		status, err := r.pool.ClusterStatus(ctx)
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
-	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -52,8 +51,8 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return nil, cmp.Or(err, fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", path))
+	if err := mustOwn(filepath.Join(path, DataDir, logDir), filepath.Join(path, DataDir), path); err != nil {
+		return nil, err
 	}
 	self := f.credentials.Identity
 	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
@@ -77,6 +76,20 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 	return shards, nil
 }
 
+// mustOwn refuses a user whose files a node could not read. Even root's would not do. A directory may be missing.
+func mustOwn(dirs ...string) error {
+	for _, dir := range dirs {
+		switch info, err := os.Stat(dir); {
+		case errors.Is(err, os.ErrNotExist):
+		case err != nil:
+			return err
+		case !slices.Contains([]int{0, os.Geteuid()}, int(info.Sys().(*syscall.Stat_t).Uid)): // root may own the service's folder
+			return fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", dir)
+		}
+	}
+	return nil
+}
+
 func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
 	log, err := host.OpenDir(filepath.Join(folder, DataDir, logDir))
 	if err != nil {
@@ -88,7 +101,7 @@ func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
 // Restore is a verified backup, with all that it takes to make a cluster of it.
 type Restore struct {
 	Backup   *pb.Backup
-	Censuses []store.Census // one for each of its parts
+	Censuses []rescue.Census // one for each of its parts
 	from     host.Dir
 	newCluster
 }

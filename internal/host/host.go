@@ -95,17 +95,27 @@ func ReadFile(dir Dir, name string) ([]byte, error) {
 
 // WriteFile replaces a file atomically and durably.
 func WriteFile(dir Dir, name string, data []byte) error {
-	f, err := dir.Create(name + ".tmp")
+	return Replace(dir, name, name+".tmp", func(f File) error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+}
+
+// Replace has fill write a temporary file, which takes the name only once it is whole and durable.
+// A crash may leave the temporary file behind, until the next call with its name.
+func Replace(dir Dir, name, temporary string, fill func(File) error) error {
+	f, err := dir.Create(temporary)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	if err = fill(f); err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = dir.Rename(temporary, name)
 	}
-	if err := dir.Rename(name+".tmp", name); err != nil {
+	if err != nil {
+		_ = dir.Remove(temporary) // the first error is the one that matters
 		return err
 	}
 	return dir.SyncDir()

@@ -113,6 +113,8 @@ func (p *Pool) plan(ctx context.Context, request *pb.Request, w *call, s step) s
 		delete(c.pending, request.Tag)
 		if c.trouble != nil {
 			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
+		} else if c.holdUp != "" {
+			w.err = fmt.Errorf("no reply yet, and the node says %q", c.holdUp)
 		}
 		return step{}
 	}

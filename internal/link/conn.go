@@ -42,7 +42,8 @@ type conn struct {
 	// doubt is why another node is being sought. The connection stays in use until one is found,
 	// so a node that was only busy loses no client.
 	doubt   error
-	trouble error // the latest sign of any, for the error of a call that runs out of time
+	trouble error  // the latest sign of any, for the error of a call that runs out of time
+	holdUp  string // why the node holds requests, as its last pong said
 }
 
 // heardStream notes when bytes last arrived, so that a long frame on a slow link is not silence.
@@ -171,7 +172,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
 		p.search.stop()
 	}
 	if reply.Tag != 0 && reply.Tag == c.ping.tag {
-		c.pongs++
+		c.pongs, c.holdUp = c.pongs+1, reply.Detail
 		if c.ping.tag = 0; c.ping.behind <= large {
 			p.timing.measure(now - c.ping.sentAt)
 		}
@@ -186,7 +187,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
 	w.reply, c.pongs = reply, 0
 	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
 	if served {
-		c.servedAt, c.trouble, p.search.moves = now, nil, 0
+		c.servedAt, c.trouble, c.holdUp, p.search.moves = now, nil, "", 0
 	} else if reply.Status == pb.Reply_UNAVAILABLE && reply.RetryAfterMs == 0 && c.servedAt <= w.sentAt {
 		p.unserved(c, reply, now)
 	}

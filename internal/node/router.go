@@ -1,11 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
 const (
@@ -19,8 +21,9 @@ const (
 // callers no round trip and no reconnect. Sending a request twice is always safe.
 type router struct {
 	parked *host.Mailbox[*call]
-	moved  host.Signal  // a leader has changed, or a link has come up
-	routed atomic.Int64 // the weight of the parked and forwarded calls
+	moved  host.Signal            // a leader has changed, or a link has come up
+	routed atomic.Int64           // the weight of the parked and forwarded calls
+	heldUp atomic.Pointer[holdUp] // for this node's own calls
 }
 
 // patience is how long the router looks for a leader.
@@ -42,7 +45,7 @@ func (n *node) dispatch(c *call) {
 		if c.deadline != 0 && n.cutOff() {
 			c.fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		} else {
-			c.answer(new(pb.Reply))
+			c.answer(&pb.Reply{Detail: n.holdingUp(c.from)})
 		}
 	case *pb.Request_NodeStatus:
 		c.answer(&pb.Reply{NodeStatus: n.status()})
@@ -106,12 +109,43 @@ func (n *node) park(c *call) {
 		if g.leaderless(n.patience()) && !n.cutOff() {
 			c.wait("shard %d has no leader", g.Id)
 		} else {
-			c.fail(pb.Reply_UNAVAILABLE, "shard %d has no leader that node %d can reach", g.Id, n.ID)
+			c.fail(pb.Reply_UNAVAILABLE, unreachedLeader, g.Id, n.ID)
 		}
 	default:
+		held := &holdUp{g.Id, n.Runtime.Elapsed()}
+		if from, ok := c.from.(*client); ok {
+			from.heldUp.Store(held)
+		} else {
+			n.heldUp.Store(held)
+		}
 		n.routed.Add(int64(c.weight()))
 		n.parked.Put(c)
 	}
+}
+
+const unreachedLeader = "shard %d has no leader that node %d can reach"
+
+// holdUp is the last time that a call was parked.
+type holdUp struct {
+	shard uint32
+	at    time.Duration
+}
+
+// holdingUp says why a caller's requests wait, if they do, since it may give up before the router does.
+// An admin's calls wait for this node's own.
+func (n *node) holdingUp(from caller) string {
+	var held []*holdUp
+	if c, ok := from.(*client); ok {
+		if held = append(held, c.heldUp.Load()); c.who.Role == pki.Admin {
+			held = append(held, n.heldUp.Load())
+		}
+	}
+	for _, h := range held {
+		if h != nil && n.Runtime.Elapsed()-h.at < n.election {
+			return fmt.Sprintf(unreachedLeader, h.shard, n.ID)
+		}
+	}
+	return ""
 }
 
 // regroup follows a split that has taken effect since the call was routed.

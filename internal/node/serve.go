@@ -60,6 +60,7 @@ type client struct {
 	told    atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
 	edition atomic.Uint64 // of the last list of nodes that it was sent
 	serving atomic.Bool   // its Hello has asked for that
+	heldUp  atomic.Pointer[holdUp]
 
 	watches map[uint64]*watcher // by tag; guarded by the node's watches
 	checked uint64              // what its requests are vouched for with

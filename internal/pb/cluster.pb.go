@@ -1644,6 +1644,7 @@ type ReplicaStatus struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Last          uint64                 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	CopiedBytes   *uint64                `protobuf:"varint,8,opt,name=copied_bytes,json=copiedBytes,proto3,oneof" json:"copied_bytes,omitempty"` // so far, while it copies from a peer or a backup
 	Store         *StoreStatus           `protobuf:"bytes,60,opt,name=store,proto3" json:"store,omitempty"`
 	Figures       *ReplicaFigures        `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1725,6 +1726,13 @@ func (x *ReplicaStatus) GetApplied() uint64 {
 func (x *ReplicaStatus) GetLast() uint64 {
 	if x != nil {
 		return x.Last
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetCopiedBytes() uint64 {
+	if x != nil && x.CopiedBytes != nil {
+		return *x.CopiedBytes
 	}
 	return 0
 }
@@ -2004,7 +2012,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x96\x02\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -2012,9 +2020,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x12\n" +
-	"\x04last\x18\a \x01(\x04R\x04last\x12-\n" +
+	"\x04last\x18\a \x01(\x04R\x04last\x12&\n" +
+	"\fcopied_bytes\x18\b \x01(\x04H\x00R\vcopiedBytes\x88\x01\x01\x12-\n" +
 	"\x05store\x18< \x01(\v2\x17.ledgerlock.StoreStatusR\x05store\x124\n" +
-	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB\x0f\n" +
+	"\r_copied_bytesB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -2113,6 +2123,7 @@ func file_cluster_proto_init() {
 	file_figures_proto_init()
 	file_identity_proto_init()
 	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -93,6 +93,7 @@ type Replica struct {
 	door    sync.RWMutex
 	joined  bool // nothing enters the inbox from outside unless it is set
 	problem string
+	copying *uint64 // bytes so far, if that is the problem
 }
 
 // Open opens a replica's store. Disk is what the node's log holds for it, or nil.
@@ -196,11 +197,13 @@ func (r *Replica) currentPromise() *pb.Promise {
 }
 
 // setProblem says why the replica is out of its group. An empty one lets it in.
-func (r *Replica) setProblem(problem string) (changed bool) {
+func (r *Replica) setProblem(problem string) (changed bool) { return r.setCondition(problem, nil) }
+
+func (r *Replica) setCondition(problem string, copying *uint64) (changed bool) {
 	r.door.Lock()
 	defer r.door.Unlock()
 	changed = r.problem != problem
-	r.problem, r.joined = problem, problem == ""
+	r.problem, r.joined, r.copying = problem, problem == "", copying
 	return changed
 }
 
@@ -233,7 +236,7 @@ func (r *Replica) Status() *pb.ReplicaStatus {
 	defer r.door.RUnlock()
 	return &pb.ReplicaStatus{
 		Shard: r.shard, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
-		Term: state.term, Applied: r.applied.Load(), Last: last.Index,
+		Term: state.term, Applied: r.applied.Load(), Last: last.Index, CopiedBytes: r.copying,
 	}
 }
 

@@ -145,7 +145,7 @@ func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next f
 	rows.Restart()
 	r.copied = 0
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
-		r.setProblem(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20))
+		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
 		if err := next(frame); err != nil {
 			return nil, sourceError{err}

@@ -45,30 +45,17 @@ func New(c Config) *Admin {
 // Close ends its connections.
 func (a *Admin) Close() { a.pool.Close() }
 
-func (a *Admin) call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
-	reply, err := a.pool.Call(ctx, request)
-	if err == nil && reply.Status != pb.Reply_OK {
-		err = refusal(reply.Detail)
-	}
-	return reply, err
-}
-
-// refusal is a node's answer, which asking again won't change.
-type refusal string
-
-func (r refusal) Error() string { return fmt.Sprintf("the cluster refuses: %q", string(r)) }
-
 // view is the cluster at one moment.
 type view struct{ *pb.ClusterStatus }
 
 // look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
 func (a *Admin) look(ctx context.Context) (view, error) {
 	for {
-		reply, err := a.call(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+		status, err := a.pool.ClusterStatus(ctx)
 		if err != nil {
 			return view{}, err
 		}
-		v := view{reply.ClusterStatus}
+		v := view{status}
 		if v.GetMap().GetSettings() == nil {
 			return view{}, wire.ErrProtocol
 		}
@@ -76,7 +63,7 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 		if !v.shard(0).GetServing() {
 			return v, nil
 		}
-		if m, err := a.change(ctx, new(pb.MapChange)); err != nil || m.Version == v.Map.Version {
+		if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
 			return v, err
 		}
 	}
@@ -98,11 +85,6 @@ func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
 
 func (v view) halted(shard *pb.ShardInfo) bool {
 	return slices.ContainsFunc(shard.Members, func(m *pb.Member) bool { return v.replica(m.Node, shard.Id).GetFigures().GetHalted() })
-}
-
-func (a *Admin) change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
-	reply, err := a.call(ctx, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}})
-	return reply.GetControl().GetMap(), err
 }
 
 func (a *Admin) pause(ctx context.Context, waitingFor string) error {

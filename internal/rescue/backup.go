@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
@@ -69,15 +71,7 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 	if _, err := a.lookAt(ctx, shards...); err != nil {
 		return nil, err
 	}
-	w, err := backup.Create(dir, backup.Manifest)
-	if err != nil {
-		return nil, err
-	}
-	defer w.Abandon()
-	if err = w.Write(b); err == nil {
-		_, _, err = w.Finish()
-	}
-	return b, err
+	return b, backup.SaveManifest(dir, b)
 }
 
 // doubt says why a shard's part might lack verdicts, or nothing.
@@ -183,7 +177,7 @@ func (a *Admin) offers(ctx context.Context, m *pb.ClusterMap, shard *pb.ShardInf
 
 func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.ShardInfo, salvage bool) (*pb.Part, error) {
 	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: v.Map.Settings.FirstEpoch, Shard: shard}
-	for now := v; ; {
+	for now, silent := v, 0; ; {
 		offers, failure := a.offers(ctx, now.Map, now.Map.Shard(shard.Id)), errors.New("its leader does not answer")
 		// The node that has committed an entry since the backup began knows of all before, if it still leads.
 		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
@@ -204,8 +198,10 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 				return saved, failure
 			}
 		}
-		if len(offers) == 0 {
-			failure = errors.New("no node that answers has a replica of it")
+		if len(offers) > 0 {
+			silent = 0
+		} else if silent, failure = silent+1, now.whyNoOffer(shard); salvage && silent >= silentLooks {
+			return nil, fmt.Errorf("%w. Bring one back, or go on from an earlier backup", failure)
 		}
 		host.Sleep(ctx, a.Runtime, a.election)
 		var err error
@@ -213,6 +209,15 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 			return nil, fmt.Errorf("it can't be copied (%w): %w", failure, err)
 		}
 	}
+}
+
+func (v view) whyNoOffer(shard *pb.ShardInfo) error {
+	var causes []string
+	for _, m := range shard.Members {
+		problem := cmp.Or(v.replica(m.Node, shard.Id).GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem(), "it sends nothing")
+		causes = append(causes, v.Map.Node(m.Node).GetName()+": "+problem)
+	}
+	return fmt.Errorf("no replica of it offers a log (%s)", link.Printable(strings.Join(causes, "; ")))
 }
 
 // sourceError is one replica's failure. Another may do.

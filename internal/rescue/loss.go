@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
@@ -15,8 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/store"
 )
 
 // Accepting a loss takes these steps. The map records each, so it can stop anywhere and be run again.
@@ -35,15 +34,15 @@ type Plan struct {
 	Replicas []Replica
 	Backup   *pb.Backup
 	Part     *pb.Part // that the new epoch starts from
-	Census   store.Census
+	Census   Census
 	// Promised is the last entry that any replica is known to have acknowledged.
 	Promised uint64
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	dir     host.Dir
-	change  *pb.MapChange
-	copying map[uint32]string // what each new replica has last said of its progress
+	dir    host.Dir
+	change *pb.MapChange
+	copied map[uint32]uint64 // the bytes that each new replica last had
 }
 
 // Replica is what is known of one of the lost shard's.
@@ -90,7 +89,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UnbornChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copying: map[uint32]string{}}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UnbornChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
 	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, heir)); err != nil {
 		return nil, err
 	}
@@ -185,7 +184,7 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 	var refused error
 	if !p.Begun {
-		if _, refused = a.change(ctx, p.change); refused != nil && !errors.As(refused, new(refusal)) {
+		if _, refused = a.pool.ChangeMap(ctx, p.change); refused != nil && !errors.Is(refused, link.ErrInvalid) {
 			return nil, refused
 		}
 	}
@@ -218,9 +217,9 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 // seed sends the backup to a new replica, if none has it or is getting it.
 func (a *Admin) seed(ctx context.Context, v view, shard *pb.ShardInfo, p *Plan) (err error) {
 	for _, m := range shard.Members {
-		if problem := v.replica(m.Node, shard.Id).GetProblem(); strings.Contains(problem, "copying") && problem != p.copying[m.Node] {
-			p.copying[m.Node] = problem
-			a.Progress(fmt.Sprintf("shard %d on %s: %q", shard.Id, v.Map.Node(m.Node).GetName(), problem))
+		if r := v.replica(m.Node, shard.Id); r.GetCopiedBytes() != 0 && r.GetCopiedBytes() != p.copied[m.Node] {
+			p.copied[m.Node] = r.GetCopiedBytes()
+			a.Progress(fmt.Sprintf("shard %d on %s: %q", shard.Id, v.Map.Node(m.Node).GetName(), r.Problem))
 		}
 	}
 	offers := a.offers(ctx, v.Map, shard)
@@ -249,10 +248,10 @@ func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, pla
 	defer p.close()
 	accepted := func() error {
 		reply := new(pb.Reply)
-		if err := p.receive(reply); err != nil || reply.Status == pb.Reply_OK {
+		if err := p.receive(reply); err != nil {
 			return err
 		}
-		return refusal(reply.Detail)
+		return link.StatusError(reply)
 	}
 	p.Send(&pb.Request{Shard: shard})
 	if err := accepted(); err != nil {
@@ -338,7 +337,7 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
 		return ctx.Err()
 	}
-	_, err = a.change(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
+	_, err = a.pool.ChangeMap(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
 }
 

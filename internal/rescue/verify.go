@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 )
 
@@ -34,15 +36,42 @@ func Load(dir host.Dir) (*pb.Backup, error) {
 	return b, nil
 }
 
+// Census is what a part holds. Only a replica can decide the entries after its source's last checkpoint.
+type Census struct {
+	store.Census
+	// LoggedCommits is the commits in those entries, and LoggedObjects the objects that only they name.
+	LoggedCommits, LoggedObjects int
+
+	named map[string]bool // while it is being taken
+}
+
+func (c *Census) countLogged(e *pb.Transfer_Entry) error {
+	requests, err := replica.RequestsIn(e)
+	for _, logged := range requests {
+		request := new(pb.Request)
+		if request.UnmarshalVTUnsafe(logged.Data) != nil {
+			return fmt.Errorf("entry %d is malformed", e.Index)
+		}
+		if request.GetCommit() == nil {
+			continue
+		}
+		if c.LoggedCommits++; !c.named[request.Object] {
+			c.named[strings.Clone(request.Object)] = true
+			c.LoggedObjects++
+		}
+	}
+	return err
+}
+
 // Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
 // and all contents against their receipts. It needs no key and no cluster.
-// The census leaves out the entries after the source's last checkpoint, which only a replica can apply.
-func Verify(dir host.Dir, part *pb.Part) (store.Census, error) { return verify(dir, part, func() {}) }
+func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
 
-func verify(dir host.Dir, part *pb.Part, progress func()) (census store.Census, err error) {
+func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
+	census.named = map[string]bool{}
 	defer func() {
-		if err != nil {
+		if census.named = nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
 		}
 	}()
@@ -58,8 +87,10 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census store.Census, 
 	if len(part.Cluster) != len(pki.ClusterID{}) {
 		return census, backup.ErrDamaged
 	}
-	census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
+	readers[0].entry = census.countLogged
+	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
 		request := new(pb.Request)
+		census.named[receipt.Object] = true
 		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
 			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})
@@ -76,6 +107,7 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census store.Census, 
 type rowReader struct {
 	*backup.Reader
 	progress func()
+	entry    func(*pb.Transfer_Entry) error // may be nil
 	frame    pb.Transfer
 	index    uint64 // of the last entry so far
 }
@@ -93,6 +125,12 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 		for _, e := range r.frame.Entries {
 			if r.index++; e.Index != r.index {
 				return nil, fmt.Errorf("it lacks entry %d", r.index)
+			}
+			if r.entry == nil {
+				continue
+			}
+			if err := r.entry(e); err != nil {
+				return nil, err
 			}
 		}
 	}
