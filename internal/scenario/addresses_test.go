@@ -43,7 +43,7 @@ func (c *cluster) addNode(name string) *server {
 		return m != nil
 	}), true)
 	c.layout = m
-	s := c.newServer(id, c.nodeMain(m.NodeNamed(name)))
+	s := c.newServer(id, c.nodeMain(c.layout, m.NodeNamed(name)))
 	c.nodes = append(c.nodes, s)
 	s.start()
 	return s

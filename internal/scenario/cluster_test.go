@@ -86,7 +86,7 @@ func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
 		c.anchors = append(c.anchors, s)
 	}
 	for _, info := range c.layout.Nodes {
-		c.nodes = append(c.nodes, c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info)))
+		c.nodes = append(c.nodes, c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(c.layout, info)))
 	}
 	c.a, c.b, c.c = c.nodes[0], c.nodes[1], c.nodes[2]
 	each(c.servers(), (*server).start)
@@ -112,8 +112,8 @@ func serveAnchor(s *server, p *machine.Process) error {
 }
 
 // nodeMain runs a node whose log is compacted, and leaves its memory, every few commits.
-func (c *cluster) nodeMain(info *pb.NodeInfo) func(*server, *machine.Process) error {
-	first, signer := c.layout, c.issue(pki.Identity{Role: pki.Signer, Name: info.Name})
+func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server, *machine.Process) error {
+	signer := c.issue(pki.Identity{Role: pki.Signer, Name: info.Name})
 	return func(s *server, p *machine.Process) error {
 		return node.Run(p.Context(), node.Config{
 			ID: info.Id, Map: first, Credentials: c.issue(s.identity), Signer: signer, RootKeys: s.roots,

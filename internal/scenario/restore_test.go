@@ -45,7 +45,7 @@ func (c *cluster) writeFolders(d *desk, b *pb.Backup) (f folders) {
 	for i, info := range f.layout.Nodes {
 		anchor := c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
 		anchor.register(f.layout)
-		node := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(info))
+		node := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(f.layout, info))
 		node.Name, node.data = info.Address, d.seeded(1, 2)
 		f.anchors, f.nodes = append(f.anchors, anchor), append(f.nodes, node)
 	}
