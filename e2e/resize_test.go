@@ -304,6 +304,8 @@ func TestNodesAreAddedWithTheirAddressesZonesAndAnchorSets(t *testing.T) {
 	check(t, c.Kill("node-2")) // so that the new nodes are needed
 	l.progress()
 	l.finish(0)
+
+	c.resize(ok, "node", "add", "--zone", "zone0").says("no other node is in the zone zone0")
 }
 
 func TestATopologyGrowsAcrossZones(t *testing.T) {

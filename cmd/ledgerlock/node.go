@@ -41,10 +41,14 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 	for _, name := range []string{"address", "listen", "name", "zone", "anchor-set"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	return resizeCommand(cmd, func(r *resizing, _ []string) (err error) {
+	return resizeCommand(cmd, func(r *resizing, _ []string) error {
+		m, err := r.resizer.Change(r.ctx, nil)
+		if err != nil {
+			return err
+		}
 		nodes := []deploy.Machine{node}
 		if *topology != "" {
-			if nodes, err = r.missingNodes(*topology); err != nil {
+			if nodes, err = missingNodes(m, *topology); err != nil {
 				return err
 			}
 		}
@@ -56,16 +60,15 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 				note(cmd, "added %s, %d of %d", nodes[i].Name, i+1, len(nodes))
 			}
 		}
+		if node.Zone != "" && !slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return n.Zone == node.Zone }) {
+			note(cmd, "no other node is in the zone %s. Groups will count on it to fail apart from all of them, so if that is a mistake, remove the node", quote(node.Zone))
+		}
 		return r.printFolders(nodes, "To follow the moves: "+commandLine("shard", nil, []string{"list", "--wait", "--profile", r.profile}))
 	})
 }
 
-func (r *resizing) missingNodes(topology string) ([]deploy.Machine, error) {
+func missingNodes(m *pb.ClusterMap, topology string) ([]deploy.Machine, error) {
 	t, err := deploy.LoadTopology(topology)
-	if err != nil {
-		return nil, err
-	}
-	m, err := r.resizer.Change(r.ctx, nil)
 	if err != nil {
 		return nil, err
 	}
