@@ -3,9 +3,11 @@ package ledgerlock
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -30,18 +32,18 @@ type write struct {
 	named    bool // by the caller, so it may have a past
 	attempts int
 
-	single   bool            // a plain commit: its one transaction is attempt 0
-	plain    []byte          // the contents, or an Update's description of its change
-	update   bool            // plain is the latter
-	prepared *pb.Transaction // stands in for plain
+	single   bool     // a plain commit: its one transaction is attempt 0
+	plain    []byte   // the contents, or an Update's description of its change
+	update   bool     // plain is the latter
+	prepared *Request // stands in for plain
 
-	stale     bool            // the view's head and fence are known to be old
-	abandoned bool            // the application has given the change up
-	sent      *pb.Transaction // the last that may have left
+	stale     bool     // the view's head and fence are known to be old
+	abandoned bool     // the application has given the change up
+	sent      *Request // the last that may have left
 }
 
-// run drives the write. build makes the transaction for an attempt.
-func (w *write) run(ctx context.Context, build func(attempt uint32) (*pb.Transaction, error)) (Verdict, error) {
+// run drives the write. build makes the request for an attempt.
+func (w *write) run(ctx context.Context, build func(attempt uint32) (*Request, error)) (Verdict, error) {
 	f, err := w.resume(ctx)
 	if err != nil {
 		return w.failed(err)
@@ -58,17 +60,17 @@ func (w *write) run(ctx context.Context, build func(attempt uint32) (*pb.Transac
 			}
 		}
 		start := w.rt.Elapsed()
-		t, err := build(attempt)
+		r, err := build(attempt)
 		if err != nil && w.abandoned && w.sent != nil {
 			return w.giveUp(ctx, mine, err)
 		}
 		if err == nil {
-			f, err = w.send(ctx, t)
+			f, err = w.send(ctx, r)
 		}
 		if err != nil {
 			return w.failed(err)
 		}
-		if mine = contentsOf(t); !settles(f, mine) && (made+1)%attemptsPerPause == 0 {
+		if mine = r.contents; !settles(f, mine) && (made+1)%attemptsPerPause == 0 {
 			took := max(w.rt.Elapsed()-start, time.Millisecond)
 			host.Sleep(ctx, w.rt, host.Jitter(min(took<<min((made+1)/attemptsPerPause, 12), max(maxPause, 8*took))))
 			w.stale = true
@@ -100,28 +102,28 @@ func (w *write) resume(ctx context.Context) (*fact, error) {
 	return nil, nil
 }
 
-// saved returns the ID's unsettled transaction, or nil. A damaged one counts as lost, which the protocol allows for.
-func (k *call) saved(ctx context.Context, id ID) (*pb.Transaction, error) {
+// saved returns the ID's unsettled request, or nil. A damaged one counts as lost, which the protocol allows for.
+func (k *call) saved(ctx context.Context, id ID) (*Request, error) {
 	data, err := k.intents.Load(ctx, k.object, id)
 	var r Request
 	if err != nil || data == nil || r.UnmarshalBinary(data) != nil || r.cluster != k.cluster || r.object != k.object || r.ID() != id {
 		return nil, err
 	}
-	return r.transaction, nil
+	return &r, nil
 }
 
-// send makes a transaction durable, sends it, and returns the proven answer.
+// send makes a request durable, sends it, and returns the proven answer.
 // One that came from the store is saved again, since whoever wrote it may have died before the sync.
-func (w *write) send(ctx context.Context, t *pb.Transaction) (*fact, error) {
+func (w *write) send(ctx context.Context, r *Request) (*fact, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	r := Request{w.cluster, w.object, t}
-	if err := w.intents.Save(ctx, w.object, w.id, r.encode()); err != nil {
+	first := w.newCall(new(pb.Request), r.transaction())
+	if err := w.save(ctx, r, first.Handover()); err != nil {
 		return nil, fmt.Errorf("cannot save the intent: %w", err)
 	}
-	w.sent = t
-	_, facts, err := w.ask(ctx, &pb.Request{Call: &pb.Request_Commit{Commit: t}})
+	w.sent = r
+	_, facts, err := w.await(ctx, first)
 	if err != nil {
 		return nil, err
 	}
@@ -129,12 +131,20 @@ func (w *write) send(ctx context.Context, t *pb.Transaction) (*fact, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case settles(f, contentsOf(t)):
+	case settles(f, r.contents):
 		w.intents.Settle(w.object, w.id)
-	case f.Attempt < t.Attempt:
-		return nil, fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, t.Attempt)
+	case f.Attempt < r.attempt:
+		return nil, fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, r.attempt)
 	}
 	return f, nil
+}
+
+// save makes a request durable. The state directory's writer then sends it, which spares this task a waking.
+func (w *write) save(ctx context.Context, r *Request, send host.Handover) error {
+	if d, ok := w.intents.(*intent.Directory); ok {
+		return d.SaveThen(ctx, w.object, w.id, r.saved, send)
+	}
+	return w.intents.Save(ctx, w.object, w.id, slices.Clone(r.saved))
 }
 
 // giveUp closes the ID, unless another copy of this call has committed it.
@@ -155,7 +165,7 @@ func (w *write) conclude(f *fact, mine contents) Verdict {
 	v := w.report(f.verdictOn(mine))
 	// A receipt comes without hints only if it was just made, which spares the usual commit a hash of its contents.
 	if f.Reason != proof.Resolved && (w.hinted || f.Kind != proof.Receipt) {
-		v.Earlier = w.sent == nil || f.Binding != proof.Binding(w.cluster, w.object, w.sent)
+		v.Earlier = w.sent == nil || f.Binding != w.sent.binding()
 	}
 	return v
 }

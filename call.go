@@ -55,13 +55,22 @@ func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 
 // ask sends a request, and returns its reply with the facts that it proves, all of them about the object.
 func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact, error) {
-	request.Object, request.KeyGeneration = k.object, uint64(k.view.keys.Active)
+	return k.await(ctx, k.newCall(request, nil))
+}
+
+// newCall completes a request with what this client knows of the object.
+func (k *call) newCall(request *pb.Request, commit []byte) *link.Call {
+	request.Object, request.KeyGeneration, request.Seen = k.object, uint64(k.view.keys.Active), nil
+	if k.seen, _ = k.known.heads.Get(); k.seen.Version > 0 {
+		request.Seen = k.seen.Message()
+	}
+	return k.pool.NewCall(request, commit)
+}
+
+// await is the rest of ask.
+func (k *call) await(ctx context.Context, c *link.Call) (*pb.Reply, []fact, error) {
 	for try := 0; ; try++ {
-		request.Seen = nil
-		if k.seen, _ = k.known.heads.Get(); k.seen.Version > 0 {
-			request.Seen = k.seen.Message()
-		}
-		reply, err := k.pool.Call(ctx, request)
+		reply, err := c.Reply(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -75,6 +84,7 @@ func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact,
 		if !host.Sleep(ctx, k.rt, link.Backoff(try)) {
 			return nil, nil, fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, context.Cause(ctx))
 		}
+		c = k.newCall(c.Request())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -20,31 +21,45 @@ const requestHeader = 1 + len(pki.ClusterID{}) + 2
 // Request is a sealed transaction, made by [Session.Prepare]. It holds no key and no plain contents.
 // Submitting it any number of times, from any process, commits it at most once.
 type Request struct {
-	cluster     pki.ClusterID
-	object      string
-	transaction *pb.Transaction
+	cluster  pki.ClusterID
+	object   string
+	id       ID
+	attempt  uint32
+	contents contents
+	saved    []byte // all of it, in that layout. It never changes.
+}
+
+func newRequest(cluster pki.ClusterID, object string, t *pb.Transaction) *Request {
+	size := t.SizeVT()
+	b := append(append(make([]byte, 0, requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
+	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // it has room, so it can't fail
+	b = b[:len(b)+size]
+	return &Request{
+		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)},
+		binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)),
+	}
 }
 
 // Object is what the request changes.
 func (r *Request) Object() string { return r.object }
 
 // ID names the change.
-func (r *Request) ID() ID {
-	id, _ := proof.IDOf(r.transaction.GetId())
-	return id
+func (r *Request) ID() ID { return r.id }
+
+// transaction is as on the wire.
+func (r *Request) transaction() []byte {
+	return r.saved[requestHeader+len(r.object) : len(r.saved)-crc32.Size]
 }
 
-func (r *Request) encode() []byte {
-	size := r.transaction.SizeVT()
-	b := append(append(make([]byte, 0, requestHeader+len(r.object)+size+crc32.Size), requestFormat), r.cluster[:]...)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(len(r.object))), r.object...)
-	_, _ = r.transaction.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // it has room, so it can't fail
-	b = b[:len(b)+size]
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+func (r *Request) binding() Hash {
+	t := new(pb.Transaction)
+	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote it
+	return proof.Binding(r.cluster, r.object, t)
 }
 
 // MarshalBinary returns the request as bytes, for an outbox.
-func (r *Request) MarshalBinary() ([]byte, error) { return r.encode(), nil }
+func (r *Request) MarshalBinary() ([]byte, error) { return slices.Clone(r.saved), nil }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (r *Request) UnmarshalBinary(data []byte) error {
@@ -56,19 +71,15 @@ func (r *Request) UnmarshalBinary(data []byte) error {
 		return fmt.Errorf("the saved request has format %d, and this release reads format %d", data[0], requestFormat)
 	}
 	body, t := requestHeader+int(binary.BigEndian.Uint16(data[requestHeader-2:])), new(pb.Transaction)
-	if crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) || body > end || t.UnmarshalVT(data[body:end]) != nil {
+	if crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) || body > end || t.UnmarshalVTUnsafe(data[body:end]) != nil {
 		return damaged
 	}
 	if _, err := proof.IDOf(t.Id); err != nil {
 		return damaged
 	}
-	*r = Request{pki.ClusterID(data[1:]), string(data[requestHeader:body]), t}
+	*r = *newRequest(pki.ClusterID(data[1:]), string(data[requestHeader:body]), t)
 	return nil
 }
 
 // contents identifies what a transaction would commit, as the verdict table compares it.
 type contents struct{ digest, change Hash }
-
-func contentsOf(t *pb.Transaction) contents {
-	return contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)}
-}

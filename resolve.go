@@ -26,8 +26,8 @@ func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, er
 	return w.report(v), nil
 }
 
-// settle resolves an ID, whose unsettled transaction may be nil.
-func (k *call) settle(ctx context.Context, id ID, saved *pb.Transaction) Verdict {
+// settle resolves an ID, whose unsettled request may be nil.
+func (k *call) settle(ctx context.Context, id ID, saved *Request) Verdict {
 	f, err := k.resolve(ctx, id)
 	switch {
 	case err != nil:
@@ -35,7 +35,7 @@ func (k *call) settle(ctx context.Context, id ID, saved *pb.Transaction) Verdict
 	case saved == nil:
 		return f.verdict()
 	}
-	return f.verdictOn(contentsOf(saved))
+	return f.verdictOn(saved.contents)
 }
 
 func (k *call) resolve(ctx context.Context, id ID) (*fact, error) {

@@ -126,7 +126,7 @@ func (r *rollout) ask(ctx context.Context, i int) error {
 		// Put would send that request again, and commit its contents beside these.
 		if saved, err := w.saved(ctx, w.id); err != nil {
 			return err
-		} else if saved != nil && contentsOf(saved) != w.identify(w.view.keys.Secret) {
+		} else if saved != nil && saved.contents != w.identify(w.view.keys.Secret) {
 			return fmt.Errorf("an earlier run sent other contents to %q under this ID, and has no verdict yet: use those contents, or a new ID", w.object)
 		}
 	}

@@ -139,7 +139,7 @@ func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, op
 		return w.failed(err)
 	}
 	w.single = true
-	v, err := w.run(ctx, func(uint32) (*pb.Transaction, error) { return s.seal(ctx, w, expected, contents) })
+	v, err := w.run(ctx, func(uint32) (*Request, error) { return s.seal(ctx, w, expected, contents) })
 	if v.fact != nil {
 		s.observe(v.fact)
 	}
@@ -153,11 +153,7 @@ func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, o
 	if err != nil {
 		return nil, err
 	}
-	t, err := s.seal(ctx, w, expected, contents)
-	if err != nil {
-		return nil, err
-	}
-	return &Request{w.cluster, s.object, t}, nil
+	return s.seal(ctx, w, expected, contents)
 }
 
 func (s *Session) newWrite(contents []byte, opts []WriteOption) (*write, error) {
@@ -165,7 +161,7 @@ func (s *Session) newWrite(contents []byte, opts []WriteOption) (*write, error) 
 	return w, w.configure(contents, opts)
 }
 
-func (s *Session) seal(ctx context.Context, w *write, expected Head, contents []byte) (*pb.Transaction, error) {
+func (s *Session) seal(ctx context.Context, w *write, expected Head, contents []byte) (*Request, error) {
 	s.mu.Lock()
 	err := s.fenced
 	s.mu.Unlock()
@@ -175,9 +171,7 @@ func (s *Session) seal(ctx context.Context, w *write, expected Head, contents []
 	if err != nil {
 		return nil, err
 	}
-	t := w.seal(0, expected, contents)
-	t.Writer = s.writer.Message()
-	return t, nil
+	return w.seal(draft{expected: expected, writer: &s.writer}, contents), nil
 }
 
 // observe ends the session only on proof of another's fence at or above its own. The verdict of

@@ -96,10 +96,10 @@ func FuzzVerify(f *testing.F) {
 
 func FuzzRequest(f *testing.F) {
 	id := proof.NewID(machine.Epoch)
-	f.Add((&Request{object: object, transaction: &pb.Transaction{Id: id[:], Ciphertext: []byte("sealed")}}).encode())
+	f.Add(newRequest(pki.ClusterID{}, object, &pb.Transaction{Id: id[:], Ciphertext: []byte("sealed")}).saved)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
-		if first.UnmarshalBinary(data) == nil && (second.UnmarshalBinary(first.encode()) != nil || !bytes.Equal(first.encode(), second.encode())) {
+		if first.UnmarshalBinary(data) == nil && (second.UnmarshalBinary(first.saved) != nil || !bytes.Equal(first.saved, second.saved)) {
 			t.Fatalf("%x does not survive being saved again", data)
 		}
 	})

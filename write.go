@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -26,11 +27,11 @@ func (c *Client) Put(ctx context.Context, object string, contents []byte, opts .
 	if err != nil {
 		return w.failed(err)
 	}
-	return w.run(ctx, func(attempt uint32) (*pb.Transaction, error) {
+	return w.run(ctx, func(attempt uint32) (*Request, error) {
 		if err := w.ready(ctx); err != nil {
 			return nil, err
 		}
-		return w.opening(w.seal(attempt, w.view.head, contents)), nil
+		return w.seal(draft{attempt: attempt, expected: w.view.head}, contents), nil
 	})
 }
 
@@ -43,7 +44,7 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 		return w.failed(err)
 	}
 	w.single = true
-	return w.run(ctx, func(uint32) (*pb.Transaction, error) {
+	return w.run(ctx, func(uint32) (*Request, error) {
 		// There is no second attempt, so a fence that went with another head won't do, nor a hint that may be behind.
 		w.stale = w.view.head.Version != expected.Version
 		err := w.ready(ctx)
@@ -53,7 +54,7 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 		if err != nil {
 			return nil, err
 		}
-		return w.opening(w.seal(0, expected, contents)), nil
+		return w.seal(draft{expected: expected}, contents), nil
 	})
 }
 
@@ -69,7 +70,7 @@ func (c *Client) Update(ctx context.Context, object string, change []byte, next 
 		return w.failed(err)
 	}
 	w.plain, w.update = change, true
-	return w.run(ctx, func(attempt uint32) (*pb.Transaction, error) {
+	return w.run(ctx, func(attempt uint32) (*Request, error) {
 		current, err := w.get(ctx, 0)
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, err
@@ -87,15 +88,14 @@ func (c *Client) Update(ctx context.Context, object string, change []byte, next 
 		if err := w.ready(ctx); err != nil {
 			return nil, err
 		}
-		t, mine := w.seal(attempt, expected, contents), w.identify(w.view.keys.Secret)
-		t.Change = mine.change[:]
-		return w.opening(t), nil
+		mine := w.identify(w.view.keys.Secret)
+		return w.seal(draft{attempt: attempt, expected: expected, change: mine.change[:]}, contents), nil
 	})
 }
 
 // Submit sends a request that a session prepared, and returns its verdict.
 func (c *Client) Submit(ctx context.Context, r *Request) (Verdict, error) {
-	if r == nil || r.transaction == nil {
+	if r == nil || r.saved == nil {
 		return Verdict{}, errors.New("the request is empty")
 	}
 	w, err := c.newWrite(ctx, r.object, nil, []WriteOption{WithID(r.ID())})
@@ -105,8 +105,8 @@ func (c *Client) Submit(ctx context.Context, r *Request) (Verdict, error) {
 	if err != nil {
 		return w.failed(err)
 	}
-	w.single, w.prepared = true, r.transaction
-	return w.run(ctx, func(uint32) (*pb.Transaction, error) { return r.transaction, nil })
+	w.single, w.prepared = true, r
+	return w.run(ctx, func(uint32) (*Request, error) { return r, nil })
 }
 
 func checkSize(contents []byte) error {
@@ -151,16 +151,28 @@ func (w *write) ready(ctx context.Context) (err error) {
 	return err
 }
 
-func (w *write) seal(attempt uint32, expected Head, contents []byte) *pb.Transaction {
-	t := &pb.Transaction{Id: w.id[:], Attempt: attempt, Expected: expected.Message()}
-	w.view.keys.Seal(t, w.object, contents)
-	return t
+// draft is what a transaction says, beside its ID and its contents.
+type draft struct {
+	attempt  uint32
+	expected Head
+	change   []byte
+	// writer is nil if the transaction is a session of its own, which replaces the last known fence.
+	writer *proof.Writer
 }
 
-// opening makes the transaction a session of its own, which replaces the last known fence.
-func (w *write) opening(t *pb.Transaction) *pb.Transaction {
-	t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
-	return t
+var scratches = sync.Pool{New: func() any { return new(seal.Scratch) }}
+
+func (w *write) seal(d draft, contents []byte) *Request {
+	t := pb.Transaction{Id: w.id[:], Attempt: d.attempt, Expected: d.expected.Message(), Change: d.change}
+	if d.writer != nil {
+		t.Writer = d.writer.Message()
+	} else {
+		t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
+	}
+	scratch := scratches.Get().(*seal.Scratch)
+	defer scratches.Put(scratch)
+	w.view.keys.Seal(&t, w.object, contents, scratch)
+	return newRequest(w.cluster, w.object, &t)
 }
 
 func successor(fence proof.Writer) proof.Writer {
@@ -171,7 +183,7 @@ func successor(fence proof.Writer) proof.Writer {
 func (w *write) identify(secret seal.ObjectSecret) contents {
 	switch {
 	case w.prepared != nil:
-		return contentsOf(w.prepared)
+		return w.prepared.contents
 	case w.update:
 		return contents{change: secret.Salt(w.object, w.id).ChangeDigest(w.plain)}
 	}

@@ -74,6 +74,8 @@ type waiter struct {
 	signal host.Signal
 	err    error
 	done   atomic.Bool // err is set
+	then   func() bool
+	sleeps atomic.Bool // so the writer may call then in place of waking it
 }
 
 // New returns a cluster's state directory. It calls open when it first needs the disk.
@@ -134,11 +136,21 @@ func (d *Directory) refresh(ctx context.Context) error {
 
 // Save implements Store. While another process writes, it waits for its turn.
 func (d *Directory) Save(ctx context.Context, object string, id proof.ID, request []byte) error {
-	k, w := key{object, id}, &waiter{signal: d.rt.NewSignal()}
+	return d.SaveThen(ctx, object, id, request, host.Handover{Signal: d.rt.NewSignal(), Patience: host.Forever})
+}
+
+// SaveThen is Save, after which the writer may take the caller's next step. It never does if there is an error.
+func (d *Directory) SaveThen(ctx context.Context, object string, id proof.ID, request []byte, next host.Handover) error {
+	k, w := key{object, id}, &waiter{signal: next.Signal, then: next.Start}
+	w.sleeps.Store(next.Start != nil)
 	if err := d.enqueue(change{k, saved{request, w}}); err != nil {
 		return err
 	}
-	if w.signal.Wait(ctx, host.Forever) && w.err == nil {
+	w.signal.Wait(ctx, next.Patience)
+	if w.sleeps.Swap(false) && !w.done.Load() {
+		w.signal.Wait(ctx, host.Forever)
+	}
+	if w.done.Load() && w.err == nil {
 		return nil
 	}
 	d.mu.Lock()

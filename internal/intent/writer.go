@@ -73,7 +73,9 @@ func answer(waiters []*waiter, err error) {
 	for _, w := range waiters {
 		w.err = err
 		w.done.Store(true)
-		w.signal.Notify()
+		if err != nil || !w.sleeps.Swap(false) || !w.then() {
+			w.signal.Notify()
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
 const elevenMinutes = 11 * 60 * 1000
@@ -73,7 +74,7 @@ func FuzzRequests(f *testing.F) {
 		receipt := s.want(s.commit(tx{id: 1, by: "1a", replacing: "0-"}), "v1 under key 1")
 		request.Object = object
 		if tx, keys := request.GetCommit(), s.issued[1]; sealed && len(tx.GetId()) == len(proof.ID{}) {
-			keys.Seal(tx, object, tx.Ciphertext)
+			keys.Seal(tx, object, tx.Ciphertext, new(seal.Scratch))
 		}
 		first := s.ask(request)
 		must.Equal(t, s.ask(request), first)

@@ -176,7 +176,7 @@ type tx struct {
 func (s *shard) commit(x tx) *pb.Request {
 	keys := s.issued[cmp.Or(x.keys, s.keyring.Active)]
 	t := &pb.Transaction{Id: id(x.id), Attempt: x.attempt, Expected: &pb.Head{Version: x.on}, Writer: writer(x.by), Replaces: writer(x.replacing)}
-	keys.Seal(t, object, []byte(x.contents))
+	keys.Seal(t, object, []byte(x.contents), new(seal.Scratch))
 	if x.change != "" {
 		change := keys.Secret.Salt(object, proof.ID(t.Id)).ChangeDigest([]byte(x.change))
 		t.Change = change[:]

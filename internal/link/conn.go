@@ -28,7 +28,7 @@ type conn struct {
 	stream  heardStream
 	leader  *leader // nil for a main connection
 
-	pending   map[uint64]*call // by tag; nil once the connection is dropped
+	pending   map[uint64]*Call // by tag; nil once the connection is dropped
 	greeted   bool             // the node's Hello has arrived
 	owedSince time.Duration    // the first request since the node was last heard
 	usedAt    time.Duration    // the last request
@@ -71,7 +71,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration) 
 		return nil, err
 	}
 	now := p.rt.Elapsed()
-	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*call{}, usedAt: now, servedAt: now}
+	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now}
 	c.stream.at.Store(int64(now))
 	c.wire = wire.NewConn(p.rt, &c.stream, &pb.Hello{})
 	p.mu.Lock()
@@ -146,7 +146,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 }
 
 // deliver takes in what a reply says, and returns the call that it answers, if that still waits.
-func (p *Pool) deliver(c *conn, reply *pb.Reply) *call {
+func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	now := c.heardAt()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -201,14 +201,6 @@ func (c *conn) gap() time.Duration {
 		return 0
 	}
 	return host.Gather
-}
-
-// owe registers a call that is about to be sent.
-func (c *conn) owe(tag uint64, w *call) {
-	c.pending[tag], c.usedAt = w, w.sentAt
-	if c.owedSince <= c.heardAt() {
-		c.owedSince = w.sentAt
-	}
 }
 
 // watch pings a silent node, doubts one that stays silent, and returns how soon to look again.

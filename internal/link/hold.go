@@ -24,7 +24,7 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 		return nil, errNoConnection
 	}
 	p.lastTag++
-	w := &call{signal: p.rt.NewSignal(), sentAt: p.rt.Elapsed()}
+	w := &Call{signal: p.rt.NewSignal(), sentAt: p.rt.Elapsed()}
 	request.Tag, c.pending[p.lastTag] = p.lastTag, w
 	p.unlocked(func() { c.wire.Send(request) })
 	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // so that a fleet that was told something at once drifts apart

@@ -32,7 +32,7 @@ type Pool struct {
 	mu      sync.Mutex // guards all below, and every conn and call
 	closed  bool
 	main    *conn       // nil if there is none
-	waiting []*call     // for a main connection
+	waiting []*Call     // for a main connection
 	absence host.Signal // of the task that replaces a lost main connection; nil if none runs
 	lastTag uint64
 	timing  timing
@@ -60,18 +60,23 @@ func (p *Pool) unlocked(f func()) {
 	f()
 }
 
+// ready returns the connection to use for a call, or nil if there is none now.
+func (p *Pool) ready(w *Call) *conn {
+	if c := p.routes.pick(w.at); c != nil && w.request.GetObject() != "" {
+		return c
+	}
+	return p.main
+}
+
 // connection returns the one to use for a call, or nil after it has set w.err. It unlocks while it waits.
-func (p *Pool) connection(ctx context.Context, w *call) *conn {
+func (p *Pool) connection(ctx context.Context, w *Call) *conn {
 	for w.err == nil {
 		if p.closed {
 			w.fail(ErrClosed, true)
 			break
 		}
-		if c := p.routes.pick(w.at); c != nil && w.routed {
+		if c := p.ready(w); c != nil {
 			return c
-		}
-		if p.main != nil {
-			return p.main
 		}
 		if ctx.Err() != nil {
 			w.err = p.search.failure
@@ -82,7 +87,7 @@ func (p *Pool) connection(ctx context.Context, w *call) *conn {
 	return nil
 }
 
-func (p *Pool) awaitMain(ctx context.Context, w *call, timeout time.Duration) {
+func (p *Pool) awaitMain(ctx context.Context, w *Call, timeout time.Duration) {
 	p.waiting = append(p.waiting, w)
 	p.startSearch()
 	p.unlocked(func() { w.signal.Wait(ctx, timeout) })

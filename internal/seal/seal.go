@@ -81,18 +81,21 @@ func KeysOf(m *pb.Keys) (Keys, error) {
 	}, nil
 }
 
+// Scratch holds what Seal makes, until its next use.
+type Scratch struct {
+	digest     proof.Hash
+	dataKey    key
+	sealed     [2][KeySize + Overhead]byte
+	wraps      [2]pb.Wrap
+	list       [2]*pb.Wrap
+	label      [shortLabel]byte
+	ciphertext []byte
+}
+
 // Seal fills in the digest, ciphertext and wraps of a transaction that has its ID. The contents are
 // encrypted once, under a random data key, which is wrapped for the active and the next generation.
-func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte) {
-	const nonce, wrapped = chacha20poly1305.NonceSize, KeySize + Overhead
-	var all struct { // in one allocation
-		digest  proof.Hash
-		dataKey key
-		sealed  [2][wrapped]byte
-		wraps   [2]pb.Wrap
-		list    [2]*pb.Wrap
-		label   [shortLabel]byte
-	}
+func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte, all *Scratch) {
+	const nonce = chacha20poly1305.NonceSize
 	var random [KeySize + 3*nonce]byte
 	rand.Read(random[:])
 	all.dataKey, all.digest = key(random[3*nonce:]), k.Secret.Salt(object, proof.ID(t.Id)).Digest(contents)
@@ -103,8 +106,9 @@ func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte) {
 	}
 	wrap(0, k.Active, k.ActiveKey)
 	wrap(1, k.Next, k.NextKey)
-	sealed := append(make([]byte, 0, len(contents)+Overhead), random[2*nonce:][:nonce]...)
-	t.Digest, t.Wraps, t.Ciphertext = all.digest[:], all.list[:], encrypt(sealed, all.dataKey, contents, label(all.label[:0], t, object, 0))
+	sealed := append(slices.Grow(all.ciphertext[:0], len(contents)+Overhead), random[2*nonce:][:nonce]...)
+	all.ciphertext = encrypt(sealed, all.dataKey, contents, label(all.label[:0], t, object, 0))
+	t.Digest, t.Wraps, t.Ciphertext = all.digest[:], all.list[:], all.ciphertext
 	clear(all.dataKey[:])
 }
 

@@ -15,7 +15,7 @@ var keys = seal.Keys{Secret: seal.ObjectSecret{1}, Active: 7, ActiveKey: seal.Ob
 
 func sealed(contents string) *pb.Transaction {
 	t := &pb.Transaction{Id: bytes.Repeat([]byte{3}, 16)}
-	keys.Seal(t, "a", []byte(contents))
+	keys.Seal(t, "a", []byte(contents), new(seal.Scratch))
 	return t
 }
 

@@ -12,7 +12,7 @@ func BenchmarkSealAndOpen(b *testing.B) {
 	t := &pb.Transaction{Id: make([]byte, 16)}
 	b.Run("seal", func(b *testing.B) {
 		for b.Loop() {
-			keys.Seal(t, "fleet/appliance-1", contents)
+			keys.Seal(t, "fleet/appliance-1", contents, new(seal.Scratch))
 		}
 	})
 	b.Run("open", func(b *testing.B) {
