@@ -147,6 +147,41 @@ func TestASaveThatGivesUpLeavesAnotherCallsIntent(t *testing.T) {
 	})
 }
 
+func TestTheNextStepIsTakenOnlyForASaveThatSucceeds(t *testing.T) {
+	const stall, long = time.Second, time.Minute
+	for name, c := range map[string]struct {
+		patience, limit time.Duration
+		failure         machine.Failure
+		saved, started  bool
+	}{
+		"the caller sleeps":    {patience: long, limit: long, saved: true, started: true},
+		"the caller has woken": {patience: stall / 2, limit: long, saved: true},
+		"the caller gives up":  {patience: long, limit: stall / 2},
+		"the write fails":      {patience: long, limit: long, failure: machine.Lost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := machine.NewWorld(t, 1)
+			disk := w.NewDisk("state")
+			disk.FailNext = c.failure
+			w.After(stall, disk.Stall())
+			run(t, w, func(p *machine.Process) {
+				started, signal := false, p.NewSignal()
+				limited, _ := p.WithTimeout(c.limit)
+				err := open(p, disk).SaveThen(limited, object, id(1), request(1, 10), host.Handover{Signal: signal, Patience: c.patience, Start: func() bool {
+					if started = true; !bytes.Contains(disk.Durable(fileName), request(1, 10)) {
+						t.Error("the step came before the sync")
+					}
+					signal.Notify()
+					return true
+				}})
+				if host.Sleep(ctx, p, long); (err == nil) != c.saved || started != c.started {
+					t.Errorf("got %v, and the step was taken: %v", err, started)
+				}
+			})
+		})
+	}
+}
+
 func TestDamageLosesOnlyWhatFollowsIt(t *testing.T) {
 	w := machine.NewWorld(t, 1)
 	run(t, w, func(p *machine.Process) {
