@@ -15,7 +15,12 @@ import (
 // compares maps with one other, so that one with a restored disk needs no control group to find its peers.
 
 // In election time-outs:
-const gossipEvery, tendEvery = 16, 2
+const gossipEvery, minTendEvery, maxTendEvery = 16, 2, 12
+
+// tendEvery is how often the control group's leader asks each node. One node does all the asking, so it grows with the cluster.
+func (n *node) tendEvery() time.Duration {
+	return time.Duration(min(max(len(n.peers())/64, minTendEvery), maxTendEvery)) * n.election
+}
 
 // tended is what the control group's leader keeps about a node.
 type tended struct {
@@ -51,9 +56,13 @@ func (p *peer) tend() {
 		return
 	}
 	n.tasks.Go(func() {
+		// A new leader that shook hands with hundreds of nodes at once would be too busy to stay the leader.
+		if spread := 2 * (n.tendEvery() - minTendEvery*n.election); spread > 0 {
+			host.Sleep(n.ctx, n.Runtime, time.Duration(host.Random()%uint64(spread)))
+		}
 		p.converse(func() bool {
 			present := n.peer(p.Id) != nil
-			p.news.Wait(n.ctx, tendEvery*n.election)
+			p.news.Wait(n.ctx, n.tendEvery())
 			return present && n.group(control.Group).leads()
 		})
 		host.Sleep(n.ctx, n.Runtime, n.election)
@@ -81,7 +90,7 @@ func (p *peer) converse(more func() bool) {
 	defer stop()
 	theirs := &pb.MapNews{Version: n.Map().Version}
 	for greeted := false; ; greeted = true {
-		progress(time.Duration(3+tendEvery) * n.election)
+		progress(3*n.election + n.tendEvery())
 		conn.Send(n.newsFor(theirs))
 		if !greeted {
 			_, err = conn.ReceiveHello()

@@ -68,10 +68,19 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 			}
 		}
 	}
+	// In a large cluster the questions go in bursts, which leave time for this node's own replicas and clients.
+	const burst = 32
+	pace := func(i int) {
+		if i > 0 && i%burst == 0 {
+			host.Sleep(n.ctx, n.Runtime, n.election/8)
+		}
+	}
 	for i, g := range layout.groups {
+		pace(i)
 		n.askWithin(patience, &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
 	}
 	for i, p := range layout.peers {
+		pace(i)
 		n.Runtime.Go(func() { into(&nodes[i])(p.askStatus(patience)) })
 	}
 	arrived.Wait(n.ctx, patience+n.election)

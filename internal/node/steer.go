@@ -10,8 +10,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
-// In election time-outs, since a node last said that it can anchor its writes:
-const silentAfter, goneAfter = 2 * tendEvery, 40
+// goneAfter is in election time-outs, since a node last said that it can anchor its writes.
+const goneAfter = 40
 
 // steer does the work of the control group's leader, whenever this node is that.
 // It plans again only when the map or a node's health has changed.
@@ -49,7 +49,7 @@ func (n *node) steer(ctx context.Context) {
 
 func (p *peer) health(now, leadingSince time.Duration) control.Health {
 	switch usable := time.Duration(p.usable.Load()); {
-	case usable != 0 && now-usable < silentAfter*p.node.election:
+	case usable != 0 && now-usable < 2*p.node.tendEvery():
 		return control.Alive
 	case now-max(usable, leadingSince) < goneAfter*p.node.election:
 		return control.Silent
