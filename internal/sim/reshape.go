@@ -103,7 +103,7 @@ func (a reshaper) addNode() { a.addNodeTo(pick(a.sim, a.sets...)) }
 
 func (a reshaper) addNodeTo(set *anchorSet) {
 	s := a.sim
-	if len(s.nodes) >= s.nodeCount+3 {
+	if len(s.nodes) >= s.mostNodes {
 		return
 	}
 	id := pki.Identity{Role: pki.Node, Name: fmt.Sprint("node-", len(s.nodes)+1)}

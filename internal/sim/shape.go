@@ -17,6 +17,7 @@ import (
 // shape is what a seed decides before anything runs.
 type shape struct {
 	nodeCount, setCount, applianceCount int
+	mostNodes                           int // that it may grow to
 	shards, replicas, budget, objects   int
 	sizes                               replica.Sizes
 	// Most times are drawn in proportion to the election time-out.
@@ -36,6 +37,7 @@ func (s *sim) drawShape() {
 	if s.nodeCount == 5 {
 		s.replicas = pick(s, 3, 5)
 	}
+	s.mostNodes = s.nodeCount + 3
 	s.sizes = replica.Sizes{Segment: pick(s, 4, 16, 64) << 10, Checkpoint: pick(s, 4, 12, 32, 1024) << 10, Keep: pick(s, 0, 2, 16) << 10}
 	s.election = time.Duration(pick(s, 100, 200, 300)) * time.Millisecond
 	s.rotateEvery, s.storm = s.elections(2, 60), s.elections(20, 50)
