@@ -37,3 +37,17 @@ when only its second generation is left is closed by one rotation in flight, and
 isn't on any schedule. So a client seals only with the newest generation that it has heard of, from any reply. A node also
 sends one notice to a connection whose keys it has just outdated, and no more until the client is active again.
 This costs each object one extra round trip, without an fsync, for its first commit after a rotation.
+
+## After an outage
+
+A test that splits shards and kills nodes, with keys that last a second, had a commit closed in 2 of 20 runs under the race detector on a crowded machine.
+There a failover took up to 1 s, and the last step of a split up to 1.9 s. The control group rotates on meanwhile, and its keys reach the new leader as soon as the waiting requests do.
+At ten minutes a key, that is the abort storm after any outage of twenty.
+
+| Option | Outcome |
+|---|---|
+| The control group waits for the shard | A dead shard would keep every other on an old key |
+| The library seals a plain `Commit` again | It has one attempt, so that its closure is final |
+| **A new leader takes no new generation for two election time-outs** | Chosen. Nothing is reported retired until it has, so no promise changes. A shard that is overdue takes them at once, since it refuses commits. |
+
+A request that is held up on its own way, or behind a leader that is merely slow, is still closed after two rotations.

@@ -76,6 +76,8 @@ func (g *group) submit(c *call) {
 		g.serveFollow(c, c.request.GetFollow())
 	case g.premature(c.request.GetSplit()):
 		c.answer(new(pb.Reply))
+	case g.hasty(c.request.GetInstallKeys(), r):
+		c.wait("shard %d first serves those who waited for its new leader", g.Id)
 	case !c.fits(r.Backlog(), maxQueued):
 		c.busy("the shard is overloaded")
 	case c.request.GetCommit() != nil && g.overdue():
@@ -103,6 +105,16 @@ func (g *group) admit(request *pb.Request) (*pb.Request, error) {
 		return &pb.Request{Call: request.Call}, nil
 	}
 	return nil, nil
+}
+
+// hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader.
+// The control group rotates on while a shard is down, so its keys could close them all.
+func (g *group) hasty(keyring *pb.Keyring, r *replica.Replica) bool {
+	if keyring == nil || g.Id == control.Group || r.Tenure() >= 2*g.node.election || g.overdue() {
+		return false
+	}
+	active := uint64(g.ledger.Load().Generation())
+	return active > 0 && keyring.Active > active
 }
 
 // overdue reports whether the shard has missed several rotations. It reads no wall clock.

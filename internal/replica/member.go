@@ -308,7 +308,9 @@ func (m *member) noteLeader() {
 }
 
 func (m *member) setLeader(node uint32) {
-	if m.leader.Swap(node) != node {
+	if m.leader.Load() != node {
+		m.ledAt.Store(int64(m.Runtime.Elapsed()))
+		m.leader.Store(node)
 		m.Logger.Debug("leader changed", "leader_node", node)
 		m.Changed()
 	}

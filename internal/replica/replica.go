@@ -88,6 +88,7 @@ type Replica struct {
 	hungry  atomic.Bool         // the member could propose, so a new call must wake it
 	backlog atomic.Int64        // bytes of calls that wait to be proposed
 	leader  atomic.Uint32       // a node, or 0
+	ledAt   atomic.Int64        // when that last changed
 	applied atomic.Uint64
 
 	door    sync.RWMutex
@@ -228,6 +229,9 @@ func (r *Replica) Retire() { r.put(event{retire: true}) }
 
 // Leader is the node that leads the group, or 0 if none is known. It is this node only while it can serve.
 func (r *Replica) Leader() uint32 { return r.leader.Load() }
+
+// Tenure is how long Leader has been the same.
+func (r *Replica) Tenure() time.Duration { return r.Runtime.Elapsed() - time.Duration(r.ledAt.Load()) }
 
 // Status describes the replica.
 func (r *Replica) Status() *pb.ReplicaStatus {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,6 +32,36 @@ func TestRequestHeldAcrossARotation(t *testing.T) {
 	}
 }
 
+// The control group rotates on while the shard is down, and has new keys waiting for its next leader.
+func TestRequestsThatWaitedThroughAnOutageAreNotClosed(t *testing.T) {
+	const period = 2 * time.Second
+	c := newClusterWithControlApart(t, period)
+	k := c.newClient()
+	c.Part(k.Machine, c.nodes[3].Machine)
+	session := k.open()
+	for version := 1; version <= 6; version++ {
+		name := fmt.Sprint("v", version)
+		request := get(k, func(ctx context.Context) (*ledgerlock.Request, error) {
+			return session.Prepare(ctx, session.Head(), []byte(name))
+		})
+		each(c.nodes[:3], (*server).kill)
+		waiting := begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Submit(ctx, request) })
+		c.RunFor(3*period + time.Duration(version)*170*time.Millisecond)
+		each(c.nodes[:3], (*server).start)
+		before := c.ends(waiting, name).Receipt.KeyGeneration
+		must.Equal(t, c.rotate(false) > before+2, true)
+		session = k.open()
+	}
+}
+
+// newClusterWithControlApart has the control group on a fourth node alone.
+func newClusterWithControlApart(t *testing.T, period time.Duration) *cluster {
+	return newCluster(t, func(m *pb.ClusterMap) {
+		m.Nodes = append(m.Nodes, &pb.NodeInfo{Id: 4, Name: "d", Address: "d", Anchors: m.Nodes[0].Anchors})
+		m.Shards[0].Members, m.Settings.RotateEveryMs = []*pb.Member{{Replica: 4, Node: 4}}, period.Milliseconds()
+	})
+}
+
 func TestNodeThatCannotUnwrapTheKeysStops(t *testing.T) {
 	c := newCluster(t)
 	c.b.roots = seal.RootKeys{{2}}
@@ -42,10 +73,7 @@ func TestNodeThatCannotUnwrapTheKeysStops(t *testing.T) {
 
 func TestShardOutlivesTheControlGroupUntilItsKeysAreLongOverdue(t *testing.T) {
 	const period = 20 * time.Second
-	c := newCluster(t, func(m *pb.ClusterMap) {
-		m.Nodes = append(m.Nodes, &pb.NodeInfo{Id: 4, Name: "d", Address: "d", Anchors: m.Nodes[0].Anchors})
-		m.Shards[0].Members, m.Settings.RotateEveryMs = []*pb.Member{{Replica: 4, Node: 4}}, period.Milliseconds()
-	})
+	c := newClusterWithControlApart(t, period)
 	control := c.nodes[3]
 	control.kill()
 	c.a.restart()
