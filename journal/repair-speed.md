@@ -10,7 +10,9 @@ A restored disk copies only that, and a wiped one is the case where the range st
 A node's shards copy at once, from followers first.
 
 A leader keeps only a few seconds of its log in memory. So after a long copy the replica is behind again, and copies
-once or twice more, each time less. That needs no log on the leader to wait for it, and it ends as long as copying is faster than the load.
+once or twice more, each time less. That needs no log on the leader to wait for it, and it ends as long as copying is faster than the load,
+and the log that is kept lasts longer than rejoining takes. A scripted test broke the second by accident: its leader kept 15 to 60 ms of log, and a new replica
+was behind again after every copy, for all of the test's 10 s. So from the fifth time on a leader keeps more, up to four times as much. We have not seen it with the default sizes.
 
 ## What hurt the others
 

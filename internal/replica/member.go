@@ -283,6 +283,7 @@ func (m *member) release() {
 func (m *member) send(message *raftpb.Message) {
 	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
+		m.noteOutrun()
 		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // ask again when the follower is back
 	}
 }

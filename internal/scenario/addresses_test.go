@@ -85,6 +85,18 @@ func (k *client) restart() *client {
 	return k.cluster.newClientOn(applianceID, k.disk)
 }
 
+// The leader keeps only a moment's worth of its log, so the new replica was behind it again after every copy.
+func TestMoveEndsWhileTheLogOutrunsTheNewReplica(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.clientOf(c.a, "v1")
+	k.process.Go(func() {
+		for k.process.Context().Err() == nil {
+			_, _ = k.Head(k.process.Context(), object)
+		}
+	})
+	c.replaceNode(c.a, "d")
+}
+
 // It talks only to the leader, so it doesn't miss its first node, and no node that it hears from is ever removed.
 func TestBusyClientOutlivesItsLeader(t *testing.T) {
 	c := newChangingCluster(t)
