@@ -279,9 +279,13 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1, ElectionTimeout: 150 * time.Millisecond})
 	client, contents := c.client(), bytes.Repeat([]byte("x"), ledgerlock.MaxContents)
-	const versions = 80 // over two segments
-	for range versions {
-		if v := must(client.Put(patient(t), "config", contents)); v.Outcome != ledgerlock.Committed {
+	const versions = 80          // over two segments
+	var samples [versions][]byte // of each one's ciphertext
+	session := must(client.Open(patient(t), "config"))
+	for i := range samples {
+		request := must(session.Prepare(patient(t), must(client.Head(patient(t), "config")), contents))
+		samples[i] = bytes.Clone(must(request.MarshalBinary())[len(contents)/2:][:32])
+		if v := must(client.Submit(patient(t), request)); v.Outcome != ledgerlock.Committed {
 			t.Fatal(v)
 		}
 	}
@@ -298,20 +302,23 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 	})
 	c.each(c.Nodes(), c.Stop)
 	for i, name := range c.Nodes() {
-		segments := slices.DeleteFunc(must(filepath.Glob(filepath.Join(c.DataDir(name), "log", "*"))), func(path string) bool {
-			return must(os.Stat(path)).Size() < 16<<20
-		})
-		segment := must(os.ReadFile(segments[0]))
-		// Past its first quarter: a checkpoint that comes before that is written copies the contents, and needs them no more.
-		// In three entries, since one may be the unused copy of a request that was sent twice.
-		for entry := range 3 {
-			segment[(10+5*i+entry)<<20+1<<19] ^= 1
+		// One version on each node, past the first quarter of a segment: a checkpoint that comes before that is written copies the contents.
+		// A request that was sent twice is in the log twice, so every copy rots.
+		sample, copies := samples[11+i], 0
+		rotten := append([]byte{sample[0] ^ 1}, sample[1:]...)
+		for _, path := range must(filepath.Glob(filepath.Join(c.DataDir(name), "log", "*"))) {
+			if segment := read(path); bytes.Contains(segment, sample) {
+				copies++
+				check(t, os.WriteFile(path, bytes.ReplaceAll(segment, sample, rotten), 0o600))
+			}
 		}
-		check(t, os.WriteFile(segments[0], segment, 0o600))
+		if copies == 0 {
+			t.Fatalf("the log of %s lacks the contents", name)
+		}
 	}
 	c.each(c.Nodes(), c.restart)
 	for _, name := range c.Nodes() {
-		eventually(t, name+" has mended its copy", func() bool { return strings.Contains(c.Log(name), "mended_from_peers=1") })
+		eventually(t, name+" has mended its copy", func() bool { return strings.Contains(c.Log(name), "mended_from_peers=1 still_damaged=0") })
 	}
 	for version := range ledgerlock.Version(versions) {
 		if !bytes.Equal(must(client.GetVersion(patient(t), "config", version+1)).Contents, contents) {
