@@ -308,6 +308,31 @@ func TestNodesAreAddedWithTheirAddressesZonesAndAnchorSets(t *testing.T) {
 	c.resize(ok, "node", "add", "--zone", "zone0").says("no other node is in the zone zone0")
 }
 
+// As when a cluster moves to another site.
+func TestASetOfAnchorsIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 1})
+	l, old := c.startLoad(), c.Anchors()
+	remove := append([]string{"anchor", "remove"}, old...)
+	c.resize(ok, "anchor", "add", "b")
+	check(t, c.Adopt())
+	eventually(t, "a node is added", func() bool { return c.admin().spawn("node", "add").code() == ok })
+	check(t, c.Adopt())
+	c.resize(failed, remove...).says("node-1 uses anchor-1")
+	c.resize(ok, "node", "remove", "node-1")
+	c.each(append(old, "node-1"), c.Kill)
+
+	c.resize(usage, "anchor", "remove")
+	c.resize(failed, "anchor", "remove", "anchor-1", "anchor-2").says("a set goes as a whole", "anchor-3")
+	c.resize(failed, "anchor", "remove", "anchor-9").says("no anchor", "anchor-9")
+	c.resize(ok, remove...)
+	c.addNode() // which would have picked the set with no node
+	c.flawless()
+	l.progress()
+	*c.AdminProfile() = *must(ledgerlock.LoadProfile(c.Path("admin.toml")))
+	l.finish(0)
+}
+
 func TestATopologyGrowsAcrossZones(t *testing.T) {
 	t.Parallel()
 	ports := must(deploy.ReservePorts(9))

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
 func anchorCommand() *cobra.Command {
-	return parentCommand("anchor", "Replace an anchor, or add a set of them", anchorReplaceCommand(), anchorAddCommand())
+	return parentCommand("anchor", "Replace an anchor, or add or remove a set of them", anchorReplaceCommand(), anchorAddCommand(), anchorRemoveCommand())
 }
 
 func anchorReplaceCommand() *cobra.Command {
@@ -67,5 +71,28 @@ In a cluster on loopback, no address means three on free ports.`,
 			return err
 		}
 		return r.printFolders(anchors, "Start them before the next node add, which picks the set with the fewest nodes.")
+	})
+}
+
+func anchorRemoveCommand() *cobra.Command {
+	return resizeCommand(&cobra.Command{
+		Use:   "remove NAME...",
+		Short: "Take out a set of anchors that no node uses",
+		Long:  `Take a set of anchors out of the cluster, once its last node has been removed. Name every anchor of the set.`,
+		Args:  func(cmd *cobra.Command, args []string) error { return arguments("NAME")(cmd, args[:min(len(args), 1)]) },
+	}, func(r *resizing, names []string) error {
+		m, err := r.resizer.Change(r.ctx, nil)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if m.Anchor(name) == nil {
+				return fmt.Errorf("the cluster has no anchor %s", quote(name))
+			}
+		}
+		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveAnchors: names}); err != nil {
+			return err
+		}
+		return r.print(r.cmd, map[string]any{"removed": names}, "Removed "+strings.Join(names, ", ")+". Switch them off, and destroy their folders.")
 	})
 }

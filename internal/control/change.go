@@ -26,7 +26,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	d.Settings = cmp.Or(c.Settings, d.Settings)
 	err := errors.Join(
 		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c.RemoveNode),
-		d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split),
+		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split),
 	)
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
@@ -113,6 +113,22 @@ func (d draft) setAnchors(anchors []*pb.AnchorInfo) error {
 			old.Address, old.Moves = a.Address, old.Moves+1
 		}
 	}
+	return nil
+}
+
+func (d draft) removeAnchors(names []string) error {
+	goes := func(a *pb.AnchorInfo) bool { return slices.Contains(names, a.Name) }
+	for _, name := range names {
+		if i := slices.IndexFunc(d.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, name) }); i >= 0 {
+			return fmt.Errorf("%s uses %s, and keeps its set for life: replace the anchor, or remove the node first", d.Nodes[i].Name, name)
+		}
+		for _, other := range d.Anchors {
+			if a := d.Anchor(name); a != nil && other.Set == a.Set && !goes(other) {
+				return fmt.Errorf("a set goes as a whole, and %s is in one with %s", other.Name, name)
+			}
+		}
+	}
+	d.Anchors = slices.DeleteFunc(d.Anchors, goes)
 	return nil
 }
 

@@ -561,17 +561,18 @@ func (x *Member) GetLeaving() bool {
 
 // MapChange takes effect whole, or not at all. One that is in force already changes nothing.
 type MapChange struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	IfVersion  *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Values     []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
-	Settings   *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	AddNode    *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
-	RemoveNode string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
-	Anchors    []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
-	Shards     []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
-	DropShards []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
-	Settle     *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
-	Split      uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IfVersion     *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Values        []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
+	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	AddNode       *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
+	RemoveNode    string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	Anchors       []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
+	Shards        []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
+	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
+	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"`                                     // the group's log has the members that this version of the shard asks for
+	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"`                                     // a shard
+	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
 	// These act only while a restored cluster's date is provisional:
 	Redate        *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
 	FinalDate     bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
@@ -677,6 +678,13 @@ func (x *MapChange) GetSplit() uint32 {
 		return x.Split
 	}
 	return 0
+}
+
+func (x *MapChange) GetRemoveAnchors() []string {
+	if x != nil {
+		return x.RemoveAnchors
+	}
+	return nil
 }
 
 func (x *MapChange) GetRedate() *Release {
@@ -1905,7 +1913,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xc1\x04\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xe8\x04\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -1920,7 +1928,8 @@ const file_cluster_proto_rawDesc = "" +
 	"dropShards\x124\n" +
 	"\x06settle\x18\t \x01(\v2\x1c.ledgerlock.MapChange.SettleR\x06settle\x12\x14\n" +
 	"\x05split\x18\n" +
-	" \x01(\rR\x05split\x12+\n" +
+	" \x01(\rR\x05split\x12%\n" +
+	"\x0eremove_anchors\x182 \x03(\tR\rremoveAnchors\x12+\n" +
 	"\x06redate\x18\v \x01(\v2\x13.ledgerlock.ReleaseR\x06redate\x12\x1d\n" +
 	"\n" +
 	"final_date\x18\f \x01(\bR\tfinalDate\x1a8\n" +
