@@ -111,7 +111,7 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if err := link.StatusError(reply); err != nil {
 		return nil, err
 	}
-	// A cluster that was restored from a backup may not have reached the generation that this client holds.
+	// After a loss, the keys may have gone back further than the new epoch could know to skip.
 	if reply.Keys.GetActive() > uint64(k.view.keys.Active) || reply.Keys != nil && reply.Fence.GetEpoch() > k.view.fence.Epoch {
 		keys, err := seal.KeysOf(reply.Keys)
 		if err != nil {
