@@ -44,13 +44,18 @@ func identity(r *run) {
 		o.ask("revoke", "stolen")
 		stolen.revoked.Store(true)
 	})
-	o.step("certificates renewed", func() { o.renew(honest, stolen) })
+	nodes := r.cluster.Nodes()
+	o.chaos.spared = nodes[:1]
+	o.step("certificates renewed", func() { o.renew(nodes[0], honest, stolen) })
+	o.chaos.spared = nil
+	r.must(r.cluster.start(r.cluster.Anchors()[0])) // so that the node must dial, although the certificate that it started with has expired
+	o.chaos.awaitRepair(nil)
+	o.ask("status", "--strict", "--wait", r.Bound.String())
 	o.step("client enrolled again", func() { enroll("stolen", "--readmit") })
 	changing.Wait()
 	o.step("old root key deleted", func() { o.editRootKeys(func([]byte) []byte { return rootKey }) })
 
 	// This disk knows neither the revocation nor the new root key.
-	nodes := r.cluster.Nodes()
 	o.chaos.awaitRepair(nil)
 	r.inject("node restored", nodes[0])
 	r.must(r.cluster.restore(nodes[:1], old))
@@ -91,9 +96,9 @@ func (o *operator) editRootKeys(edit func([]byte) []byte) {
 	}))
 }
 
-// renew gives every machine, and two guests, a certificate that is about to expire, and then a lasting one.
+// renew gives every machine, and two guests, a certificate that is about to expire, and then a lasting one. One node starts in between.
 // It returns once the first has expired, and the honest guest has committed after that.
-func (o *operator) renew(honest, stolen *guest) {
+func (o *operator) renew(node string, honest, stolen *guest) {
 	args := []string{"renew", "--json", honest.profile, stolen.profile}
 	for _, name := range o.cluster.Machines() {
 		args = append(args, o.cluster.Path(name))
@@ -101,6 +106,7 @@ func (o *operator) renew(honest, stolen *guest) {
 	honest.mayBeDenied.Store(true) // if this machine is so slow that the second renewal is late
 	var brief struct{ Expires time.Time }
 	o.must(json.Unmarshal(o.do(append(args, "--valid-for", "3s")...), &brief))
+	o.must(o.cluster.start(node))
 	o.wait(1500 * time.Millisecond) // machines reread their folders every second
 	o.do(append(args, "--valid-for", "30d")...)
 	o.wait(time.Until(brief.Expires))
