@@ -33,6 +33,7 @@ None of these was measured against another. They differ in what must be proven, 
 |---|---|---|
 | The map can be saved beside the log like any file | One seed in 3,000 with many changes. The sync of the directory after the map failed, and lost the name of a new segment. The log's own sync then succeeded, and the node anchored a promise that its disk lacked. | Only the log syncs that directory |
 | A replaced anchor is harmless whatever happens to it | One seed in 2,760. Two replaced anchors ran on at their old addresses with wiped disks, and a node with an old map joined on an old record. | Not solved: it is beyond the budget, and the manual says so. A node with an old disk, among anchors that have all forgotten or never heard of the moves, sees a whole consistent past. Refusing anchors with no record would catch a wipe but not a restore, and asking peers first is no proof. In the simulator, a replaced anchor that forgets takes its share of the budget for ever. |
+| `anchor replace` can always ask the control group | The first run of the `disaster` scenario. With one of three anchors dead, a second restarted, so nothing served, and the command timed out. No other command writes an anchor's folder. | `--others-intact` writes it for the old address, from any node's map. It is not the default: a restarted anchor looks like an emptied one, and two empty ones exceed the budget. |
 | `init` places replicas as the planner would | A test of 960 layouts. In about a third of them the planner began to move replicas at once. | `init` makes those moves on paper |
 | A removed node can go on telling clients to try elsewhere | With a profile that named only that node, the slowest call took 3.4 s when it closed each connection, and 17 s when it answered "unavailable". It kept winning the clients' dials. | It stops listening |
 | Clients learn enough addresses when they connect | With the node no longer listening, those that had connected before it had any successors never found one | A leaving node told its clients of others. The slowest call then took 19 ms. |
