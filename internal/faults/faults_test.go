@@ -36,6 +36,9 @@ func TestScenarios(t *testing.T) {
 			continue
 		}
 		t.Run(s.Name, func(t *testing.T) {
+			if race && (s.Name == "identity" || s.Name == "disaster") {
+				t.Skip("it takes over a minute with the race detector, under which package e2e runs the same commands")
+			}
 			t.Parallel()
 			size := Size{Clients: 50, Rate: 150, Duration: 2 * time.Second}
 			if s.mixed {
