@@ -18,7 +18,8 @@ type LossError struct {
 	Object string
 	// Lost is the newest head that this client has proof of.
 	Lost Head
-	// Kept is the last version before it that has come through. Any that follow it now were made after the loss.
+	// Kept is the object's last version before it that has come through. If the shard had been rolled back, and had
+	// taken commits again, then that version and earlier ones too may differ from those that this client was told of.
 	Kept Head
 	// Epoch is the shard's new one.
 	Epoch uint32
@@ -39,14 +40,15 @@ func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
 
 // AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.
 // Their IDs are too old to tell, and can never commit again, so a change that is still wanted needs a new ID.
-// Every session from before the loss is fenced. The next one's Missed starts after the version that was kept.
+// Every session from before the loss is fenced. The next one's Missed starts again from the first version,
+// since nothing shows how far the history that was kept is the one that the application knows.
 func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	if loss == nil || loss.statement == nil {
 		return errors.New("only a loss that the authority has stated can be acknowledged")
 	}
 	k, err := c.begin(ctx, loss.Object)
 	if err == nil {
-		k.known.heads.Forget(loss.Lost, loss.Kept.Version)
+		k.known.heads.Forget(loss.Lost)
 	}
 	return err
 }

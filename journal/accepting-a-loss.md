@@ -70,3 +70,5 @@ Restores also shared their default names and addresses, so a machine of one pass
 - One call acknowledged a loss while another was about to send the same proof as evidence. The second found no proof, and reported a rollback.
 - A backup that was taken during a split copied a parent that had already let its child's rows go.
 - A new epoch that was not released yet counted toward a generation's retirement, while the old shard could still commit under it. The checker caught it in 2 of 700 seeds.
+- After an acknowledgement, `Missed` went on from the version that the shard had kept. An independent check forked a shard before its loss, and the fork's version 2 was never reported
+  to a client that had written another. One head can't show where two chains part, and a short fork looks like a prefix, so `Missed` now starts again from version 1.

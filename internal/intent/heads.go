@@ -95,13 +95,13 @@ func (h *Heads) Reported(after, upTo proof.Head) {
 	})
 }
 
-// Forget sets the heads back after an acknowledged loss, unless they have been already.
-func (h *Heads) Forget(lost proof.Head, kept proof.Version) {
+// Forget clears the heads after an acknowledged loss, unless that has been done.
+func (h *Heads) Forget(lost proof.Head) {
 	h.change(func() bool {
 		if h.proven != lost {
 			return false
 		}
-		h.proven, h.proof, h.cursor = proof.Head{}, nil, proof.Head{Version: min(h.cursor.Version, kept)}
+		h.proven, h.proof, h.cursor = proof.Head{}, nil, proof.Head{}
 		h.losses++
 		return true
 	})

@@ -179,9 +179,14 @@ func TestALossStopsAClientUntilItIsAcknowledged(t *testing.T) {
 	c.ends(k.commit(session, "v3"), "closed fenced")
 	get(k, func(context.Context) (any, error) { return nil, k.Close() })
 
-	restarted := c.newClientOn(applianceID, k.disk)
-	opened := restarted.open()
-	must.Equal(t, get(restarted, func(ctx context.Context) (missed string, _ error) {
+	must.Equal(t, c.newClientOn(applianceID, k.disk).missed(), "v1v2v3")
+	c.holds(3)
+}
+
+// missed opens the object, and names the versions that the session reports.
+func (k *client) missed() string {
+	opened := k.open()
+	return get(k, func(ctx context.Context) (missed string, _ error) {
 		for v, err := range opened.Missed(ctx) {
 			if err != nil {
 				return "", err
@@ -189,8 +194,25 @@ func TestALossStopsAClientUntilItIsAcknowledged(t *testing.T) {
 			missed += fmt.Sprint("v", v.Receipt.Version)
 		}
 		return missed, nil
-	}), "v2v3")
-	c.holds(3)
+	})
+}
+
+func TestAVersionThatAForkReplacedIsReportedAfterTheLoss(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	k, d := c.connected(), c.newDesk()
+	restoreAll := saveAll(c.servers())
+	c.ends(k.put("lost"), "v2")
+	c.ends(k.put("lost too"), "v3")
+	restoreAll()
+	c.fill(2, 4)
+	d.backUp(false)
+	_, err := k.head()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
+	must.Do(d.acceptLoss())
+	_, err = k.head()
+	loss, _ := errors.AsType[*ledgerlock.LossError](err)
+	get(k, func(ctx context.Context) (any, error) { return nil, k.AcknowledgeLoss(ctx, loss) })
+	must.Equal(t, k.missed(), "v1v2v3v4")
 }
 
 // The simulator found this: only the map says where the new epoch starts.
