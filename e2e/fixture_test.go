@@ -95,6 +95,16 @@ func launch(t *testing.T, dir string) cluster {
 	return c
 }
 
+// activeKeys asks until a status names a generation. One that the control group was late for names none.
+func (c cluster) activeKeys() (active ledgerlock.KeyGeneration) {
+	client := c.client()
+	eventually(c.t, "the control group answers", func() bool {
+		active = must(client.Admin().Status(patient(c.t))).Keys.Active
+		return active != 0
+	})
+	return active
+}
+
 func tar(t *testing.T, args ...string) {
 	t.Helper()
 	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
@@ -124,7 +134,7 @@ func openFixture(t *testing.T, archive string) {
 			t.Errorf("%s did not open its own disk: %s", name, line)
 		}
 	}
-	if active := must(c.client().Admin().Status(patient(t))).Keys.Active; active != known.KeyGeneration {
+	if active := c.activeKeys(); active != known.KeyGeneration {
 		t.Errorf("key generation %d is active, and it was %d", active, known.KeyGeneration)
 	}
 	for _, down := range c.Nodes() { // so that more than one replica of each shard answers

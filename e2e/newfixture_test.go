@@ -69,7 +69,7 @@ func makeFixture(t *testing.T, archive string) {
 	a.round("logged")
 	a.appliance()
 	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
-	a.KeyGeneration = must(a.writer.Admin().Status(patient(t))).Keys.Active
+	a.KeyGeneration = a.activeKeys()
 
 	eventually(t, "every replica has all of its shard's log", func() bool {
 		status := must(a.writer.Admin().Status(patient(t)))
