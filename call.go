@@ -136,7 +136,7 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if len(facts) > 0 {
 		first := &facts[0]
 		if first.Kind == proof.Receipt || first.Kind == proof.State {
-			k.known.heads.Prove(first.Head, first.proof, k.verifier.Certificate(first.proof.Signer))
+			k.prove(first)
 		}
 		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
 			k.view.head, k.view.fence = first.Head, first.Fence

@@ -53,6 +53,19 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	return err
 }
 
+// prove keeps a fact's head as the newest with a proof, unless that could hide a loss: another call has proven a head
+// of an earlier epoch since this one named what it had seen, so the new epoch has not vouched for it. The next call asks.
+func (k *call) prove(f *fact) {
+	if heads := k.known.heads; f.Epoch > 0 {
+		if proven, _ := heads.Get(); proven != k.seen {
+			if earlier, err := proof.Parse(heads.Evidence().GetStatement(), k.cluster); err == nil && earlier.Epoch < f.Epoch {
+				return
+			}
+		}
+	}
+	k.known.heads.Prove(f.Head, f.proof, k.verifier.Certificate(f.proof.Signer))
+}
+
 // lossOf verifies the answer to evidence from an earlier epoch.
 func (k *call) lossOf(reply *pb.Reply, evidence *pb.Proof) error {
 	facts, err := k.accept(reply)

@@ -237,7 +237,7 @@ func (w *watch) show(ctx context.Context, p page, i int) (err error) {
 	case err != nil && !dropped:
 		return err
 	}
-	w.known.heads.Prove(r.Head, r.proof, w.verifier.Certificate(r.proof.Signer))
+	w.prove(r)
 	if value.Verdict = r.verdict(); !w.yield(value, err) {
 		return errEnough
 	}

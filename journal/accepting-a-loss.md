@@ -72,3 +72,12 @@ Restores also shared their default names and addresses, so a machine of one pass
 - A new epoch that was not released yet counted toward a generation's retirement, while the old shard could still commit under it. The checker caught it in 2 of 700 seeds.
 - After an acknowledgement, `Missed` went on from the version that the shard had kept. An independent check forked a shard before its loss, and the fork's version 2 was never reported
   to a client that had written another. One head can't show where two chains part, and a short fork looks like a prefix, so `Missed` now starts again from version 1.
+
+## Two ways in which a loss stayed hidden
+
+One seed in 450 ended with a broken chain in `Missed`: its client had proof of a lost version 2, and was never told.
+
+- **Our first guess** was a race. A call names version 1 as seen and waits through the loss, another gets proof of version 2, and the first one's answer from the new epoch replaces that proof.
+  That was not the cause, but a scripted test shows that it can happen. Such an answer is now returned but not kept, so the next call finds the loss.
+- **The cause** was a history retention. It had dropped the new epoch's version 2, so the shard took the client's on trust.
+  **Not solved.** The client can tell, since its proof is of an earlier epoch, but the shard would have to judge that proof by its position, not by the chain.
