@@ -141,6 +141,9 @@ func (t *tail) LastIndex() (uint64, error)        { return lastOf(t.base, t.entr
 
 // Snapshot has no data. It only tells a follower that it must ask for a transfer.
 func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
+	if t.base.Index == 0 { // Raft panics on an empty one. It asks only if a follower claims more than this whole log.
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index: new(t.base.Index), Term: new(t.base.Term), ConfState: t.members,
 	}}, nil
