@@ -376,3 +376,33 @@ func TestClientWithOnlyItsLeadersConnectionLeavesIt(t *testing.T) {
 		}
 	})
 }
+
+// A call whose request the intent writer has sent sleeps on, which must not pass for a stall of this process.
+func TestLaterCallsDoNotDelayLeavingAFailedNode(t *testing.T) {
+	took := func(later ...time.Duration) (first time.Duration) {
+		play(t, func(s *stage) {
+			c, group := s.client(), host.NewGroup(s.app)
+			for i := range len(later) + 1 {
+				s.expect(Committed)(c.Put(s.ctx, fmt.Sprint(object, i), nil))
+			}
+			s.nodes[s.connected()[0]].Pause()
+			start := s.Now()
+			for i, after := range later {
+				group.Go(func() {
+					s.sleep(after)
+					s.expect(Committed)(c.Put(s.ctx, fmt.Sprint(object, i+1), nil))
+				})
+			}
+			s.expect(Committed)(c.Put(s.ctx, fmt.Sprint(object, 0), nil))
+			first = s.Now() - start
+			group.Wait()
+		})
+		return first
+	}
+	alone := took()
+	for after := 20 * time.Millisecond; after < alone; after += 20 * time.Millisecond {
+		if beside := took(after); beside > alone+20*time.Millisecond {
+			t.Errorf("a call took %v alone, and %v with another that began %v later", alone, beside, after)
+		}
+	}
+}

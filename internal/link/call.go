@@ -74,6 +74,7 @@ func (w *Call) start() bool {
 		return false
 	}
 	w.begun, w.started = true, p.owe(context.Background(), c, w)
+	w.started.wait = minQuiet                    // the caller's patience, so that its sleep doesn't pass for a stall of this process
 	c.wire.SendAfter(w.message(), w.started.gap) // under the lock, since the caller may wake at any time
 	return true
 }

@@ -1,5 +1,0 @@
-//go:build !race
-
-package faults
-
-const race = false
