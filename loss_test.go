@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -26,5 +27,24 @@ func TestLateAnswerFromANewEpochHidesNoLoss(t *testing.T) {
 		s.equal("the head", must.Get(c.Head(s.ctx, object)).Version, 3)
 		_, _ = c.Head(s.within(time.Second), object)
 		s.equal("the version that the next call asks about", seen, 2)
+	})
+}
+
+// The control group was rolled back too, further than the new epoch could know to skip.
+func TestClientTakesANewEpochsKeysEvenIfTheirGenerationIsLower(t *testing.T) {
+	play(t, func(s *stage) {
+		s.rotate(true)
+		c := s.client()
+		must.Get(c.Head(s.ctx, object))
+		s.keyring = control.Rotation(nil, s.roots, false).Rotate.To
+		s.wipe()
+		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			reply := decide()
+			reply.Fence = proof.Writer{Epoch: 1}.Message()
+			return reply
+		}
+		must.Get(c.Head(s.ctx, object))
+		s.script = nil
+		s.equal("the key generation", s.put(c, "a").Receipt.KeyGeneration, s.keyring.Active)
 	})
 }

@@ -206,12 +206,16 @@ func (s *stage) onCommit(script func(t *pb.Transaction, decide func() *pb.Reply)
 
 // clientOn returns a client with its state on a disk.
 func (s *stage) clientOn(disk *machine.Disk, addresses ...string) *Client {
+	return s.clientWith(addresses, func(c *setup.Client) { c.Dir = s.app.Dir(disk) })
+}
+
+func (s *stage) clientWith(addresses []string, state Option) *Client {
 	if addresses == nil {
 		addresses = []string{"node-1", "node-2", "node-3"}
 	}
 	credentials := s.issue(pki.Identity{Role: pki.Client, Name: "app", Write: []string{"site/"}, Read: []string{"shared/"}})
-	return must.Get(New(&Profile{Credentials: credentials, Addresses: addresses}, func(c *setup.Client) {
-		c.Runtime, c.Network, c.Dir = s.app, s.network, s.app.Dir(disk)
+	return must.Get(New(&Profile{Credentials: credentials, Addresses: addresses}, state, func(c *setup.Client) {
+		c.Runtime, c.Network = s.app, s.network
 	}))
 }
 

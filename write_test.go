@@ -2,7 +2,9 @@ package ledgerlock
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,6 +92,56 @@ func TestIntentIsDurableBeforeTheFirstSend(t *testing.T) {
 		})
 		s.put(c, "a")
 		s.put(c, "b")
+	})
+}
+
+// outbox is an application's own intent store, for one object.
+type outbox struct {
+	requests map[ID][]byte
+	failure  error
+}
+
+func (o *outbox) Save(_ context.Context, _ string, id ID, request []byte) error {
+	if o.failure == nil {
+		o.requests[id] = bytes.Clone(request)
+	}
+	clear(request) // it is the store's by now
+	return o.failure
+}
+
+func (o *outbox) Load(_ context.Context, _ string, id ID) ([]byte, error) { return o.requests[id], nil }
+func (o *outbox) Settle(_ string, id ID)                                  { delete(o.requests, id) }
+
+func (o *outbox) Unsettled(context.Context, string) ([]ID, error) {
+	return slices.SortedFunc(maps.Keys(o.requests), ID.Compare), nil
+}
+
+func TestApplicationsOwnIntentStore(t *testing.T) {
+	play(t, func(s *stage) {
+		store := &outbox{requests: map[ID][]byte{}}
+		client := func() *Client { return s.clientWith(nil, WithIntentStore(store)) }
+		c := client()
+		s.onCommit(func(t *pb.Transaction, decide func() *pb.Reply) *pb.Reply {
+			if !bytes.Contains(store.requests[ID(t.Id)], must.Get(t.MarshalVT())) {
+				s.Error("a request was sent before it was saved")
+			}
+			return decide()
+		})
+		s.put(c, "a")
+		s.equal("intents after a verdict", len(store.requests), 0)
+
+		s.requests, store.failure = nil, syscall.ENOSPC
+		_, err := c.Put(s.ctx, object, nil)
+		s.is(err, syscall.ENOSPC)
+		s.sleep(time.Second)
+		s.equal("calls after a failed save", s.calls(), "[]")
+
+		store.failure = nil
+		s.doubt(c, "b", true)
+		s.equal("intents in doubt", len(store.requests), 1)
+		s.is(c.Close(), nil)
+		must.Get(client().Open(s.ctx, object))
+		s.equal("intents after the next process has opened", len(store.requests), 0)
 	})
 }
 
