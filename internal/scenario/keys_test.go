@@ -54,6 +54,20 @@ func TestRequestsThatWaitedThroughAnOutageAreNotClosed(t *testing.T) {
 	}
 }
 
+// A new leader takes the keys late, and the rotation must not return before it has.
+func TestEmergencyRotationWaitsForANewLeader(t *testing.T) {
+	c := newClusterWithControlApart(t, time.Hour)
+	k := c.connected()
+	session := k.open()
+	request := get(k, func(ctx context.Context) (*ledgerlock.Request, error) {
+		return session.Prepare(ctx, session.Head(), []byte("v2"))
+	})
+	each(c.nodes[:3], (*server).restart)
+	c.awaitLeader(c.nodes[:3]...)
+	c.rotate(true)
+	c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Submit(ctx, request) }), "closed key_retired")
+}
+
 // newClusterWithControlApart has the control group on a fourth node alone.
 func newClusterWithControlApart(t *testing.T, period time.Duration) *cluster {
 	return newCluster(t, func(m *pb.ClusterMap) {
