@@ -80,7 +80,10 @@ func (m *machine) warm(requests []store.Request) {
 	const header, line = 320, 64
 	for _, r := range requests {
 		for at := 0; at < min(len(r.Data), header); at += line {
-			m.touched += r.Data[at] + r.Data[len(r.Data)-1]
+			m.touched += r.Data[at]
+		}
+		if len(r.Data) > 0 {
+			m.touched += r.Data[len(r.Data)-1]
 		}
 	}
 	m.names = m.names[:0]
