@@ -36,7 +36,7 @@ func TestScenarios(t *testing.T) {
 			continue
 		}
 		t.Run(s.Name, func(t *testing.T) {
-			if race && (s.Name == "identity" || s.Name == "disaster") {
+			if local.Race && (s.Name == "identity" || s.Name == "disaster") {
 				t.Skip("it takes over a minute with the race detector, under which package e2e runs the same commands")
 			}
 			t.Parallel()

@@ -35,7 +35,7 @@ var built = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	variant := sha256.Sum256(fmt.Append(nil, source, race, os.Getenv("GOFLAGS")))
+	variant := sha256.Sum256(fmt.Append(nil, source, Race, os.Getenv("GOFLAGS")))
 	dir, err := host.OpenDir(filepath.Join(cache, "ledgerlock", fmt.Sprintf("build-%x", variant[:8])))
 	if err != nil {
 		return "", err
@@ -51,7 +51,7 @@ var built = sync.OnceValues(func() (string, error) {
 	defer lock.Close()
 	// The go command leaves a binary alone if it is up to date.
 	path := filepath.Join(dir.String(), "ledgerlock")
-	_, err = goCommand("build", "-C", source, "-buildvcs=false", "-race="+strconv.FormatBool(race), "-o", path, "./cmd/ledgerlock")
+	_, err = goCommand("build", "-C", source, "-buildvcs=false", "-race="+strconv.FormatBool(Race), "-o", path, "./cmd/ledgerlock")
 	return path, err
 })
 

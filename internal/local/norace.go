@@ -2,4 +2,5 @@
 
 package local
 
-const race = false
+// Race reports whether this program, and so the servers that it builds, have the race detector.
+const Race = false
