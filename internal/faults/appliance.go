@@ -168,7 +168,7 @@ func (a *appliance) commitOnce(ctx context.Context) error {
 }
 
 // begin makes up the next change. Its contents start with its name.
-func (a *appliance) begin() *change {
+func (a *appliance) begin() {
 	once := a.random.Uint64() | 1
 	size := contentsSize
 	if a.fleet.Mixed {
@@ -179,7 +179,6 @@ func (a *appliance) begin() *change {
 		contents = binary.BigEndian.AppendUint64(contents, a.random.Uint64())
 	}
 	a.pending = &change{Change: check.Change{Object: a.object, Contents: contents[:size], Once: once}, since: a.known}
-	return a.pending
 }
 
 // send gives the pending change an ID, and sends it.

@@ -68,8 +68,8 @@ func (o *operator) do(args ...string) []byte {
 }
 
 // ask runs a command that must ride out the faults.
-func (o *operator) ask(args ...string) []byte {
-	return o.do(append(args, "--timeout", o.limit().String())...)
+func (o *operator) ask(args ...string) {
+	o.do(append(args, "--timeout", o.limit().String())...)
 }
 
 // interrupt kills a command within a time, unless it ends first.

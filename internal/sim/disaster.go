@@ -32,8 +32,8 @@ type taken struct {
 	began int64
 }
 
-// atDesk runs one of the admin's commands, for up to some time, and reports whether it ended by itself.
-func (s *sim) atDesk(waiter *machine.Process, limit time.Duration, command func(context.Context, *machine.Process, *rescue.Admin)) (ended bool) {
+// atDesk runs one of the admin's commands, for up to some time.
+func (s *sim) atDesk(waiter *machine.Process, limit time.Duration, command func(context.Context, *machine.Process, *rescue.Admin)) {
 	var stands []*machine.Process // in the names of nodes
 	p := s.desk.Start(pki.Identity{Role: pki.Admin, Name: "rescuer"}, func(p *machine.Process) {
 		config := rescue.Config{Runtime: p, Network: p, CA: s.issuer.CA, Progress: func(string) {}}
@@ -46,7 +46,6 @@ func (s *sim) atDesk(waiter *machine.Process, limit time.Duration, command func(
 			return stands[len(stands)-1], nil
 		}
 		command(p.Context(), p, rescue.New(config))
-		ended = true
 	})
 	for end := s.Now() + limit; p.Alive() && s.Now() < end; {
 		host.Sleep(context.Background(), waiter, min(s.election/4, end-s.Now()))
@@ -54,7 +53,6 @@ func (s *sim) atDesk(waiter *machine.Process, limit time.Duration, command func(
 	for _, p := range append(stands, p) {
 		p.Kill()
 	}
-	return ended
 }
 
 // takeBackup returns nil if it can't have one in time.
