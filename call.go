@@ -61,7 +61,7 @@ func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact,
 // newCall completes a request with what this client knows of the object.
 func (k *call) newCall(request *pb.Request, commit []byte) *link.Call {
 	request.Object, request.KeyGeneration, request.Seen = k.object, uint64(k.view.keys.Active), nil
-	if k.seen, _ = k.known.heads.Get(); k.seen.Version > 0 {
+	if k.seen, request.SeenEpoch = k.known.heads.Seen(); k.seen.Version > 0 {
 		request.Seen = k.seen.Message()
 	}
 	return k.pool.NewCall(request, commit)
@@ -100,10 +100,10 @@ func (k *call) accuse(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
 	}
-	if len(reply.Proofs) > 0 {
-		return k.lossOf(reply, evidence)
+	if err := link.StatusError(reply); err != nil {
+		return err
 	}
-	return link.StatusError(reply)
+	return k.judged(reply, evidence)
 }
 
 // accept verifies a reply's proofs, and takes in its keys and hints.

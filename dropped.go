@@ -3,6 +3,8 @@ package ledgerlock
 import (
 	"errors"
 	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/intent"
 )
 
 // DroppedError says that a history retention has dropped the start of an object's chain. It matches ErrDropped.
@@ -47,10 +49,10 @@ func fromOldest(yield func(Verdict, error) bool) func(Verdict, error) bool {
 
 // notingGaps moves the cursor over dropped history that the application is about to be told of,
 // or one that stops at every error would never get past it.
-func (k *call) notingGaps(cursor Head, yield func(Verdict, error) bool) func(Verdict, error) bool {
+func (k *call) notingGaps(cursor intent.Mark, yield func(Verdict, error) bool) func(Verdict, error) bool {
 	return func(v Verdict, err error) bool {
 		if gap, ok := errors.AsType[*DroppedError](err); ok {
-			k.known.heads.Reported(cursor, gap.Through)
+			k.known.heads.ReportedSince(cursor, gap.Through)
 		}
 		return yield(v, err)
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-// ErrLost means that an admin has accepted the loss of a version that this client has proof of. See [LossError].
-var ErrLost = errors.New("a proven version has been lost")
+// ErrLost means that an admin has accepted the loss of a version that this client has proof of, or a loss that may
+// have taken it. See [LossError].
+var ErrLost = errors.New("a proven version has been lost, or may have been")
 
-// LossError is the authority's signed statement that versions of an object are gone for good. It matches ErrLost.
+// LossError is the authority's signed statement that versions of an object are gone for good, or may be. It matches ErrLost.
 // Every call on the object fails with one, and decides nothing, until the application passes it to [Client.AcknowledgeLoss].
 type LossError struct {
 	Object string
@@ -21,6 +22,10 @@ type LossError struct {
 	// Kept is the object's last version before it that has come through. If the shard had been rolled back, and had
 	// taken commits again, then that version and earlier ones too may differ from those that this client was told of.
 	Kept Head
+	// KeptUnknown is set, and Kept is zero, if a history retention has since dropped that version.
+	KeptUnknown bool
+	// Uncertain is set if it has dropped so much that the shard can't tell whether Lost itself came through.
+	Uncertain bool
 	// Epoch is the shard's new one.
 	Epoch uint32
 
@@ -28,8 +33,19 @@ type LossError struct {
 }
 
 func (e *LossError) Error() string {
-	return fmt.Sprintf("an admin has accepted the loss of what followed version %d of %q, and this client has proof of version %d; "+
-		"the application must acknowledge that, as reconcile --acknowledge-loss does", e.Kept.Version, e.Object, e.Lost.Version)
+	return fmt.Sprintf("%s, and this client has proof of version %d; "+
+		"the application must acknowledge that, as reconcile --acknowledge-loss does", e.Summary(), e.Lost.Version)
+}
+
+// Summary says what is known of the loss, without advice.
+func (e *LossError) Summary() string {
+	switch {
+	case e.Uncertain:
+		return fmt.Sprintf("an admin has accepted a loss that may have taken version %d of %q (the history that would tell has been dropped)", e.Lost.Version, e.Object)
+	case e.KeptUnknown:
+		return fmt.Sprintf("an admin has accepted the loss of version %d of %q (perhaps with earlier ones)", e.Lost.Version, e.Object)
+	}
+	return fmt.Sprintf("an admin has accepted the loss of what followed version %d of %q", e.Kept.Version, e.Object)
 }
 
 // Is makes it match ErrLost.
@@ -53,28 +69,27 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	return err
 }
 
-// prove keeps a fact's head as the newest with a proof, unless that could hide a loss: another call has proven a head
-// of an earlier epoch since this one named what it had seen, so the new epoch has not vouched for it. The next call asks.
+// prove keeps a fact's head, if that is the newest.
 func (k *call) prove(f *fact) {
-	if heads := k.known.heads; f.Epoch > 0 {
-		if proven, _ := heads.Get(); proven != k.seen {
-			if earlier, err := proof.Parse(heads.Evidence().GetStatement(), k.cluster); err == nil && earlier.Epoch < f.Epoch {
-				return
-			}
-		}
-	}
-	k.known.heads.Prove(f.Head, f.proof, k.verifier.Certificate(f.proof.Signer))
+	k.known.heads.Prove(&f.Statement, k.seen, f.proof, k.verifier.Certificate(f.proof.Signer))
 }
 
-// lossOf verifies the answer to evidence from an earlier epoch.
-func (k *call) lossOf(reply *pb.Reply, evidence *pb.Proof) error {
+// judged takes the answer to evidence on which the shard has not halted: it has the head after all, or states a loss.
+func (k *call) judged(reply *pb.Reply, evidence *pb.Proof) error {
+	proven, err := proof.Parse(evidence.Statement, k.cluster)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	if len(reply.Proofs) == 0 {
+		k.known.heads.Vouch(proven.Head, reply.Fence.GetEpoch())
+		return nil
+	}
 	facts, err := k.accept(reply)
 	if err != nil {
 		return err
 	}
-	proven, err := proof.Parse(evidence.Statement, k.cluster)
-	if f := &facts[0]; err == nil && f.Kind == proof.Loss && f.Digest == proven.Head.Hash && f.Epoch > proven.Epoch {
-		return &LossError{k.object, proven.Head, f.Head, f.Epoch, f}
+	if f := &facts[0]; f.IsLoss() && f.Digest == proven.Head.Hash && f.Epoch > proven.Epoch {
+		return &LossError{k.object, proven.Head, f.Head, f.Kind != proof.Loss, f.Kind == proof.PossibleLoss, f.Epoch, f}
 	}
 	return fmt.Errorf("%w: it does not state the loss of version %d of %q", ErrBadProof, proven.Head.Version, k.object)
 }

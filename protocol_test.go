@@ -128,7 +128,7 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 		"node_hello_frame": frame(&pb.Hello{WireFormat: wire.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
 		"read":             v.read(put, proofs[5], proofs[0]),
 		"locate":           fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
-		"sealings":         sealings, "statements": v.describe(statements), "bad_statements": v.badStatements(receipt),
+		"sealings":         sealings, "statements": v.describe(withBareLosses(statements)), "bad_statements": v.badStatements(receipt),
 		"proofs": v.goodProofs(append(proofs, v.attest(receipt)...)), "bad_proofs": v.badProofs(proofs[2]),
 		"verdicts": v.goodVerdicts(proofs), "bad_verdicts": v.badVerdicts(proofs),
 	}
@@ -226,6 +226,15 @@ func (v vectors) statements(receipt proof.Statement, update *pb.Transaction) []p
 		bare(proof.Horizon, receipt.Head, 0, 70_001), bare(proof.Activation, Head{}, 300, 70_000), bare(proof.Retirement, Head{}, 299, 70_000),
 		{Kind: proof.State, Object: "new", ID: state.ID, KeyGeneration: 1, Shard: 1, Index: 2, TimeMillis: next.TimeMillis},
 	}
+}
+
+// withBareLosses adds the loss's two forms that have no head.
+func withBareLosses(statements []proof.Statement) []proof.Statement {
+	bare := statements[slices.IndexFunc(statements, func(s proof.Statement) bool { return s.Kind == proof.Loss })]
+	bare.Kind, bare.Head = proof.BareLoss, Head{}
+	possible := bare
+	possible.Kind = proof.PossibleLoss
+	return append(slices.Clone(statements), bare, possible)
 }
 
 func (v vectors) describe(statements []proof.Statement) (all []fields) {

@@ -63,7 +63,7 @@ func (c *Client) History(ctx context.Context, object string, from Version) iter.
 		}
 		k, err := c.begin(ctx, object)
 		if err == nil {
-			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, yield)
+			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, k.read, yield)
 		}
 		if err != nil {
 			yield(Verdict{}, err)
@@ -154,15 +154,17 @@ func (k *call) value(p page, i int) (Value, error) {
 	return Value{plain, receipt.verdict()}, nil
 }
 
+type reader func(context.Context, *pb.Read) (page, error)
+
 // walk yields the versions after one head, whose hash may be unknown, up to another, or to the current head if that is nil.
 // It reports whether it reached the end.
-func (k *call) walk(ctx context.Context, at Head, end *Head, yield func(Verdict, error) bool) (finished bool, err error) {
+func (k *call) walk(ctx context.Context, at Head, end *Head, read reader, yield func(Verdict, error) bool) (finished bool, err error) {
 	for end == nil || at.Version < end.Version {
 		limit := Version(historyPage)
 		if end != nil {
 			limit = min(limit, end.Version-at.Version)
 		}
-		p, err := k.read(ctx, &pb.Read{From: uint64(at.Version + 1), Limit: uint32(limit)})
+		p, err := read(ctx, &pb.Read{From: uint64(at.Version + 1), Limit: uint32(limit)})
 		if err != nil {
 			return false, err
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -22,7 +23,7 @@ type Session struct {
 	object   string
 	known    known
 	writer   proof.Writer
-	cursor   Head // what the application had been told of when the session opened
+	cursor   intent.Mark // what the application had been told of when the session opened
 	openedAt Head
 	settled  []Verdict
 
@@ -47,7 +48,7 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	if s.settled, err = k.settleAll(ctx); err != nil {
 		return nil, err
 	}
-	_, s.cursor = k.known.heads.Get()
+	s.cursor = k.known.heads.Mark()
 	return s, nil
 }
 
@@ -116,19 +117,33 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 // of reporting: those of other writers, of intents in doubt, and of intents lost with a restored disk.
 // Once it has run to its end, later sessions start after them. A version may be reported twice, but is never skipped:
 // a [DroppedError] stands for those that a history retention has dropped.
+// After an accepted loss it fails with ErrFenced, since the history that the session opened on may be gone.
 func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
-		finished := false
-		k, err := s.client.begin(ctx, s.object)
-		if err == nil {
-			finished, err = k.walk(ctx, s.cursor, &s.openedAt, k.notingGaps(s.cursor, yield))
-		}
-		if err != nil {
+		if err := s.missed(ctx, yield); err != nil {
 			yield(Verdict{}, err)
-		} else if finished {
-			s.known.heads.Reported(s.cursor, s.openedAt)
 		}
 	}
+}
+
+func (s *Session) missed(ctx context.Context, yield func(Verdict, error) bool) error {
+	k, err := s.client.begin(ctx, s.object)
+	if err != nil {
+		return err
+	}
+	overtaken := fmt.Errorf("%w: an admin has accepted a loss since it opened %q", ErrFenced, s.object)
+	inItsEpoch := func(ctx context.Context, read *pb.Read) (page, error) {
+		p, err := k.read(ctx, read)
+		if err == nil && p.state.Epoch != s.writer.Epoch {
+			return page{}, overtaken
+		}
+		return p, err
+	}
+	finished, err := k.walk(ctx, s.cursor.Head, &s.openedAt, inItsEpoch, k.notingGaps(s.cursor, yield))
+	if finished && !s.known.heads.ReportedSince(s.cursor, s.openedAt) {
+		return overtaken
+	}
+	return err
 }
 
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.

@@ -165,11 +165,13 @@ func (w *watch) next(ctx context.Context) error {
 	case len(reply.Proofs) == 0:
 		return w.readOn(ctx)
 	}
+	w.seen = Head{} // a watch names none, so only a read can show that a later epoch has the proven head
 	receipts, err := w.accept(reply)
 	if err != nil {
 		return err
 	}
-	if receipts[0].Kind == proof.Horizon {
+	proven, epoch := w.known.heads.Seen()
+	if receipts[0].Kind == proof.Horizon || proven.Version > 0 && receipts[len(receipts)-1].Epoch > epoch {
 		return w.readOn(ctx)
 	}
 	return w.pass(ctx, page{receipts: receipts, sealed: reply.Contents})

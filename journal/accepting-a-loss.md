@@ -80,4 +80,19 @@ One seed in 450 ended with a broken chain in `Missed`: its client had proof of a
 - **Our first guess** was a race. A call names version 1 as seen and waits through the loss, another gets proof of version 2, and the first one's answer from the new epoch replaces that proof.
   That was not the cause, but a scripted test shows that it can happen. Such an answer is now returned but not kept, so the next call finds the loss.
 - **The cause** was a history retention. It had dropped the new epoch's version 2, so the shard took the client's on trust.
-  **Not solved.** The client can tell, since its proof is of an earlier epoch, but the shard would have to judge that proof by its position, not by the chain.
+
+| A dropped head from before a loss is | Outcome |
+|---|---|
+| Compared with the oldest receipt's `previous` | It covers only the newest version that was dropped. We keep it for that one. |
+| Noticed by the client, from the reply's epoch | Not built. Its commit would have been decided before it was told. |
+| Compared with each object's head at the cut | Not built. Exact without a fork, but each object's row would grow with every loss. |
+| **Judged by its proof's position** | The shard's state keeps one cut for each loss. Requests name the epoch of their seen head, which takes no bytes while that is 0. |
+
+Position can't judge a read from after the cut, whose head may be older, nor anything in a log that was rolled back, where two entries had one index. The shard then signs that it can't tell.
+That needs a client that was away for a whole retention, while its object gained two versions.
+
+The same work found three more faults:
+
+- A loss named the wrong kept version once the true one had been dropped, since a missing receipt passed for one of epoch 0. It now names none.
+- A watch that was behind its client's proof went on into the new epoch, untold.
+- An independent check ran `Missed` on a session from before an acknowledged loss, and got the new epoch's versions and a broken chain. One that was under way could also set the cursor to a lost head.

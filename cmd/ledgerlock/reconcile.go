@@ -72,6 +72,6 @@ func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error)
 	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
 		return nil, err
 	}
-	note(c.cmd, "acknowledged: what followed version %d of %q, up to this client's version %d, is lost", loss.Kept.Version, object, loss.Lost.Version)
+	note(c.cmd, "acknowledged: %s, and this client had proof of version %d", loss.Summary(), loss.Lost.Version)
 	return c.Open(c.ctx, object)
 }

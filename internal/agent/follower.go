@@ -89,7 +89,7 @@ func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	defer cancel()
 	head, err := f.client.Head(ctx, f.Object)
 	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
-		f.Note("an admin has accepted the loss of what followed version %d of %q", loss.Kept.Version, f.Object)
+		f.Note("%s", loss.Summary())
 		if err = f.client.AcknowledgeLoss(ctx, loss); err == nil {
 			return f.client.Head(ctx, f.Object)
 		}

@@ -81,6 +81,8 @@ const (
 	_
 	Horizon
 	Loss
+	BareLoss     // it names no kept version
+	PossibleLoss // nor is it sure
 )
 
 // Reason is why an ID was closed. Its values are those of the proof format.
@@ -161,8 +163,10 @@ func (o Outcome) String() string {
 	return name(o, "unknown", "committed", "closed", "reused", "not sent", "no verdict", "too old", "answered", "halted", "dropped", "lost")
 }
 
+func (k Kind) isLoss() bool { return Loss <= k && k <= PossibleLoss }
+
 func (k Kind) String() string {
-	return name(k, "", "receipt", "closure", "refusal", "state", "horizon", "loss")
+	return name(k, "", "receipt", "closure", "refusal", "state", "horizon", "loss", "bare loss", "possible loss")
 }
 
 func (r Reason) String() string {

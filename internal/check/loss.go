@@ -96,14 +96,14 @@ func (c *checker) divide(events []*Event, loss *Event) (before, after []*Event) 
 // statedLosses checks that a client is told of a loss only if its version really is gone.
 func (c *checker) statedLosses(events []*Event, chain []link) {
 	for _, e := range events {
-		if e.Kind != Loss {
+		if !e.Kind.isLoss() {
 			continue
 		}
 		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch == e.Epoch }) {
 			c.broke(Mourned, "a loss is stated that no admin has accepted", e)
 		}
 		for _, l := range chain {
-			if l.receipt.Hash == e.Contents {
+			if l.receipt.Hash == e.Contents && e.Kind != PossibleLoss {
 				c.broke(Mourned, "a version is stated to be lost, and is in the chain", e, l.receipt)
 			}
 			if l.receipt.Version == e.Version && l.receipt.Hash != e.Hash {
@@ -118,7 +118,8 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *ledgerlock.LossError
 	e := c.begin(Learn, loss.Object, ledgerlock.ID{})
 	e.Outcome, e.End = Lost, e.Start
 	a, err := c.witness.Proofs.verify(loss.Proof())
-	if err != nil || a.Kind != Loss || a.object != loss.Object || a.digest != loss.Lost.Hash || a.Version != uint64(loss.Kept.Version) || a.Hash != cut(loss.Kept.Hash[:]) {
+	if err != nil || !a.Kind.isLoss() || loss.KeptUnknown != (a.Kind != Loss) || loss.Uncertain != (a.Kind == PossibleLoss) ||
+		a.object != loss.Object || a.digest != loss.Lost.Hash || a.Version != uint64(loss.Kept.Version) || a.Hash != cut(loss.Kept.Hash[:]) {
 		e.Flaw = "a loss comes without a statement that proves it"
 	} else {
 		e.Statement, e.Contents = a.Statement, cut(a.digest[:])

@@ -33,7 +33,7 @@ func (c *checker) order(events []*Event, chain []link) {
 		}
 	}
 	for _, e := range events {
-		if e.readsHead() || e.Kind != 0 && e.Kind != Loss {
+		if e.readsHead() || e.Kind != 0 && !e.Kind.isLoss() {
 			bounds = append(bounds, bound{e.Version, true, e})
 		}
 	}

@@ -27,6 +27,7 @@ type Heads struct {
 	attached any
 	proven   proof.Head // the newest with a proof
 	proof    []byte     // a pb.Proof of it, without the certificate
+	epoch    uint32     // the latest that is known to have that head; it is not stored, and 0 only costs a question
 	cursor   proof.Head // every version up to it has been reported to the application
 	dirty    bool       // it differs from the log
 	losses   uint32     // how often they have been set back
@@ -66,33 +67,77 @@ func (h *Heads) Get() (proven, cursor proof.Head) {
 	return h.proven, h.cursor
 }
 
-// Prove keeps a head with its verified proof, and the certificate that the proof names, if the head is the newest.
-func (h *Heads) Prove(head proof.Head, p *pb.Proof, certificate []byte) {
-	if head.Version == 0 {
+// Seen returns the newest proven head, and the latest epoch that is known to have it.
+func (h *Heads) Seen() (proven proof.Head, epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.proven, h.epoch
+}
+
+// Prove keeps a statement's head, with its verified proof and the certificate that the proof names, if the head is the newest.
+// One of a later epoch could hide a loss, so it replaces only the head that its request named as seen.
+func (h *Heads) Prove(s *proof.Statement, seen proof.Head, p *pb.Proof, certificate []byte) {
+	if s.Head.Version == 0 {
 		return
 	}
 	h.directory.addCertificate(p.Signer, certificate)
 	h.change(func() bool {
-		if head.Version <= h.proven.Version {
+		if s.Head == h.proven {
+			h.epoch = max(h.epoch, s.Epoch)
+		}
+		if s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
 			return false
 		}
 		size := p.SizeVT()
-		h.proven, h.proof = head, slices.Grow(h.proof[:0], size)[:size]
+		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
 		_, _ = p.MarshalToSizedBufferVT(h.proof) // it has room, so it can't fail
 		return true
 	})
 }
 
+// Vouch notes that an epoch has found a head to be in its chain.
+func (h *Heads) Vouch(head proof.Head, epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.proven == head {
+		h.epoch = epoch
+	}
+}
+
 // Reported notes that the application has been told of the versions after one head, up to another.
 // The cursor moves only if that leaves no gap.
 func (h *Heads) Reported(after, upTo proof.Head) {
+	h.change(func() bool { return h.report(after, upTo) })
+}
+
+func (h *Heads) report(after, upTo proof.Head) bool {
+	if after.Version > h.cursor.Version || h.cursor.Version >= upTo.Version {
+		return false
+	}
+	h.cursor = upTo
+	return true
+}
+
+// Mark is the cursor as it once stood. It is void once a loss has been acknowledged.
+type Mark struct {
+	proof.Head
+	losses uint32
+}
+
+// Mark returns the cursor as it stands.
+func (h *Heads) Mark() Mark {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return Mark{h.cursor, h.losses}
+}
+
+// ReportedSince is Reported for the versions after a mark. It does nothing if that is void.
+func (h *Heads) ReportedSince(m Mark, upTo proof.Head) (valid bool) {
 	h.change(func() bool {
-		if after.Version > h.cursor.Version || h.cursor.Version >= upTo.Version {
-			return false
-		}
-		h.cursor = upTo
-		return true
+		valid = m.losses == h.losses
+		return valid && h.report(m.Head, upTo)
 	})
+	return valid
 }
 
 // Forget clears the heads after an acknowledged loss, unless that has been done.
@@ -101,7 +146,7 @@ func (h *Heads) Forget(lost proof.Head) {
 		if h.proven != lost {
 			return false
 		}
-		h.proven, h.proof, h.cursor = proof.Head{}, nil, proof.Head{}
+		h.proven, h.epoch, h.proof, h.cursor = proof.Head{}, 0, nil, proof.Head{}
 		h.losses++
 		return true
 	})
@@ -169,7 +214,7 @@ func (h *Heads) apply(fields []byte) {
 		h.cursor = cursor
 	}
 	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
-		h.proven, h.proof = proven, append(h.proof[:0], fields[headsSize:]...)
+		h.proven, h.epoch, h.proof = proven, 0, append(h.proof[:0], fields[headsSize:]...)
 	}
 }
 

@@ -43,7 +43,7 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 	}
 	logged := &pb.Request{Object: request.Object, Call: request.Call}
 	if request.Seen != nil {
-		logged.Seen = proof.HeadOf(request.Seen).Message()
+		logged.Seen, logged.SeenEpoch = proof.HeadOf(request.Seen).Message(), request.SeenEpoch
 	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Resolve:
@@ -59,7 +59,7 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 			err = errors.New("the evidence is about another object")
 		}
 		logged.SeenEpoch = s.Epoch
-		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: new(pb.Proof)}
+		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: &pb.Proof{Statement: s.AppendBody(nil)}}
 		return logged, err
 	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split:
 		return logged, nil
@@ -113,7 +113,7 @@ func (l *Ledger) admitCommit(request *pb.Request, gate *Gate) (*pb.Request, erro
 	a.binding = proof.Binding(gate.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {
-		a.seenHash = seen.Hash
+		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
 		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen
 	}
 	if retired(t, active) {

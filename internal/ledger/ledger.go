@@ -112,12 +112,12 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	}
 	s.fence(&result.Object.Fence)
 	d := decision{l, s, request.Object, at, result}
-	holds, err := d.chainHolds(proof.HeadOf(request.Seen))
+	seen, err := d.judge(request)
 	if err != nil {
 		return err
 	}
-	if !holds {
-		return d.diverged(request)
+	if seen != inChain {
+		return d.diverged(request, seen)
 	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Commit:

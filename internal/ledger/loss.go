@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -29,11 +30,30 @@ func (l *Ledger) enter(loss *pb.Loss, shard uint32, first, last, index uint64, l
 		return s.Epoch < loss.Epoch, nil
 	}
 	next := s.CloneVT()
+	next.Cuts = append(next.Cuts, s.cutBy(loss))
 	next.Epoch, next.First, next.Last, next.Held, next.Alarm, next.Heir = loss.Epoch, first, last, true, "", 0
 	if next.Retention != nil {
 		next.Retention.Revision, next.Retention.Marks = 0, nil // the control group may have lost some revisions too
 	}
 	return false, l.save(next)
+}
+
+// cutBy says where a loss ends the shard's epoch. Epochs in between, which logged no request, have left no trace.
+func (s *state) cutBy(loss *pb.Loss) *pb.Cut {
+	forked := s.Alarm != "" || loss.RolledBack
+	for loss.Earlier.GetEpoch() > s.Epoch {
+		loss = loss.Earlier
+		forked = forked || loss.RolledBack
+	}
+	return &pb.Cut{Epoch: s.Epoch, Shard: loss.Shard, Index: loss.Index, Forked: forked}
+}
+
+// cutOf returns where an epoch ended, or nil if the shard does not descend from it.
+func (s *state) cutOf(epoch uint32) *pb.Cut {
+	if i := slices.IndexFunc(s.Cuts, func(c *pb.Cut) bool { return c.Epoch == epoch }); i >= 0 {
+		return s.Cuts[i]
+	}
+	return nil
 }
 
 // firstState is that of a shard with an empty store.
@@ -82,8 +102,9 @@ func (s *state) fence(f *proof.Writer) {
 	}
 }
 
-// lost states that a head from an earlier epoch is gone, and names the last version below it that has come through.
-func (d decision) lost(head proof.Head, epoch uint32) (err error) {
+// lost states that a head from an earlier epoch is gone, or may be. It names the last version below it that has come
+// through, unless that has been dropped: nothing then shows where the later epochs' versions began.
+func (d decision) lost(head proof.Head, epoch uint32, seen finding) (err error) {
 	receipt := func(version proof.Version) proof.Statement {
 		found, failure := d.ledger.store.ByVersion(d.object, version)
 		if err == nil {
@@ -95,8 +116,11 @@ func (d decision) lost(head proof.Head, epoch uint32) (err error) {
 		return receipt(proof.Version(n+1)).Epoch > epoch
 	}))
 	s := d.state(proof.Loss, proof.ID{})
-	if s.Digest = head.Hash; survivor < s.Head.Version {
-		s.Head = proof.Head{Version: survivor, Hash: receipt(survivor + 1).Previous}
+	s.Digest, s.Head = head.Hash, receipt(survivor).Head
+	if seen == inDoubt {
+		s.Kind = proof.PossibleLoss
+	} else if s.Head.Version != survivor {
+		s.Kind = proof.BareLoss
 	}
 	return err
 }

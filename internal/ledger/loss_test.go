@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -19,6 +20,36 @@ func (s *shard) succeed(index uint64) {
 func (s *shard) releaseAt(generation uint64) {
 	release := &pb.Release{Epoch: 1, FloorMs: now.UnixMilli() + 100, KeyGeneration: generation}
 	must.Do(s.apply(&pb.Request{Call: &pb.Request_Release{Release: release}}))
+}
+
+// goOn commits versions in epoch 1.
+func (s *shard) goOn(from, to int) {
+	for n := from; n <= to; n++ {
+		later := s.commit(tx{id: 200 + n, on: uint64(n - 1), by: "2b", replacing: "1-"})
+		t := later.GetCommit()
+		t.Writer.Epoch, t.Replaces.Epoch, t.Replaces.Nonce = 1, 1, 0
+		s.want(later, fmt.Sprintf("v%d under key 1", n))
+	}
+}
+
+// dropHistory leaves only the head.
+func (s *shard) dropHistory() {
+	s.tick(1000, 0)
+	s.tick(1000+historyMillis, historyMillis)
+}
+
+// judged describes the answer to evidence.
+func (s *shard) judged(st proof.Statement) string {
+	if answer := s.ask(evidence(st)); !s.last.Statement.IsLoss() {
+		return answer
+	}
+	return fmt.Sprint([...]string{"lost after v", "lost, v", "perhaps lost, v"}[s.last.Statement.Kind-proof.Loss], s.last.Statement.Head.Version)
+}
+
+// readAt is a state with a receipt's head.
+func readAt(receipt proof.Statement, index uint64) proof.Statement {
+	receipt.Kind, receipt.Index = proof.State, index
+	return receipt
 }
 
 // unlogged applies a request as the leader alone does.
@@ -56,13 +87,7 @@ func TestEvidenceFromBeforeALossGetsAStatementOfIt(t *testing.T) {
 		s.want(evidence(lost), "HALTED")
 		s.succeed(s.index)
 		s.releaseAt(1)
-		for n := range 3 {
-			later := s.commit(tx{id: 200 + n, on: uint64(2 + n), by: "2b", replacing: "1-"})
-			t := later.GetCommit()
-			t.Writer.Epoch, t.Replaces.Epoch, t.Replaces.Nonce = 1, 1, 0
-			s.ask(later)
-		}
-		must.Equal(t, s.last.Statement.Head.Version, 5)
+		s.goOn(3, 5)
 
 		s.ask(evidence(lost))
 		loss := s.last.Statement
@@ -80,4 +105,56 @@ func TestEvidenceFromALaterEpochHaltsTheShard(t *testing.T) {
 		later.Epoch = 1
 		s.want(evidence(later), "HALTED")
 	})
+}
+
+func TestADroppedHeadFromBeforeALossIsJudgedByItsProof(t *testing.T) {
+	opened(t, func(s *shard) {
+		kept, cut := s.versions(1, 2)[1], s.index
+		lost, last, afterLast := elsewhere(kept, 3), elsewhere(kept, 5), elsewhere(kept, 6)
+		lost.Index = cut + 1
+		s.succeed(cut)
+		s.releaseAt(1)
+		s.goOn(3, 6)
+		must.Equal(t, s.judged(lost), "lost after v2")
+		s.dropHistory()
+
+		for _, request := range []*pb.Request{s.commit(tx{id: 2000, on: 6, by: "1a"}), resolve(2000), read()} {
+			request.Seen = lost.Head.Message()
+			s.want(request, "DIVERGED")
+			request.SeenEpoch = 1
+			must.Equal(t, s.ask(request) != "DIVERGED", true)
+		}
+		must.Equal(t, s.judged(kept), "no verdict")
+		must.Equal(t, s.judged(readAt(kept, cut)), "no verdict")
+		must.Equal(t, s.judged(lost), "lost, v0")
+		must.Equal(t, s.judged(readAt(kept, cut+1)), "perhaps lost, v0")
+		must.Equal(t, s.judged(readAt(last, cut+1)), "lost, v0") // the oldest receipt has its hash
+		must.Equal(t, s.judged(afterLast), "lost, v0")
+
+		ofAChild := lost
+		ofAChild.Shard, ofAChild.Index = 2, cut
+		must.Equal(t, s.judged(ofAChild), "lost, v0")
+		kept.Epoch, lost.Epoch = 2, 2
+		must.Equal(t, s.judged(readAt(kept, cut)), "no verdict")
+		must.Equal(t, s.judged(lost), "HALTED")
+	})
+}
+
+func TestAPositionProvesNothingInALogThatWasRolledBack(t *testing.T) {
+	opened(t, func(s *shard) {
+		forked := elsewhere(s.versions(1, 2)[1], 2)
+		s.want(evidence(forked), "HALTED")
+		s.succeed(s.index)
+		s.releaseAt(1)
+		s.goOn(3, 4)
+		s.dropHistory()
+		must.Equal(t, s.judged(forked), "perhaps lost, v0")
+	})
+}
+
+func TestAnEpochThatLoggedNothingDoesNotMoveTheCut(t *testing.T) {
+	loss := &pb.Loss{Epoch: 2, Shard: 6, Index: 103, Earlier: &pb.Loss{Epoch: 1, Shard: 1, Index: 100}}
+	for epoch, want := range []*pb.Cut{{Shard: 1, Index: 100}, {Epoch: 1, Shard: 6, Index: 103}} {
+		must.Equal(t, (&state{ShardState: &pb.ShardState{Epoch: uint32(epoch)}}).cutBy(loss).String(), want.String())
+	}
 }

@@ -22,7 +22,9 @@ func (p *peer) forward(c *call) bool {
 		return false
 	}
 	p.tag++
-	forwarded := &pb.Request{Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call}
+	forwarded := &pb.Request{
+		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
+	}
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)
 	n.routed.Add(int64(c.weight()))

@@ -416,8 +416,10 @@ type Request struct {
 	Shard  uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`  // picks the group, for other calls; 0 is the control group
 	// The newest head that the client has proof of. If the shard's chain lacks it,
 	// the reply is DIVERGED and nothing is decided.
-	Seen      *Head  `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
-	SeenEpoch uint32 `protobuf:"varint,62,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"` // only in the log: that of the evidence. If it is an earlier one, the answer is a loss.
+	Seen *Head `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The latest epoch that is known to have that head. If the shard is in another, and a retention has dropped
+	// that version, the reply is DIVERGED too. In the log, evidence has its own.
+	SeenEpoch uint32 `protobuf:"varint,62,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	// The active generation of the keys that the client holds for this object, or 0.
 	// If the shard's differs, the reply brings keys.
 	KeyGeneration uint64 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`

@@ -36,6 +36,7 @@ type ShardState struct {
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
 	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
 	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`    // its epoch is new, and has not been released
+	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each accepted loss in its past
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +141,82 @@ func (x *ShardState) GetHeld() bool {
 	return false
 }
 
+func (x *ShardState) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// Cut is where an accepted loss ended an epoch: the last entry that has come through.
+type Cut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Forked        bool                   `protobuf:"varint,4,opt,name=forked,proto3" json:"forked,omitempty"` // the log may have been rolled back, so clients may have proof of other entries at its positions
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cut) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Cut) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Cut) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Cut) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
 // Members are a group's Raft configuration, as its log and its stores hold it.
 type Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +231,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +243,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +256,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Members) GetShard() uint32 {
@@ -231,7 +308,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +320,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +333,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bequest) GetIndex() uint64 {
@@ -311,7 +388,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +400,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +413,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransferRequest) GetPromise() *Promise {
@@ -409,7 +486,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +498,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +511,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Offer) GetTerm() uint64 {
@@ -530,7 +607,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +619,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +632,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Transfer) GetOffer() *Offer {
@@ -610,7 +687,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +699,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +712,7 @@ func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Row.ProtoReflect.Descriptor instead.
 func (*Transfer_Row) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5, 0}
+	return file_replica_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Transfer_Row) GetKey() []byte {
@@ -664,7 +741,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +753,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +766,7 @@ func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Entry.ProtoReflect.Descriptor instead.
 func (*Transfer_Entry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5, 1}
+	return file_replica_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Transfer_Entry) GetIndex() uint64 {
@@ -725,7 +802,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xb0\x02\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xd5\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -737,7 +814,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x04heir\x182 \x01(\rR\x04heir\x123\n" +
 	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
-	"\x04held\x18= \x01(\bR\x04held\"\x87\x01\n" +
+	"\x04held\x18= \x01(\bR\x04held\x12#\n" +
+	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\"_\n" +
+	"\x03Cut\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06forked\x18\x04 \x01(\bR\x06forked\"\x87\x01\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -801,42 +884,44 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_replica_proto_goTypes = []any{
 	(*ShardState)(nil),      // 0: ledgerlock.ShardState
-	(*Members)(nil),         // 1: ledgerlock.Members
-	(*Bequest)(nil),         // 2: ledgerlock.Bequest
-	(*TransferRequest)(nil), // 3: ledgerlock.TransferRequest
-	(*Offer)(nil),           // 4: ledgerlock.Offer
-	(*Transfer)(nil),        // 5: ledgerlock.Transfer
-	(*Transfer_Row)(nil),    // 6: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 7: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 8: ledgerlock.Keyring
-	(*Retention)(nil),       // 9: ledgerlock.Retention
-	(*Rewrap)(nil),          // 10: ledgerlock.Rewrap
-	(*Value)(nil),           // 11: ledgerlock.Value
-	(*Promise)(nil),         // 12: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 13: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 14: ledgerlock.Progress
+	(*Cut)(nil),             // 1: ledgerlock.Cut
+	(*Members)(nil),         // 2: ledgerlock.Members
+	(*Bequest)(nil),         // 3: ledgerlock.Bequest
+	(*TransferRequest)(nil), // 4: ledgerlock.TransferRequest
+	(*Offer)(nil),           // 5: ledgerlock.Offer
+	(*Transfer)(nil),        // 6: ledgerlock.Transfer
+	(*Transfer_Row)(nil),    // 7: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 8: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 9: ledgerlock.Keyring
+	(*Retention)(nil),       // 10: ledgerlock.Retention
+	(*Rewrap)(nil),          // 11: ledgerlock.Rewrap
+	(*Value)(nil),           // 12: ledgerlock.Value
+	(*Promise)(nil),         // 13: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 14: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 15: ledgerlock.Progress
 }
 var file_replica_proto_depIdxs = []int32{
-	8,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	9,  // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	10, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
-	11, // 3: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	12, // 4: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	13, // 5: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	14, // 6: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	12, // 7: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	4,  // 8: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	6,  // 9: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	7,  // 10: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	14, // 11: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	10, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	11, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	1,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
+	12, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	13, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	14, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	15, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	13, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	5,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	7,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	8,  // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	15, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -854,7 +939,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -214,7 +214,7 @@ type Loss struct {
 	Term    uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	First   uint64 `protobuf:"fixed64,6,opt,name=first,proto3" json:"first,omitempty"` // the range that that shard was made with
 	Last    uint64 `protobuf:"fixed64,7,opt,name=last,proto3" json:"last,omitempty"`
-	Earlier *Loss  `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"` // that shard's own, if no checkpoint had passed it
+	Earlier *Loss  `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"` // that shard's own
 	// The nodes of the lost shard's replicas, and those among them that may or may not have had a vote.
 	OldNodes      []uint32 `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
 	MovingNodes   []uint32 `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`

@@ -29,8 +29,12 @@ const (
 	// Horizon says that a retention has dropped an object's history up to and including this head.
 	Horizon
 	// Loss says that an admin has accepted the loss of a version, whose hash stands in the digest's place.
-	// Otherwise it is a state, for no caller in particular.
+	// Its head is the last version before that which has come through. Otherwise it is a state, for no caller in particular.
 	Loss
+	// BareLoss is a Loss with no head: a retention has dropped the last version that came through.
+	BareLoss
+	// PossibleLoss is a BareLoss of a version that may have come through after all. The shard can no longer tell.
+	PossibleLoss
 )
 
 // These statements say where the log of an object's shard changed its keys. They are made from the rotation's own
@@ -161,7 +165,7 @@ func ParseBody(body []byte) (s Statement, err error) {
 	s.KeyGeneration, s.Shard, s.Epoch = KeyGeneration(number()), uint32(number()), uint32(number())
 	s.Index, s.TimeMillis, s.Object = number(), int64(number()), string(rest)
 	hasReason := s.Kind == Closure || s.Kind == Refusal
-	if (s.Kind < Receipt || s.Kind > Loss) && !s.IsRotation() || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
+	if s.Kind < Receipt || s.Kind > Retirement || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
 		!bytes.Equal(s.AppendBody(make([]byte, 0, 320)), body) {
 		return Statement{}, errMalformed
 	}
@@ -192,6 +196,9 @@ func Parse(encoded []byte, cluster pki.ClusterID) (Statement, error) {
 func formatError(format uint32) error {
 	return fmt.Errorf("the proof has format %d, and this release reads format %d", format, Format)
 }
+
+// IsLoss reports whether the statement is any of the three kinds of loss.
+func (s *Statement) IsLoss() bool { return Loss <= s.Kind && s.Kind <= PossibleLoss }
 
 // IsRotation reports whether the statement is an activation or a retirement.
 func (s *Statement) IsRotation() bool { return s.Kind == Activation || s.Kind == Retirement }

@@ -123,9 +123,7 @@ func lossOf(part *pb.Part, epoch, lost uint32) *pb.Loss {
 	}
 	if earlier := part.Shard.Loss; earlier != nil {
 		loss.Earlier = earlier.CloneVT()
-		if loss.Earlier.OldNodes, loss.Earlier.MovingNodes = nil, nil; part.Log.StoreIndex > earlier.Index {
-			loss.Earlier.Earlier = nil
-		}
+		loss.Earlier.OldNodes, loss.Earlier.MovingNodes = nil, nil
 	}
 	return loss
 }

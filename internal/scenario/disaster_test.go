@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -172,15 +173,112 @@ func TestALossStopsAClientUntilItIsAcknowledged(t *testing.T) {
 		v, err := k.put("blind").wait()
 		must.Equal(t, v.Outcome == ledgerlock.Unknown && errors.Is(errors.Join(err, v.Cause), ledgerlock.ErrLost), true)
 	}
-	_, err := k.head()
-	loss, _ := errors.AsType[*ledgerlock.LossError](err)
+	loss := k.loss()
 	must.Equal(t, [...]ledgerlock.Version{loss.Kept.Version, loss.Lost.Version}, [...]ledgerlock.Version{1, 2})
-	get(k, func(ctx context.Context) (any, error) { return nil, k.AcknowledgeLoss(ctx, loss) })
+	k.acknowledge(loss)
 	c.ends(k.commit(session, "v3"), "closed fenced")
 	get(k, func(context.Context) (any, error) { return nil, k.Close() })
 
 	must.Equal(t, c.newClientOn(applianceID, k.disk).missed(), "v1v2v3")
 	c.holds(3)
+}
+
+func (k *client) loss() *ledgerlock.LossError {
+	_, err := k.head()
+	loss, lost := errors.AsType[*ledgerlock.LossError](err)
+	must.Equal(k.cluster.t, lost, true)
+	return loss
+}
+
+func (k *client) acknowledge(loss *ledgerlock.LossError) {
+	get(k, func(ctx context.Context) (any, error) { return nil, k.AcknowledgeLoss(ctx, loss) })
+}
+
+// All these clients are away until the new epoch has used their versions' numbers again, and dropped them.
+func TestARetentionHidesNoLossAndInventsNone(t *testing.T) {
+	c := newCluster(t, controlOnA, retaining)
+	kept, lost, late, d := c.connected(), c.newClient(), c.newClient(), c.newDesk()
+	d.backUp(false)
+	must.Get(late.head())
+	c.ends(lost.put("lost"), "v2")
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Do(d.acceptLoss())
+	c.fill(2, 4)
+	c.RunFor(4 * keepHistory)
+
+	v, err := lost.put("blind").wait()
+	must.Equal(t, v.Outcome == ledgerlock.Unknown && errors.Is(errors.Join(err, v.Cause), ledgerlock.ErrLost), true)
+	loss := lost.loss()
+	must.Equal(t, loss.Lost.Version == 2 && loss.KeptUnknown && loss.Kept.Version == 0 && !loss.Uncertain, true)
+	must.Equal(t, late.loss().Uncertain, true)
+	c.ends(kept.put("v5"), "v5")
+	lost.acknowledge(loss)
+	c.ends(lost.put("v6"), "v6")
+}
+
+func TestASessionFromBeforeALossReportsNothingAfterIt(t *testing.T) {
+	for _, underWay := range []bool{false, true} {
+		c := newCluster(t, controlOnA)
+		k, d := c.newClient(), c.newDesk()
+		c.fill(1, 1)
+		d.backUp(false)
+		c.fill(2, 2)
+		session, told, acknowledged := k.open(), 0, false
+		missed := begin(k, func(ctx context.Context) (any, error) {
+			wait := func() {
+				for !acknowledged {
+					host.Sleep(context.Background(), k.process, moment)
+				}
+			}
+			if !underWay {
+				wait()
+			}
+			for _, err := range session.Missed(context.WithoutCancel(ctx)) {
+				if wait(); err != nil {
+					return nil, err
+				}
+				told++
+			}
+			return nil, nil
+		})
+		c.RunFor(moment)
+		each([]*server{c.b, c.c}, (*server).kill)
+		must.Do(d.acceptLoss())
+		c.fill(2, 3)
+		k.acknowledge(k.loss())
+		acknowledged = true
+		_, err := missed.wait()
+		must.Equal(t, errors.Is(err, ledgerlock.ErrFenced), true)
+		must.Equal(t, told > 0, underWay)
+		must.Equal(t, k.missed(), "v1v2v3")
+	}
+}
+
+// The watch's own head comes through, so its node has nothing to object to.
+func TestAWatchThatIsBehindALostVersionIsTold(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	k, d := c.newClientAt(c.a), c.newDesk()
+	c.fill(1, 1)
+	d.backUp(false)
+	resume := k.process.NewSignal()
+	watch := begin(k, func(ctx context.Context) (last ledgerlock.Version, _ error) {
+		for value, err := range k.Watch(context.WithoutCancel(ctx), object, ledgerlock.Head{}) {
+			if err != nil || last > 0 {
+				return last, err
+			}
+			last = value.Head().Version
+			resume.Wait(context.Background(), time.Hour)
+		}
+		return last, nil
+	})
+	c.RunFor(moment)
+	c.ends(k.put("lost"), "v2")
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Do(d.acceptLoss())
+	c.fill(2, 3)
+	resume.Notify()
+	_, err := watch.wait()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
 }
 
 // missed opens the object, and names the versions that the session reports.
@@ -209,9 +307,7 @@ func TestAVersionThatAForkReplacedIsReportedAfterTheLoss(t *testing.T) {
 	_, err := k.head()
 	must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
 	must.Do(d.acceptLoss())
-	_, err = k.head()
-	loss, _ := errors.AsType[*ledgerlock.LossError](err)
-	get(k, func(ctx context.Context) (any, error) { return nil, k.AcknowledgeLoss(ctx, loss) })
+	k.acknowledge(k.loss())
 	must.Equal(t, k.missed(), "v1v2v3v4")
 }
 

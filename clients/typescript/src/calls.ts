@@ -8,7 +8,7 @@ import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
 import { saltOf } from "./seal.js";
-import { type Kind, sameHead } from "./statement.js";
+import { type Head, type Kind, sameHead } from "./statement.js";
 import type { Deadline } from "./time.js";
 import type { Proven, Trust } from "./trust.js";
 
@@ -67,7 +67,7 @@ export class Calls {
       const state = this.proven(reply, 0, ["state"], nonce);
       const { head } = state.statement;
       if (seen && head.version <= seen.statement.head.version && !sameHead(head, seen.statement.head)) return undefined;
-      this.cluster.heads.note(state);
+      this.cluster.heads.note(state, seen);
       return { ...state, reply };
     });
   }
@@ -89,9 +89,9 @@ export class Calls {
   }
 
   #decide(call: Call, id: Bytes, kinds: Kind[]): Promise<Answer> {
-    return this.#call(() => call, (reply) => {
+    return this.#call(() => call, (reply, seen) => {
       const proven = this.proven(reply, 0, kinds, id);
-      this.cluster.heads.note(proven);
+      this.cluster.heads.note(proven, seen);
       return { ...this.salted(proven), reply };
     });
   }
@@ -100,11 +100,13 @@ export class Calls {
   async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined): Promise<T> {
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
+    let vouched: { head: Head; epoch: number } | undefined;
     for (let tries = 0; ; tries++) {
       const loss = heads.losses.get(object);
       if (loss) throw loss;
       const seen = heads.get(object);
-      const request = { object, call: next(), seen: seen?.statement.head, keyGeneration: this.#keys?.active };
+      const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen?.statement.epoch;
+      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active };
       const reply = await nodes.ask(request, deadline);
       if (reply.status === Status.OK) {
         if (reply.keys && reply.keys.active >= (this.#keys?.active ?? 0n)) this.#keys = reply.keys;
@@ -114,21 +116,27 @@ export class Calls {
         throw statusError(reply);
       }
       check(seen, "the shard says that it lacks a head, but none was sent");
-      await this.#sendEvidence(seen);
+      const epoch = await this.#sendEvidence(seen);
+      vouched = epoch === undefined ? undefined : { head: seen.statement.head, epoch };
       await deadline.backOff(tries);
     }
   }
 
-  async #sendEvidence({ statement: seen, proof }: Proven): Promise<void> {
+  /** Returns the shard's epoch, if it has the head after all. */
+  async #sendEvidence({ statement: seen, proof }: Proven): Promise<number | undefined> {
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
     const reply = await nodes.ask({ object, call: { case: "evidence", value: proof } }, deadline);
     if (reply.status !== Status.OK) throw statusError(reply);
-    if (reply.proofs.length === 0) return;
-    const loss = this.proven(reply, 0, ["loss"]).statement;
+    if (reply.proofs.length === 0) return reply.fence?.epoch;
+    const loss = this.proven(reply, 0, ["loss", "bare loss", "possible loss"]).statement;
     check(equal(loss.digest, seen.head.hash) && loss.epoch > seen.epoch, "the loss is not of the head that this client has seen");
     // The application may have acknowledged it while this call was under way.
     const current = heads.get(object)?.statement.head;
-    if (current && sameHead(current, seen.head)) heads.losses.set(object, new LossError(object, seen.head.version, loss.head.version));
+    if (current && sameHead(current, seen.head)) {
+      const surviving = loss.kind === "loss" ? loss.head.version : undefined;
+      heads.losses.set(object, new LossError(object, seen.head.version, surviving, loss.kind === "possible loss"));
+    }
+    return undefined;
   }
 }

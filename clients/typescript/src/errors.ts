@@ -15,16 +15,20 @@ export class StatusError extends Error {
   }
 }
 
-/** An admin has accepted the loss of versions that this client has seen. See `Client.acknowledgeLoss`. */
+/** An admin has accepted the loss of versions that this client has seen, or may have. See `Client.acknowledgeLoss`. */
 export class LossError extends Error {
   override name = "LossError";
 
   constructor(
     readonly object: string,
     readonly seenVersion: bigint,
-    readonly survivingVersion: bigint,
+    /** Absent if a history retention has since dropped it. */
+    readonly survivingVersion: bigint | undefined,
+    /** So much has been dropped that the shard can't tell whether the seen version came through. */
+    readonly uncertain: boolean,
   ) {
-    super(`an admin has accepted the loss of versions ${survivingVersion + 1n} to ${seenVersion} of ${JSON.stringify(object)}`);
+    const versions = survivingVersion === undefined ? `version ${seenVersion} and perhaps earlier ones` : `versions ${survivingVersion + 1n} to ${seenVersion}`;
+    super(`an admin has accepted ${uncertain ? "a loss that may have taken" : "the loss of"} ${versions} of ${JSON.stringify(object)}`);
   }
 }
 

@@ -6,6 +6,7 @@ import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { hex, sha256 } from "./bytes.js";
 import type { LossError } from "./errors.js";
 import { ProofSchema } from "./gen/client_pb.js";
+import { sameHead } from "./statement.js";
 import type { Proven, Trust } from "./trust.js";
 
 /** Its files are small and never synced. Access is synchronous, so that concurrent calls can't lower a head. */
@@ -31,9 +32,12 @@ export class Heads {
     return saved;
   }
 
-  note(proven: Proven): void {
-    const { kind, object } = proven.statement;
-    if ((kind !== "receipt" && kind !== "state") || versionOf(proven) <= versionOf(this.get(object))) return;
+  /** A head of a later epoch could hide a loss, so it replaces only the one that its request named as `seen`. */
+  note(proven: Proven, seen: Proven | undefined): void {
+    const { kind, object, epoch } = proven.statement;
+    const known = this.get(object);
+    if ((kind !== "receipt" && kind !== "state") || versionOf(proven) <= versionOf(known)) return;
+    if (known && epoch > known.statement.epoch && !(seen && sameHead(seen.statement.head, known.statement.head))) return;
     const exported = toBinary(ProofSchema, proven.proof);
     // A copy, because the proof's fields are views of its whole reply.
     this.#known.set(object, { statement: proven.statement, proof: fromBinary(ProofSchema, exported) });

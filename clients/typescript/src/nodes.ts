@@ -17,6 +17,7 @@ export class Nodes {
   readonly clock = new AuthorityClock();
   readonly #profile: Profile;
   #addresses: readonly string[];
+  #edition = 0n;
   #connection: Connection | undefined;
   #closed = false;
 
@@ -72,8 +73,11 @@ export class Nodes {
 
   #learn(hello: Hello, from: string): void {
     this.clock.observe(hello.timeMs, hello.earliestMs);
-    hello.addresses.forEach(parseAddress);
+    const { nodes } = hello;
+    if (!nodes || nodes.edition < this.#edition) return;
+    nodes.addresses.forEach(parseAddress);
+    this.#edition = nodes.edition;
     // Sorted, so that going on to the next address reaches them all, whichever node named them.
-    this.#addresses = [...new Set([...this.#profile.addresses, from, ...hello.addresses])].sort();
+    this.#addresses = [...new Set([...this.#profile.addresses, from, ...nodes.addresses])].sort();
   }
 }

@@ -10,6 +10,8 @@ export const KINDS = new Map([
   [4, "state"],
   [5, "horizon"],
   [6, "loss"],
+  [7, "bare loss"],
+  [8, "possible loss"],
   [9, "activation"],
   [10, "retirement"],
 ] as const);

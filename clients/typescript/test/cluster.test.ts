@@ -407,6 +407,28 @@ test("an accepted loss fails each call until it is acknowledged", async (t) => {
   await expectHead(client, object, 1n, ONE);
 });
 
+test("a dropped head from another epoch is judged by its proof", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  const object = "app/dropped-loss";
+  const { receipt } = await proven(client.commit(object, ONE), "committed");
+  relay.onReply = (reply, request) => {
+    if (request.seen && request.seenEpoch !== 3) Object.assign(reply, { status: Status.DIVERGED, proofs: [] });
+    if (request.call.case === "evidence" && reply.fence) reply.fence.epoch = 3;
+  };
+  await expectHead(client, object, 1n, ONE);
+
+  for (const [kind, uncertain] of [[7, false], [8, true]] as const) {
+    relay.onReply = (reply, request) => {
+      if (request.seen) Object.assign(reply, { status: Status.DIVERGED, proofs: [] });
+      if (request.call.case === "evidence") Object.assign(reply, signedLoss(cluster, object, receipt.hash, 1, kind));
+    };
+    await assert.rejects(client.get(object), { name: "LossError", seenVersion: 1n, survivingVersion: undefined, uncertain });
+    client.acknowledgeLoss(object);
+    await expectHead(client, object, 1n, ONE);
+  }
+});
+
 for (const retention of ["contents", "history"]) {
   test(`a version that the ${retention} retention has dropped`, { timeout: 90_000 }, async (t) => {
     const brief = new Cluster();

@@ -20,8 +20,8 @@ function nodeFile(cluster: Cluster, name: string): Buffer {
 }
 
 /** What a node would add to its reply if every version of the object, up to this hash, had been lost. */
-export function signedLoss(cluster: Cluster, object: string, hash: string, epoch: number): Partial<Reply> {
-  const header = concat("\x01", new Trust(cluster.table.ca).cluster, Uint8Array.of(6, 0, 2), Buffer.alloc(16));
+export function signedLoss(cluster: Cluster, object: string, hash: string, epoch: number, kind = 6): Partial<Reply> {
+  const header = concat("\x01", new Trust(cluster.table.ca).cluster, Uint8Array.of(kind, 0, 2), Buffer.alloc(16));
   const statement = concat(header, Buffer.from(hash, "hex"), u64(0n), Uint8Array.of(0, 0, epoch, 0, 1, 1, epoch, 1, 1), object);
   const root = sha256("\x00", statement);
   const signature = sign(null, concat("ledgerlock/1/root\0", unsigned(4, 1), root), nodeFile(cluster, "signer-key.pem"));
@@ -113,7 +113,7 @@ export class Relay {
         client.write(frame(ReplySchema, lost ? { tag: 1n << 63n, certificates: reply.certificates } : reply));
       } else {
         const hello = fromBinary(HelloSchema, message);
-        hello.addresses = [];
+        hello.nodes = undefined;
         this.onHello?.(hello);
         client.write(frame(HelloSchema, hello));
         greeted = true;

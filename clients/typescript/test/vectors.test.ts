@@ -77,8 +77,8 @@ test("certificates", () => {
 });
 
 test("each side's Hello, and an object's hash", () => {
-  const { wireFormat, timeMs, addresses } = fromBinary(HelloSchema, bytes(vectors.node_hello_frame).subarray(4));
-  assert.deepEqual([wireFormat, timeMs, addresses], [1, 1799164709456n, ["node-2.example:7000"]]);
+  const { wireFormat, timeMs, nodes } = fromBinary(HelloSchema, bytes(vectors.node_hello_frame).subarray(4));
+  assert.deepEqual([wireFormat, timeMs, nodes?.addresses], [1, 1799164709456n, ["node-2.example:7000"]]);
   assert.equal(hex(frame(HelloSchema, { wireFormat: 1 })), vectors.hello_frame);
   assert.equal(String(sha256(vectors.locate.object).readBigUInt64BE()), vectors.locate.hash);
 });
