@@ -45,7 +45,11 @@ A scripted case showed a second verdict for each order that a row below leaves o
 | **At every start or break, until the first write** | Nothing has been decided, so a new date costs no verdict. It costs 2 seconds and a rotation each time. |
 
 A node's start is not enough: one can wait for days without a quorum or anchors. What counts is its unbroken touch with the control group.
-Each node insists on a date no older than its own reading, so the latest clock wins, as in an accepted loss.
+Each node insists on a date no older than its own reading. We thought that the latest clock would therefore win, but a review found that the slowest did:
+its node saw nothing wrong with the folders' date, and made that final for the first writer, while the others still waited their 2 seconds. With one clock an hour behind, an ID that had committed was closed.
+A node now waits those 2 seconds in any case, and goes by the clocks of the control group's nodes too. Asking every node would cost the square of their number.
+
+The same review found that a shard could split between the map's release and its own log's. Its child would have waited for a release for ever.
 
 A cluster that has decided something stays open to this, as the original is. It would have to refuse after every outage, or hear of its successor, and only clients can bring that news.
 So it now closes no ID for a client with far later keys.

@@ -26,7 +26,7 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 		parent.Heir = 0
 		return cmp.Or(l.store.Spend(call.Child), l.save(parent))
 	}
-	if s.Keyring == nil || s.Heir != 0 || call.First <= s.First || call.First > s.Last {
+	if s.Keyring == nil || s.Held || s.Heir != 0 || call.First <= s.First || call.First > s.Last {
 		return nil // it is too early, or has been done
 	}
 	child := s.CloneVT()

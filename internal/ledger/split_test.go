@@ -118,3 +118,15 @@ func TestParentDropsNothingWhileItsChildMayNeedIt(t *testing.T) {
 		must.Equal(t, must.Get(peer.Object(object)).Head.Version, 0)
 	})
 }
+
+// A restored cluster's map has its releases from the start. But it has none for a child, which would be held for good.
+func TestAShardSplitsOnlyOnceItIsReleased(t *testing.T) {
+	opened(t, func(s *shard) {
+		s.succeed(s.index)
+		s.splitOff(false)
+		must.Equal(t, s.Heir(), 0)
+		s.releaseAt(1)
+		s.splitOff(false)
+		must.Equal(t, s.Heir(), heir.Id)
+	})
+}

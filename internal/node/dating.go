@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
@@ -14,7 +15,8 @@ import (
 //
 //   - It decides nothing. Then a new date, with a new epoch, floor and keys, costs no ID its verdict.
 //   - A node serves reads only under a date that is no older than its own unbroken touch with the control group.
-//     Each start or break has the cluster dated anew.
+//     Each start or break has the cluster dated anew. It goes by the latest of its own clock and those of the
+//     control group's nodes, so no single slow clock can vouch for an old date.
 //   - The first write makes the date final, through a node that could serve reads.
 //
 // And a shard serves only once it has logged the map's date.
@@ -33,6 +35,7 @@ const undatedDetail = "the restored cluster is taking its date, which needs the 
 func (n *node) date() {
 	longestBreak := max(ledger.Spacing, 6*n.election).Milliseconds()
 	var since, last int64 // the unbroken touch
+	clocks := new(survey)
 	for change := new(pb.MapChange); n.ctx.Err() == nil && n.Map().Settings.Provisional; {
 		answered, ok := n.Runtime.NewSignal(), false
 		asked := n.Runtime.Now().UnixMilli()
@@ -42,14 +45,17 @@ func (n *node) date() {
 		}
 		now := n.Runtime.Now().UnixMilli()
 		if now-last > longestBreak || now < since {
-			since = now
+			since, clocks = now, new(survey)
 		}
 		if change = new(pb.MapChange); ok {
 			last = asked
-			if epoch := ledger.EpochAt(since); epoch <= n.Map().Settings.FirstEpoch {
+			lag, heard := n.lag(clocks)
+			switch epoch := ledger.EpochAt(since + lag); {
+			case !heard || now-since < ledger.Spacing.Milliseconds():
+			case epoch <= n.Map().Settings.FirstEpoch:
 				n.trustedUntil.Store(last + longestBreak)
 				change.FinalDate = n.wanted.Load()
-			} else if now-since >= ledger.Spacing.Milliseconds() {
+			default:
 				latest, _ := control.LatestLoss(n.Map())
 				change.Redate = ledger.Dated(max(epoch, latest+1))
 			}
@@ -57,6 +63,38 @@ func (n *node) date() {
 		if change.SizeVT() == 0 {
 			n.prompted.Wait(n.ctx, n.election)
 		}
+	}
+}
+
+// survey is what a node has heard of the clocks of the control group's other nodes.
+type survey struct {
+	mu      sync.Mutex
+	awaited int
+	heard   bool
+	lag     int64 // behind the latest, in milliseconds
+}
+
+// lag returns how far this node's clock is behind, as far as it has heard. It asks until one has answered, and never waits.
+func (n *node) lag(s *survey) (millis int64, heard bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard || s.awaited > 0 {
+		return s.lag, s.heard
+	}
+	for _, m := range n.Map().Shard(control.Group).Members {
+		if p := n.peer(m.Node); p != nil && m.Node != n.ID {
+			s.awaited++
+			n.Runtime.Go(func() { s.note(p.askStatus(3*n.election).NodeStatus, n.Runtime.Now().UnixMilli()) })
+		}
+	}
+	return 0, s.awaited == 0
+}
+
+func (s *survey) note(status *pb.NodeStatus, now int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaited--; status != nil {
+		s.heard, s.lag = true, max(s.lag, status.ClockMs-now)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func (n *node) status() *pb.NodeStatus {
 	status := n.health()
 	status.Connections, status.Figures = uint32(n.clients.Load()), n.describeFigures()
-	status.MapVersion = n.log.MapVersion()
+	status.MapVersion, status.ClockMs = n.log.MapVersion(), n.Runtime.Now().UnixMilli()
 	status.Identity = n.describeIdentity()
 	status.CpuUs, status.MemoryBytes = n.usage()
 	return status

@@ -1478,6 +1478,7 @@ type NodeStatus struct {
 	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                   // used by the process so far
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
 	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`   // the newest that it has anchored
+	ClockMs       int64                  `protobuf:"varint,60,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1573,6 +1574,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 func (x *NodeStatus) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
@@ -2004,7 +2012,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xa9\x03\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xc4\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2016,7 +2024,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
 	"\vmap_version\x182 \x01(\x04R\n" +
-	"mapVersion\x124\n" +
+	"mapVersion\x12\x19\n" +
+	"\bclock_ms\x18< \x01(\x03R\aclockMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/backup"
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -309,6 +310,27 @@ func TestAVersionThatAForkReplacedIsReportedAfterTheLoss(t *testing.T) {
 	must.Do(d.acceptLoss())
 	k.acknowledge(k.loss())
 	must.Equal(t, k.missed(), "v1v2v3v4")
+}
+
+// The rollback takes back more generations than the new epoch skips.
+func TestAClientTakesANewEpochsKeysThoughTheirGenerationIsLower(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.fill(1, 1)
+	d := c.newDesk()
+	d.backUp(false)
+	restoreAll := saveAll(c.servers())
+	settings := c.change(new(pb.MapChange)).Settings
+	settings.LeastGeneration = 3 * ledger.GenerationGap
+	c.change(&pb.MapChange{Settings: settings})
+	c.RunFor(patience)
+	k := c.newClient()
+	before := c.ends(k.put("lost"), "v2").Receipt.KeyGeneration
+	restoreAll()
+	_, err := k.head()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
+	must.Do(d.acceptLoss())
+	k.acknowledge(k.loss())
+	must.Equal(t, c.ends(k.put("v2"), "v2").Receipt.KeyGeneration < before, true)
 }
 
 // The simulator found this: only the map says where the new epoch starts.

@@ -106,6 +106,28 @@ func TestEarlierFoldersStartAfterLaterOnesHaveServed(t *testing.T) {
 	c.hasLost(committed, k)
 }
 
+// Its clock is behind the folders' date, and a client asks it to write from the first moment.
+// The others never run for long enough to renew the date.
+func TestOneSlowClockKeepsNoOldDate(t *testing.T) {
+	for slow := range 3 {
+		c, restore := backedUp(t)
+		earlier := restore()
+		c.switchTo(restore())
+		committed, k := c.decide()
+		earlier.nodes[slow].Skew = -time.Hour
+		c.switchTo(earlier)
+		for i := range 200 {
+			c.send(applianceID, c.nodes[slow], resolveRequest(c.newID()))
+			if c.RunFor(50 * time.Millisecond); i%18 == 17 {
+				c.nodes[(slow+1+i/18%2)%3].restart()
+			}
+		}
+		c.nodes[slow].Skew = 0
+		c.RunFor(2 * time.Minute)
+		c.hasLost(committed, k)
+	}
+}
+
 // Clients ask from the first moment. The one with proof must hear of a loss, and not halt the shard.
 func TestEveryRequestWaitsForTheNewDate(t *testing.T) {
 	c, restore := backedUp(t)
