@@ -131,6 +131,37 @@ func TestDeadShardDelaysRetirementAndNoOtherShard(t *testing.T) {
 	must.Equal(t, s.state.RetiredBelow, 3)
 }
 
+func TestManyShardsTakeTurnsAndDeadOnesStarveNone(t *testing.T) {
+	const shards, dead = 500, 200
+	w, disk, state := machine.NewWorld(t, 1), openStore(t), new(pb.ControlState)
+	m := &pb.ClusterMap{Shards: control.Place(nodesInThreeZones(3), shards, 3), Settings: control.DefaultSettings()}
+	installed, open, most := map[uint32]bool{}, 0, 0
+	send := func(request *pb.Request, done func(*pb.Reply)) {
+		switch shard := request.Shard; {
+		case shard == control.Group:
+			state = must.Get(control.Apply(disk, request.GetControl(), machine.Epoch.Add(w.Now()).UnixMilli()))
+			done(new(pb.Reply))
+		case shard <= dead:
+			w.After(2*time.Second, func() { done(&pb.Reply{Status: pb.Reply_UNAVAILABLE}) })
+		default:
+			open++
+			most = max(most, open)
+			w.After(10*time.Millisecond, func() {
+				open, installed[shard] = open-1, true
+				done(&pb.Reply{KeyGeneration: request.GetInstallKeys().Active, LastOwned: m.Shards[shard].Last})
+			})
+		}
+	}
+	w.NewMachine("leader").Start(pki.Identity{}, func(p *machine.Process) {
+		leading := func() *pb.ControlState { return state }
+		(&control.Scheduler{Runtime: p, Map: m, Roots: roots, Leading: leading, Send: send, Wake: p.NewSignal()}).Run(p.Context())
+	})
+	w.RunFor(10 * time.Second)
+	must.Equal(t, len(installed), shards-dead)
+	must.Equal(t, most, 16)
+	must.Equal(t, state.RetiredBelow, 0)
+}
+
 // Shards that are long overdue refuse commits until they hear from the control group. They must not
 // wait for its next rotation, which a new leader puts off, since its clock may be what is wrong.
 func TestShardsHearAtOnceFromAControlGroupThatWasAway(t *testing.T) {

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,19 +27,26 @@ type Scheduler struct {
 	// Wake should be notified when the state changes.
 	Wake host.Signal
 
-	seen uint64        // the generation that due is for
-	due  time.Duration // of the next rotation
+	seen uint64                   // the generation that due is for
+	due  time.Duration            // of the next rotation
+	sent map[uint32]time.Duration // when each shard was last sent its keys
 
 	mu        sync.Mutex
 	asking    map[uint32]bool      // groups that owe an answer
 	installed map[uint32]*pb.Reply // each shard's latest answer to its keys
 }
 
-const recheckAfter = 50 * time.Millisecond
+const (
+	recheckAfter = 50 * time.Millisecond
+	// At most window shards are sent their keys at once, not counting those that have been silent for slowAfter.
+	// A new leader needs a handshake for each, and hundreds at once would cost it its own groups.
+	window, slowAfter = 16, 300 * time.Millisecond
+)
 
 // Run schedules until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
 	s.asking, s.installed = map[uint32]bool{}, map[uint32]*pb.Reply{}
+	s.sent = map[uint32]time.Duration{}
 	for ctx.Err() == nil {
 		if state := s.Leading(); state.GetMap() != nil {
 			s.step(state)
@@ -62,6 +71,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	// What counts is the range that each shard had when it took them: it may have split just before.
 	// A new epoch counts only once it is released. Until then the shard that it replaces may still serve.
+	var behind []uint32
 	var covered uint64 // every hash below this one is
 	everywhere, revision := false, state.Keyring.GetRevision()
 	for _, shard := range state.Map.Shards[1:] {
@@ -69,15 +79,34 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		installed := s.installed[shard.Id]
 		s.mu.Unlock()
 		if installed.GetKeyGeneration() < active || installed.GetRevision() < revision {
-			s.ask(shard.Id, func() *pb.Request {
-				return &pb.Request{Shard: shard.Id, Call: &pb.Request_InstallKeys{InstallKeys: state.Keyring}}
-			})
+			behind = append(behind, shard.Id)
 		} else if active > 0 && shard.First <= covered && !held(state.Map, shard) {
 			covered, everywhere = max(covered, installed.LastOwned+1), everywhere || installed.LastOwned == math.MaxUint64
 		}
 	}
+	s.sendKeys(state.Keyring, behind, now)
 	if everywhere && (state.RetiredBelow < active || state.InstalledRevision < revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
+	}
+}
+
+// sendKeys fills the window with the shards whose last turn is longest ago.
+func (s *Scheduler) sendKeys(keyring *pb.Keyring, behind []uint32, now time.Duration) {
+	room := window
+	s.mu.Lock()
+	behind = slices.DeleteFunc(behind, func(shard uint32) bool {
+		if s.asking[shard] && now-s.sent[shard] < slowAfter {
+			room--
+		}
+		return s.asking[shard]
+	})
+	s.mu.Unlock()
+	slices.SortStableFunc(behind, func(a, b uint32) int { return cmp.Compare(s.sent[a], s.sent[b]) })
+	for _, shard := range behind[:min(max(room, 0), len(behind))] {
+		s.sent[shard] = now
+		s.ask(shard, func() *pb.Request {
+			return &pb.Request{Shard: shard, Call: &pb.Request_InstallKeys{InstallKeys: keyring}}
+		})
 	}
 }
 
