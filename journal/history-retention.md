@@ -47,6 +47,15 @@ Its clocks differ by up to 20%, and its retentions are a second long, so a fresh
 clock can still be overtaken. That takes a retention as short as the clocks' disagreement, so we left it. The simulator's last commit may try again after "too old", and the checker
 now rejects that answer unless a retention explains it.
 
+## Calls that took minutes
+
+Our first long run, of 16 million commits on one overloaded machine, reported calls of several minutes and a storm of 22.6 s. We suspected collection.
+Reading the harness gave another cause for the minutes. A replay that timed out was not tried again, and 1,490 did. The figures time an ID from its first offer to its verdict,
+so each counted until the same change happened to be replayed once more. That run's records are gone, so we could not confirm it there. A replay now asks until it has an answer.
+
+On separate machines, with 42 million commits, the slowest call outside the storm took 4.6 s. Sorting the slow calls by load machine settled where: but for the first seconds, every stall was on one machine, or by chance two,
+and none on the nodes. Collection costs about 4 ms at p50, and 10 ms at p99. That is an upper bound, since the appliances began to rewrite their own logs at about the same time.
+
 ## What a large store showed
 
 A wiped replica began its sweep of contents at the start of all that it had copied. With 50 million records that took minutes, in which it dropped nothing new, and one run filled its disk.

@@ -10,7 +10,7 @@ Ten minutes at 20,000 commits/s are gigabytes of records, and we could take 64 M
 |---|---|
 | Compress the records | IDs, hashes and fingerprints are random: by our estimate 40 B a commit remain, or 500 MB |
 | Stream them to one checker | One more thing that the faults must leave alone |
-| **Check each machine's objects there** | 2.8 B a commit, nearly all of it for the latency figures |
+| **Check each machine's objects there** | 2.8 B a commit, and 3.8 B with 500 shards, nearly all of it for the latency figures |
 
 Only two rules span objects, both about key generations. For one it is enough to keep each generation's latest commit, and for the other
 its first and last position in each shard. `TestPartsFindWhatTheWholeDoes` spoils a history in every way that the checker's own test does.
@@ -24,14 +24,38 @@ We read the code for it, and then ran 100 nodes on one machine, and in the simul
 - **A status dialed every node.** So did each poll of a rotation's wait. The connections are now kept. On one-core machines a
   rotation took 512 and 585 ms with 12 nodes before, and 163 and 167 ms with 30 less busy ones after.
 - **Forwarding links are all to all.** 2,000 appliances opened 3,300 links among 100 nodes, since a node whose link is not up yet tries the shard's
-  other members too. On one shared machine the sessions then took 13 s to open, and that drill missed its start. Separate machines each make only their own share. We left it.
-- Heartbeats, anchors and the rotation barrier are linear.
+  other members too. On one shared machine the sessions then took 13 s to open, and that drill missed its start. A node now gives a first dial half an election time-out before it tries the others.
+- **Linear is not enough where one node does it all.** By our estimate, 800 round trips a second take half of one of these cores. At 500 nodes the control group's leader would have made 830 just to hear who is alive,
+  and a status sends 1,000 at once. So it asks less often as the cluster grows, a new leader spreads its dials, and a status goes in bursts of 32. The price is a status that takes 1.2 s.
+- **The drill's own files.** A map in each of 500 folders, all sent to every machine, came to 118 MB. With one copy, all the folders are 2 MB.
+- Heartbeats and anchors don't grow. Planning takes 120 ms at 520 nodes, each time that one's health changes. We left that.
 
-## Machines that would not start
+## 1,000 machines
 
-About one machine in seven did not come up. Adding to a running cluster keeps the others, which is how we reached 166 for the curve and the drill.
-We gave those back to ask for exactly 1,000. That failed, and so did a start of two and a start of 100, each ten minutes after the last. We should have kept them, and added more.
-An earlier drill, on 33 machines, kept every promise but ended unhealthy, because its destroyed node's replacement never started.
+At first about one machine in seven did not come up. We gave back 166 to ask for exactly 1,000, and got none. Starting with two, and adding a few hundred at a time, got them all.
+
+Appliances were cheap and nodes dear: inside the machines, a node's core was 55% busy, an anchor's 32%, and that of 200 appliances 15%. So we moved machines to the nodes.
+
+| Nodes, anchors, appliances' machines | Commits/s | p99 with no fault, ms | Storm, s | Build |
+|---|--:|--:|--:|---|
+| 40, 30, 30 | 2,000 | 35 | 1.9 | `685f4dc` |
+| 52, 27, 20 | 2,000 | 24 | 3.4 | `242efe5` |
+| 500, 279, 220 | 20,000 | 26 | 5.4 | `242efe5` |
+
+We feared the network's delay to peers that it has not used lately, and gave each machine's appliances eight nodes, not all 500. That leaves 1,800 pairs of machines in place of 46,000. We did not try it the other way.
+
+What broke:
+
+- **The first start.** Nodes of an earlier trial were still listening for a second or two. Some appliances reached one, rightly refused its certificate, and gave up. We restarted every program,
+  and shortened the timetable by 80 s to pay for it.
+- **The replacement came too late for that timetable.** It took 35 s on 100 machines. On 1,000, each change to the network took 25 to 31 s, they queued, and the new machine was not up when the drill ended.
+  The report therefore failed, though its check of the history did not. We had no machine time left for another run.
+- **The control group's leader.** We had paced its questions and missed its keys: a new leader sent them to all 500 shards at once, each over a new connection. Its writes waited up to 1.4 s, on and off for 40 s.
+  The other two members stalled in turn, which suggests that the lead went round. A trial with 171 nodes had shown 10 s of this, and we went on, since it hit only three shards.
+  Keys now go to 16 shards at a time, and a silent shard gives up its place after 300 ms. Only a simulated test covers that, and the leader's other dials may still be too much for one core.
+- **The audit is a storm too.** When 220 machines began to read every chain at once, writes on some 40 nodes waited up to a second.
+
+A cluster of 520 nodes on one shared machine never became healthy, and told us nothing but that it was overloaded.
 
 ## One core
 
