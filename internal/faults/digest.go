@@ -28,6 +28,7 @@ type digest struct {
 	Waits    []int64 // in waitUnit, rounded up
 	Numbers  []int   // of the appliances, less First
 	Closures []int   // which of the spans
+	TooOld   []int   // the same
 	Findings map[uint32][]check.Event
 	Shards   map[uint32]uint32
 }
@@ -73,6 +74,8 @@ func (g *digest) pack(t *timeline) {
 		g.Gaps, g.Waits = append(g.Gaps, end-last), append(g.Waits, (s.end-s.start+waitUnit-1)/waitUnit)
 		if g.Numbers, last = append(g.Numbers, int(s.client)-g.First), end; s.closed {
 			g.Closures = append(g.Closures, i)
+		} else if s.tooOld {
+			g.TooOld = append(g.TooOld, i)
 		}
 	}
 	g.Shards, g.Findings = t.shards, map[uint32][]check.Event{}
@@ -92,7 +95,8 @@ func (g *digest) unpack(t *timeline) {
 	for i, gap := range g.Gaps {
 		end += gap * endUnit
 		_, closed := slices.BinarySearch(g.Closures, i)
-		t.spans = append(t.spans, span{uint32(g.First + g.Numbers[i]), closed, end - g.Waits[i]*waitUnit, end})
+		_, tooOld := slices.BinarySearch(g.TooOld, i)
+		t.spans = append(t.spans, span{uint32(g.First + g.Numbers[i]), closed, tooOld, end - g.Waits[i]*waitUnit, end})
 	}
 	maps.Copy(t.findings, g.Findings)
 	maps.Copy(t.shards, g.Shards)

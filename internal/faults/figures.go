@@ -12,9 +12,9 @@ import (
 
 // span is the time from an ID's first offer until its client had a verdict, or knew that it is too old to tell.
 type span struct {
-	client     uint32
-	closed     bool
-	start, end int64
+	client         uint32
+	closed, tooOld bool
+	start, end     int64
 }
 
 type timeline struct {
@@ -39,7 +39,7 @@ func readTimeline(records []string) (*timeline, error) {
 		case e.Op == check.Offer && !open:
 			offered[e.ID] = e.Start
 		case open && (e.IsVerdict() || e.Outcome == check.TooOld):
-			if t.spans = append(t.spans, span{e.Client, e.Kind == check.Closure, start, e.End}); e.IsVerdict() {
+			if t.spans = append(t.spans, span{e.Client, e.Kind == check.Closure, !e.IsVerdict(), start, e.End}); e.IsVerdict() {
 				t.shards[e.Client] = e.Shard
 			}
 			delete(offered, e.ID)
@@ -84,26 +84,40 @@ func (r *run) fences(label string, g group) {
 // latency is about the verdicts that came between two times.
 func (t *timeline) latency(from, to int64, g group) string {
 	var waits []int64
-	closed := 0
+	closed, tooOld := 0, 0
 	for _, s := range t.spans {
-		if s.end >= from && s.end < to && g(s.client) {
+		switch {
+		case s.end < from || s.end >= to || !g(s.client):
+		case s.tooOld:
+			tooOld++
+		default:
 			if waits = append(waits, s.end-s.start); s.closed {
 				closed++
 			}
 		}
 	}
-	return fmt.Sprintf("%.0f verdicts/s, %d closed, %s", float64(len(waits))/time.Duration(to-from).Seconds(), closed, percentiles(waits))
+	return fmt.Sprintf("%.0f verdicts/s, %d closed, %s%s", float64(len(waits))/time.Duration(to-from).Seconds(), closed, percentiles(waits), withoutVerdict(tooOld))
 }
 
 // doubts is about the IDs that had no verdict at a time.
 func (t *timeline) doubts(at int64, g group) string {
 	var waits []int64
+	tooOld := 0
 	for _, s := range t.spans {
 		if s.start < at && s.end > at && g(s.client) {
-			waits = append(waits, s.end-at)
+			if waits = append(waits, s.end-at); s.tooOld {
+				tooOld++
+			}
 		}
 	}
-	return fmt.Sprintf("%d in doubt, %s", len(waits), percentiles(waits))
+	return fmt.Sprintf("%d in doubt, %s%s", len(waits), percentiles(waits), withoutVerdict(tooOld))
+}
+
+func withoutVerdict(tooOld int) string {
+	if tooOld == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d got no verdict, as too old to tell", tooOld)
 }
 
 // learning is how long clients took to open a session, and to read what had committed without them.
