@@ -102,6 +102,9 @@ func (c *checker) statedLosses(events []*Event, chain []link) {
 		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch == e.Epoch }) {
 			c.broke(Mourned, "a loss is stated that no admin has accepted", e)
 		}
+		if e.Kind != Loss && len(c.retentions) == 0 {
+			c.broke(Kept, "a loss names no kept version, and no retention can have dropped one", e)
+		}
 		for _, l := range chain {
 			if l.receipt.Hash == e.Contents && e.Kind != PossibleLoss {
 				c.broke(Mourned, "a version is stated to be lost, and is in the chain", e, l.receipt)

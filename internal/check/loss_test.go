@@ -39,6 +39,7 @@ func TestALossExcusesOnlyWhatWasAccepted(t *testing.T) {
 		"the old epoch is read":      {func(s story) { s["read kept"].Statement = head(2, 0) }, OneChain},
 		"too old above the floor":    {func(s story) { s["too old"].ID = [16]byte{5: 1} }, Kept},
 		"a kept version called lost": {func(s story) { s["stated"].Contents = 101 }, Mourned},
+		"doubt with no retention":    {func(s story) { s["stated"].Kind, s["stated"].Contents = PossibleLoss, 101 }, Kept},
 		"a fault in the lost past":   {func(s story) { s["commit 4"].Previous = 999 }, OneChain},
 	} {
 		var h History
