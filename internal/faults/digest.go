@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/check"
 )
 
-// digest is what one machine hands on from a drill: about three bytes for each commit, where its record has a few hundred.
+// digest is what one machine hands on from a drill: about four bytes for each commit, where its record has a few hundred.
 // The record has been checked, and stays on the machine for whoever has a violation to look into.
 type digest struct {
 	Start          int64 // of the drill
