@@ -39,13 +39,13 @@ func (s *Store) save(t *table) error {
 		more = t.file(1024)
 		s.mu.Unlock()
 	}
-	sizeHint := 32*len(t.records) + 128*len(t.states)
+	sizeHint := 32*t.records.count + 128*len(t.states)
 	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
 		copies := s.writeTable(b, t)
 		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
 			return err
 		}
-		return s.writeRows(p, b, len(t.encoded), t.writeRecords)
+		return s.writeRows(p, b, t.records.size, t.writeRecords)
 	})
 }
 
@@ -63,7 +63,7 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	t.writeTo(b)
 	var scratch pointers
 	touched := max(len(s.pins)-1, 0)
-	for chunk := range t.chunks {
+	for chunk := range t.records.chunks {
 		c.add(s.writePointers(b, chunk, &scratch))
 	}
 	for _, p := range s.pins[touched:] {

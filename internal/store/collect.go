@@ -94,7 +94,7 @@ func (s *Store) Supersede(refusal *Found) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.active; len(t.records) > 0 && refusal.position >= t.records[0].position { // as most are, so they are never written
+	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // as most are, so they are never written
 		t.holes = append(t.holes, refusal.position)
 	} else {
 		s.superseded = append(s.superseded, supersession{refusal.position, s.next})

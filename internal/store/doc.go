@@ -5,7 +5,8 @@
 // The replica's task makes all changes. Any task may read.
 //
 //	keys.go, db.go                       the rows, and Pebble under them
-//	store.go, table.go, index.go         changes in memory
+//	store.go, table.go, records.go       changes in memory
+//	index.go                             finding records by ID and by version
 //	checkpoint.go, ingest.go             how they reach the disk
 //	contents.go, pins.go                 contents that stay in the log
 //	find.go, list.go                     look-ups

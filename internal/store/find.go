@@ -147,10 +147,10 @@ func (s *Store) newest(candidates []position, wanted func(*Found) bool) (Found, 
 func (s *Store) read(at position) (found Found, err error) {
 	s.mu.Lock()
 	for _, t := range s.tables() {
-		if i, ok := slices.BinarySearchFunc(t.records, at, func(r record, at position) int { return cmp.Compare(r.position, at) }); ok {
+		if encoded, request := t.records.find(at); encoded != nil {
 			defer s.mu.Unlock()
-			found, err = parseRecord(wal.NewCursor(t.encoded[t.records[i].start:]), at)
-			found.request = t.records[i].request.Data
+			found, err = parseRecord(wal.NewCursor(encoded), at)
+			found.request = request
 			return found, err
 		}
 	}

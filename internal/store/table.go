@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -13,20 +12,13 @@ type table struct {
 	after   uint64 // the run starts after this index
 	through Point  // its last entry; zero if it has none
 
-	records []record   // in log order
-	encoded []byte     // the records, as their rows hold them
+	records records
 	holes   []position // records that later ones here have superseded
 	*index
 	changed []*cached
 	states  []cached // the changed objects as they stood when the table was frozen
 	values  map[string]value
 	scratch []byte
-}
-
-type record struct {
-	position
-	start   int // in encoded
-	request Request
 }
 
 type value struct {
@@ -42,8 +34,8 @@ func (t *table) add(o *cached, at position, st *proof.Statement, request Request
 	if st.Kind == proof.Receipt && o.headAt != 0 {
 		back = at - o.headAt
 	}
-	t.records, t.scratch = append(t.records, record{at, len(t.encoded), request}), st.AppendBody(t.scratch[:0])
-	t.encoded = wal.AppendSized(binary.AppendUvarint(t.encoded, uint64(back)), t.scratch)
+	t.scratch = st.AppendBody(t.scratch[:0])
+	t.records.add(at, back, t.scratch, request)
 	t.index.add(st, o.name, o.locator, at)
 }
 
@@ -73,6 +65,7 @@ func eachRecord(key, row []byte, visit func(*Found)) (err error) {
 }
 
 func (t *table) freeze() {
+	t.states = slices.Grow(t.states, len(t.changed))
 	for _, o := range t.changed {
 		t.states = append(t.states, *o)
 	}
@@ -80,34 +73,17 @@ func (t *table) freeze() {
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset() {
-	clear(t.records)
+	t.records.reset()
 	clear(t.changed)
 	clear(t.values)
 	t.index.reset()
-	*t = table{records: t.records[:0], encoded: t.encoded[:0], index: t.index, changed: t.changed[:0], states: t.states[:0], values: t.values}
-}
-
-// chunks yields the records of each row, with that row.
-func (t *table) chunks(yield func([]record, []byte) bool) {
-	for rest := t.records; len(rest) > 0; {
-		n, end := 0, len(t.encoded)
-		for n < len(rest) && rest[n].chunk() == rest[0].chunk() {
-			n++
-		}
-		if n < len(rest) {
-			end = rest[n].start
-		}
-		if !yield(rest[:n], t.encoded[rest[0].start:end]) {
-			return
-		}
-		rest = rest[n:]
-	}
+	*t = table{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], values: t.values}
 }
 
 func (t *table) writeRecords(set func(key, row []byte)) {
 	slices.Sort(t.holes)
 	holes := t.holes
-	for chunk, row := range t.chunks {
+	for chunk, row := range t.records.chunks {
 		key := chunk[0].chunk().key(recordsRow)
 		row, holes = punch(key, row, holes)
 		set(key, row)

@@ -59,7 +59,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 		}
 	}
 	if len(l.buffer) < size || len(l.buffer) > max(size, maxIdleBuffer) {
-		l.buffer = host.Blocks(size + min(size, maxIdleBuffer/2))
+		l.buffer = host.Blocks(bufferFor(size))
 	}
 	data, err := b.encode(l.buffer, l.next)
 	if err != nil {
@@ -91,6 +91,15 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 
 // maxIdleBuffer bounds the write buffer that is kept after a large write.
 const maxIdleBuffer = 32 << 20
+
+// bufferFor leaves a busy log room for its largest batches. Those come when it is behind, which is no time to set up a new buffer.
+func bufferFor(size int) int {
+	const busy = 128 << 10
+	if size < busy {
+		return 2 * size
+	}
+	return max(size, maxIdleBuffer)
+}
 
 func (l *Log) note(s *segment, r *Record) {
 	shard := r.Promise.Shard

@@ -96,7 +96,7 @@ func (c *Conn) send(m Outgoing, shared []byte, gap time.Duration) {
 		return
 	}
 	if c.queued == nil {
-		c.queued = getBuffer()
+		c.queued = c.buffers().Get().(*[]byte)
 	}
 	if len(*c.queued)+c.tails.size > maxBacklog {
 		c.closeLocked(errBacklog)
@@ -116,6 +116,16 @@ func (c *Conn) send(m Outgoing, shared []byte, gap time.Duration) {
 	}
 }
 
+// requestBuffers are apart from the far larger ones of Raft and transfers, or each would have to grow to that size.
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (c *Conn) buffers() *sync.Pool {
+	if c.patient {
+		return &requestBuffers
+	}
+	return &buffers
+}
+
 func (c *Conn) flush() {
 	if c.patient {
 		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
@@ -125,7 +135,8 @@ func (c *Conn) flush() {
 		if err := c.write(*batch, tails); err != nil {
 			c.CloseWith(err)
 		}
-		putBuffer(batch)
+		*batch = (*batch)[:0]
+		c.buffers().Put(batch)
 		c.gather()
 	}
 }

@@ -5,6 +5,9 @@ import "slices"
 // piece is how much of a shared tail is written at once: one TLS record, which needs no buffer of its own.
 const piece = 16 << 10
 
+// maxWrite keeps what TLS has encrypted in the processor's cache until it is sent.
+const maxWrite = 16 * piece
+
 // tails are shared bytes that belong between those of a batch.
 type tails struct {
 	list []tail
@@ -32,8 +35,10 @@ func (c *Conn) splice(shared []byte) {
 // write sends a batch, with its tails.
 func (c *Conn) write(batch []byte, tails []tail) (err error) {
 	put := func(b []byte) {
-		if err == nil && len(b) > 0 {
-			_, err = c.stream.Write(b)
+		for b := range slices.Chunk(b, maxWrite) {
+			if err == nil {
+				_, err = c.stream.Write(b)
+			}
 		}
 	}
 	from := 0
