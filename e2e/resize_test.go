@@ -268,7 +268,7 @@ func TestNodesAreAddedWithTheirAddressesZonesAndAnchorSets(t *testing.T) {
 	check(t, c.Adopt())
 	c.resize(failed, append(behind, "--anchor-set", "c")...).says(`no anchor is in the set "c"`)
 	c.resize(failed, append(behind, "--listen", "7400")...).says(`listen: "7400" is not host:port`)
-	c.resize(failed, append(behind, "--address", ports.Addresses[3])...).says("is the address of node-1")
+	c.resize(failed, append(behind, "--address", ports.Addresses[3])...).says("the address of both node-1 and behind")
 	c.resize(failed, "node", "add", "--zone", "zone-0", "--listen", spare[3]).says("give --address")
 	eventually(t, "the new anchors answer", func() bool { return c.admin().spawn(behind...).code() == ok })
 	c.resize(ok, "node", "add", "--name", "beside", "--address", spare[4], "--zone", "zone-0", "--anchor-set", "b")
@@ -325,6 +325,8 @@ func TestASetOfAnchorsIsGivenUp(t *testing.T) {
 	c.resize(usage, "anchor", "remove")
 	c.resize(failed, "anchor", "remove", "anchor-1", "anchor-2").says("a set goes as a whole", "anchor-3")
 	c.resize(failed, "anchor", "remove", "anchor-9").says("no anchor", "anchor-9")
+	c.resize(failed, "anchor", "remove", "b").says("is a set", "anchor-4 anchor-5 anchor-6")
+	c.resize(usage, "anchor", "add", "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3").says("a name for the set")
 	c.resize(ok, remove...)
 	c.addNode() // which would have picked the set with no node
 	c.flawless()

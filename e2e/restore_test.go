@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -45,6 +46,9 @@ func TestNodeRepairsItselfUnderLoad(t *testing.T) {
 			check(t, c.WaitHealthy(patient(t)))
 			if !strings.Contains(c.Log("node-1")[logged:], "adopted a log") {
 				t.Error("the node joined without a repair")
+			}
+			if at := strings.Index(c.Log("node-1"), "its disk is behind"); at < logged {
+				t.Errorf("the node must warn of its disk after the damage, and only then:\n%s", c.Log("node-1"))
 			}
 
 			// The repaired node is needed for every majority from here on.
@@ -166,4 +170,36 @@ func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
 		t.Errorf("the seed was refused:\n%s", started.Log(node))
 	}
 	admin.run(ok, "audit")
+}
+
+func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
+	t.Parallel()
+	ports := must(deploy.ReservePorts(8))
+	defer ports.Release()
+	c, backup := startZoned(t, ports.Addresses), t.TempDir()
+	c.admin().run(ok, "backup", "create", backup)
+	grown := zoned(t, ports.Addresses[:7])
+	c.resize(ok, "node", "add", "--topology", grown).says("node-4")
+	check(t, c.Adopt())
+	c.resize(ok, "node", "remove", "node-1")
+	c.resize(failed, "node", "add", "--topology", grown).says("skipping the node at "+ports.Addresses[3], "no new node")
+
+	// The backup has never heard of node-4.
+	c.each([]string{"node-1", "node-2", "node-3"}, c.Kill)
+	admin, dir := newShell(t, c.Path("admin.toml")), t.TempDir()
+	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", c.Path("node-1/root-keys"), "--topology", grown}
+	admin.run(failed, restore...).says("still run", "stop node-4 for good")
+	c.each(append(c.Anchors(), "node-4"), c.Kill)
+
+	// Mistakes show before anything is confirmed.
+	admin.run(failed, append(restore, "--dir", c.Path(""))...).says("exists already")
+	admin.run(failed, append(restore, "--topology", file(t, nil))...).says("no [[node]]")
+	admin.run(failed, restore[:7]...).says("development cluster on loopback")
+	admin.run(failed, restore...).says("It will be at " + ports.Addresses[3])
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+
+	restored := launch(t, dir)
+	restored.resize(failed, "node", "remove", "node-2").says("did you mean node-2-")
+	restored.resize(failed, "anchor", "replace", "anchor-2").says("did you mean anchor-2-")
+	restored.resize(ok, "node", "add", "--topology", zoned(t, ports.Addresses)).says("is at " + ports.Addresses[7])
 }

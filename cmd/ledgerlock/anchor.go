@@ -1,7 +1,7 @@
 package main
 
 import (
-	"fmt"
+	"net"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -62,6 +62,9 @@ In a cluster on loopback, no address means three on free ports.`,
 		Args: func(cmd *cobra.Command, args []string) error { return arguments("SET")(cmd, args[:min(len(args), 1)]) },
 	}
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
+		if _, _, err := net.SplitHostPort(args[0]); err == nil {
+			return usageErrorf("%s is an address: put a name for the set before it", quote(args[0]))
+		}
 		addresses := args[1:]
 		if len(addresses) == 0 {
 			addresses = make([]string, 3)
@@ -87,7 +90,7 @@ func anchorRemoveCommand() *cobra.Command {
 		}
 		for _, name := range names {
 			if m.Anchor(name) == nil {
-				return fmt.Errorf("the cluster has no anchor %s", quote(name))
+				return deploy.NoAnchor(m, name)
 			}
 		}
 		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveAnchors: names}); err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 		}
 		nodes := []deploy.Machine{node}
 		if *topology != "" {
-			if nodes, err = missingNodes(m, *topology); err != nil {
+			if nodes, err = missingNodes(cmd, m, *topology); err != nil {
 				return err
 			}
 		}
@@ -67,14 +68,17 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 	})
 }
 
-func missingNodes(m *pb.ClusterMap, topology string) ([]deploy.Machine, error) {
+func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topology string) ([]deploy.Machine, error) {
 	t, err := deploy.LoadTopology(topology)
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.DeleteFunc(t.Nodes, func(n deploy.Machine) bool { return m.NodeNamed(n.Name).GetAddress() == n.Address || m.Removed(n.Name) })
+	nodes, removed := t.NodesNotIn(m)
+	for _, n := range removed {
+		note(cmd, "skipping %s, which was removed. To add a node in its place, give it a new name in the file", cmp.Or(n.Name, "the node at "+n.Address))
+	}
 	if len(nodes) == 0 {
-		return nil, errors.New("the cluster has every node of that topology already")
+		return nil, errors.New("that topology has no new node")
 	}
 	return nodes, nil
 }
@@ -93,6 +97,9 @@ The cluster finishes the job even if this command is interrupted. The time-out r
 		}
 		before, err := r.resizer.Change(r.ctx, nil)
 		if err != nil {
+			return err
+		}
+		if err := deploy.CheckRenamed(before, name); err != nil {
 			return err
 		}
 		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveNode: name}); err != nil {

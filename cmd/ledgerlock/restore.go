@@ -18,7 +18,7 @@ func restoreCommand() *cobra.Command {
 		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
 		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
 same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. Stop the old ones for good
-first, and those of any earlier restore that clients have written to.
+first, and those of any earlier restore that clients have written to. The profile is the old cluster's admin.toml.
 
 ` + lossConsequences,
 		Args: arguments(),
@@ -35,31 +35,43 @@ first, and those of any earlier restore that clients have written to.
 			if err != nil {
 				return err
 			}
+			t, err := layout.machines(cmd)
+			if err == nil {
+				err = deploy.MustBeFree(layout.adminProfile())
+			}
+			if err != nil {
+				return err
+			}
 			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), *rootKeys)
 			if err != nil {
 				return err
 			}
 			if names := admin.Survivors(c.ctx, r.Backup); len(names) > 0 {
-				return fmt.Errorf("the old cluster's %s still run, and could serve beside the new one: stop them for good first", strings.Join(names, ", "))
+				return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good", strings.Join(names, ", "))
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation and change of settings.",
 					date(taken), time.Since(taken).Round(time.Second))
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token}, missing+describeSalvage(r)+"\n\n"+lossConsequences)
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token},
+					missing+describeSalvage(r)+"\n\n"+describePlace(layout, t)+"\n\n"+lossConsequences)
 				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
 			}
-			t, err := layout.machines(cmd)
-			if err == nil {
-				err = r.Write(layout.dir, t)
-			}
-			if err != nil {
+			if err := r.Write(layout.dir, t); err != nil {
 				return err
 			}
 			return layout.report(cmd, t)
 		})
 	}
 	return cmd
+}
+
+// describePlace says where clients will have to find the new cluster.
+func describePlace(layout *layoutFlags, t *deploy.Topology) string {
+	if layout.topology == "" {
+		return "Without --topology, this makes a development cluster on loopback."
+	}
+	return "It will be at " + strings.Join(t.Addresses, ", ") + ". A profile that leads to none of those needs its addresses changed."
 }
 
 // describeSalvage says how much older than the backup itself its salvaged shards may be.

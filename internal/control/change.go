@@ -175,7 +175,7 @@ func (d draft) dismiss() {
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *pb.NodeInfo) bool {
 		gone := n.Leaving && len(d.FirstPromises(n.Id)) == 0
 		if gone {
-			d.FormerNodes = append(d.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name})
+			d.FormerNodes = append(d.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name, Address: n.Address})
 		}
 		return gone
 	})

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -40,7 +41,7 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 		if a.Address, err = addressOrFreePort(t, address); err != nil {
 			return nil, err
 		}
-		if err := mustBeFree(filepath.Join(dir, a.Name)); err != nil {
+		if err := MustBeFree(filepath.Join(dir, a.Name)); err != nil {
 			return nil, err
 		}
 		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
@@ -117,7 +118,7 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
 	t := topologyOf(m)
 	i := slices.IndexFunc(t.Anchors, func(old Machine) bool { return old.Name == a.Name })
 	if i < 0 {
-		return fmt.Errorf("the cluster has no anchor %q", a.Name)
+		return NoAnchor(m, a.Name)
 	}
 	old := t.Anchors[i]
 	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
@@ -133,6 +134,14 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
 		return err
 	}
 	return c.install(dir, pki.Anchor, a)
+}
+
+// NoAnchor is the error for a name that no anchor has.
+func NoAnchor(m *pb.ClusterMap, name string) error {
+	if set := topologyOf(m).anchorSet(name); name != "" && set != nil {
+		return fmt.Errorf("%q is a set, not an anchor: it has %s", name, strings.Join(set, " "))
+	}
+	return cmp.Or(CheckRenamed(m, name), fmt.Errorf("the cluster has no anchor %q", name))
 }
 
 // forAnchors returns what writes an anchor's folder with no records. Each node then writes its own.

@@ -48,8 +48,8 @@ func create(dir string, t *Topology, begin func() (newCluster, error)) (admin *p
 		paths = append(paths, filepath.Join(dir, m.Name))
 	}
 	for _, path := range paths {
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return nil, cmp.Or(err, fmt.Errorf("%s exists already, and init never replaces a cluster's files", path))
+		if err := MustBeFree(path); err != nil {
+			return nil, err
 		}
 	}
 	if admin, err = writeCluster(dir, top, t, begin); err != nil {
@@ -148,9 +148,10 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 	return m
 }
 
-func mustBeFree(path string) error {
+// MustBeFree returns an error if anything is at a path.
+func MustBeFree(path string) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("%s exists already, and a machine's files are never replaced", path))
+		return cmp.Or(err, fmt.Errorf("%s exists already, and a cluster's files are never replaced", path))
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 	if err != nil {
 		return err
 	}
-	if err := mustBeFree(filepath.Join(dir, node.Name)); err != nil {
+	if err := MustBeFree(filepath.Join(dir, node.Name)); err != nil {
 		return err
 	}
 	credentials, err := c.issue(pki.Node, node.Name)
@@ -94,6 +94,26 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 		return r.setAddresses(append(r.addressesBut(node.Address), node.Address))
 	}
 	return nil
+}
+
+// NodesNotIn returns the topology's nodes that a cluster has never had, and those that it has removed. A node with no name of its own
+// goes by its address, since its place in the file need not match the order in which nodes were added.
+func (t *Topology) NodesNotIn(m *pb.ClusterMap) (missing, removed []Machine) {
+	for _, n := range t.Nodes {
+		if n.unnamed {
+			n.Name = ""
+		}
+		here := func(other *pb.NodeInfo) bool { return strings.EqualFold(other.Address, n.Address) }
+		i := slices.IndexFunc(m.Nodes, here)
+		switch {
+		case i >= 0 && (n.unnamed || m.Nodes[i].Name == n.Name || tagged(m.Nodes[i].Name, n.Name)):
+		case m.Removed(n.Name) || n.unnamed && slices.ContainsFunc(m.FormerNodes, here):
+			removed = append(removed, n)
+		default:
+			missing = append(missing, n)
+		}
+	}
+	return missing, removed
 }
 
 // Forget takes a removed node's address out of the profile, unless it has no other.

@@ -141,10 +141,31 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 	return r, nil
 }
 
+const tagLength = 6
+
+// tagged reports whether a name could be what a restore has made of another.
+func tagged(name, original string) bool {
+	tag, ok := strings.CutPrefix(name, original+"-")
+	return ok && len(tag) == tagLength
+}
+
+// CheckRenamed returns an error if no machine has a name, but one has it with a restore's tag.
+func CheckRenamed(m *pb.ClusterMap, name string) error {
+	if m.NodeNamed(name) != nil || m.Anchor(name) != nil {
+		return nil
+	}
+	for _, machine := range topologyOf(m).machines {
+		if tagged(machine.Name, name) {
+			return fmt.Errorf("the cluster has no machine %q: did you mean %s?", name, machine.Name)
+		}
+	}
+	return nil
+}
+
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 func (r *Restore) Write(dir string, t *Topology) error {
-	const tagLength, longestName = 6, 63
+	const longestName = 63
 	tag := "-" + strings.ToLower(rand.Text()[:tagLength])
 	for at, m := range t.machines {
 		m.Name = fmt.Sprintf("%.*s%s", longestName-len(tag), cmp.Or(m.Name, defaultName(at.table, at.index)), tag)

@@ -58,6 +58,7 @@ func (t *Topology) completeMachines() error {
 	names := map[string]bool{AdminProfile: true, CAFile: true}
 	owners := map[string]string{}
 	for at, m := range t.machines {
+		m.unnamed = m.unnamed || m.Name == ""
 		m.Name, m.Listen = cmp.Or(m.Name, defaultName(at.table, at.index)), cmp.Or(m.Listen, m.Address)
 		name, address := strings.ToLower(m.Name), strings.ToLower(m.Address)
 		switch {
@@ -66,7 +67,7 @@ func (t *Topology) completeMachines() error {
 		case names[name]:
 			return at.errorf("name", "%q is taken", m.Name)
 		case owners[address] != "":
-			return at.errorf("address", "%s is the address of %s too", m.Address, owners[address])
+			return at.errorf("address", "%s can't be the address of both %s and %s", m.Address, owners[address], m.Name)
 		}
 		if err := checkAddress(m.Address); err != nil {
 			return at.errorf("address", "%v", err)

@@ -39,6 +39,8 @@ type Machine struct {
 	// AnchorSet is the set that an anchor is in, or that a node uses.
 	// Nodes that name none are spread over the sets.
 	AnchorSet string `toml:"anchor_set"`
+
+	unnamed bool // its name is a default, which follows from its place in the list
 }
 
 // Duration is written with its unit, as in "10m".

@@ -1,12 +1,15 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
 func sample(t *testing.T) string {
@@ -63,7 +66,7 @@ func TestBrokenTopology(t *testing.T) {
 		{`"n2.example:7400"`, `"n2.example"`, `line 11: address of node 2: "n2.example" is not host:port`},
 		{`"n2.example:7400"`, `"0.0.0.0:7400"`, `line 11: address of node 2: "0.0.0.0:7400" names no host`},
 		{`"n2.example:7400"`, `" n2.example:7400"`, `line 11: address of node 2: " n2.example" is not a host name`},
-		{`"n2.example:7400"`, `"N1.example:7400"`, `line 11: address of node 2: N1.example:7400 is the address of node-1 too`},
+		{`"n2.example:7400"`, `"N1.example:7400"`, `line 11: address of node 2: N1.example:7400 can't be the address of both node-1 and node-2`},
 		{`address = "n2.example:7400"`, ``, `line 10: address of node 2: it is missing`},
 		{`zone = "b"`, `name = "../b"`, `line 12: name of node 2: "../b" is not`},
 		{`zone = "b"`, `name = "Node-1"`, `line 12: name of node 2: "Node-1" is taken`},
@@ -106,5 +109,39 @@ func TestNodesSpreadOverAnchorSets(t *testing.T) {
 	}
 	if got != "abaa" {
 		t.Fatalf("the nodes use the sets %s", got)
+	}
+}
+
+func TestWhichNodesOfATopologyAreNew(t *testing.T) {
+	m := &pb.ClusterMap{
+		Nodes:       []*pb.NodeInfo{{Name: "node-2", Address: "b:1"}, {Name: "node-4", Address: "d:1"}, {Name: "oslo-k3fa7q", Address: "o:1"}},
+		FormerNodes: []*pb.NodeInfo{{Name: "node-1", Address: "a:1"}, {Name: "node-3"}, {Name: "oslo"}},
+	}
+	for nodes, want := range map[string]string{
+		"a:1 b:1 d:1 e:1":      "missing [@e:1], removed [@a:1]",
+		"e:1 B:1 f:1":          "missing [@e:1 @f:1], removed []", // in the places of node-1 and node-3
+		"d:1 b:1 o:1":          "missing [], removed []",
+		"oslo@o:1 node-2@b:1":  "missing [], removed []",
+		"oslo@p:1 bonn@a:1":    "missing [bonn@a:1], removed [oslo@p:1]",
+		"node-2@x:1 other@b:1": "missing [node-2@x:1 other@b:1], removed []", // which AddNode refuses
+	} {
+		topology := new(Topology)
+		for node := range strings.FieldsSeq(nodes) {
+			at := strings.Index(node, "@")
+			topology.Nodes = append(topology.Nodes, Machine{Name: node[:max(at, 0)], Address: node[at+1:]})
+		}
+		if err := topology.completeMachines(); err != nil {
+			t.Fatal(err)
+		}
+		list := func(machines []Machine) (all []string) {
+			for _, n := range machines {
+				all = append(all, n.Name+"@"+n.Address)
+			}
+			return all
+		}
+		missing, removed := topology.NodesNotIn(m)
+		if got := fmt.Sprintf("missing %v, removed %v", list(missing), list(removed)); got != want {
+			t.Errorf("%s: %s, want %s", nodes, got, want)
+		}
 	}
 }

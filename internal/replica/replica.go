@@ -126,6 +126,9 @@ func (r *Replica) Close() {
 func (r *Replica) Run(ctx context.Context) error {
 	_, _, intact := r.tail.after(r.store.Load().Stored())
 	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer() && !r.unborn()
+	if r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
+		r.Logger.Warn("its disk is behind its anchored promise, as after a restore, a wipe or damage", "promised_index", r.promise.LastIndex)
+	}
 	var behind behindError
 	if !r.awaitLoss(ctx) {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
@@ -76,15 +77,21 @@ func errOldName(name string) error {
 	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
 }
 
-// Survivors returns the names of a backup's nodes that still run. They must be stopped for good before it is restored:
-// with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
+// Survivors returns the names of the nodes that still run, at a backup's addresses or at the admin's, which may be newer.
+// They must be stopped for good before it is restored: with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
 func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	a.election = cmp.Or(a.election, time.Duration(b.Map.Settings.ElectionTimeoutMs)*time.Millisecond)
+	addresses := slices.Clone(a.Addresses)
 	for _, node := range b.Map.Nodes {
-		if p, err := a.dial(ctx, node, pb.Hello_REQUESTS); err == nil {
-			p.close()
-			names = append(names, node.Name)
+		addresses = append(addresses, node.Address)
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		if stream, err := a.Network.Dial(ctx, address, pki.Node, dialPatience*a.election); err == nil {
+			names = append(names, stream.Peer().Name)
+			_ = stream.Close() // nothing was sent
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
