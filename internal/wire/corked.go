@@ -8,17 +8,17 @@ import (
 // corked is the connection under TLS. Between cork and uncork it gathers what is written.
 type corked struct {
 	net.Conn
-	// slots is set during a server's handshake, which holds one except while it reads.
-	slots chan struct{}
+	// pass is set during a server's handshake, which holds a slot except while it reads.
+	pass *pass
 
 	mu       sync.Mutex // TLS may also write from its Read
 	gathered *[]byte
 }
 
 func (c *corked) Read(p []byte) (int, error) {
-	if c.slots != nil {
-		<-c.slots
-		defer func() { c.slots <- struct{}{} }()
+	if c.pass != nil {
+		c.pass.pause()
+		defer c.pass.resume()
 	}
 	return c.Conn.Read(p)
 }

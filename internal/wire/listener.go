@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -28,7 +27,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	}
 	l := &tlsListener{
 		sockets:  sockets,
-		Listener: tcp, log: log, computing: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		Listener: tcp, log: log, gate: newGate(),
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
 			id, err := t.Credentials.CA.Check(cert)
@@ -47,12 +46,13 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	return l, nil
 }
 
-// queue makes a client's handshake wait for a slot. The cluster's own go ahead, or a storm of clients would keep
+// queue makes a client's handshake wait at the gate. The cluster's own go ahead, or a storm of clients would keep
 // nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.slots == nil {
-		raw.slots = l.computing
-		raw.slots <- struct{}{}
+	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.pass == nil {
+		if raw.pass = l.gate.enter(); raw.Conn.(*socket).hungUp() {
+			return nil, errors.New("the client has stopped waiting")
+		}
 	}
 	return nil, nil // keeps the listener's configuration
 }
@@ -64,9 +64,7 @@ type tlsListener struct {
 	config  *tls.Config
 	log     *slog.Logger
 	sockets *sockets
-	// computing has a slot for each handshake that may use a processor, so that a storm of them
-	// leaves room for commits. One that waits for its peer holds none.
-	computing chan struct{}
+	gate    *gate
 }
 
 func (l *tlsListener) Serve(handle func(Stream)) error {
@@ -104,9 +102,9 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 		return nil, err
 	}
 	err := s.Handshake()
-	if s.raw.slots != nil {
-		<-s.raw.slots
-		s.raw.slots = nil
+	if s.raw.pass != nil {
+		s.raw.pass.pause()
+		s.raw.pass = nil
 	}
 	if err != nil {
 		return nil, err

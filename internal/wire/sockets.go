@@ -2,6 +2,7 @@ package wire
 
 import (
 	"container/list"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -87,4 +88,15 @@ func (c *socket) Close() error {
 	}
 	s.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// hungUp reports whether the peer has closed the connection, and left nothing to read.
+func (c *socket) hungUp() (closed bool) {
+	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
+			closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return closed
 }
