@@ -348,6 +348,34 @@ func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 	})
 }
 
+// healing is a queue of handshakes that no dial reaches until a time.
+type healing struct {
+	*handshakeQueue
+	at time.Duration
+}
+
+func (h healing) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+	if h.Now() < h.at {
+		host.Sleep(ctx, h.app, timeout)
+		return nil, os.ErrDeadlineExceeded
+	}
+	return h.handshakeQueue.Dial(ctx, address, role, timeout)
+}
+
+func TestCrowdThatComesBackShakesHandsOnceEach(t *testing.T) {
+	play(t, func(s *stage) {
+		const clients = 100
+		queue, group := &handshakeQueue{stage: s, cost: 25 * time.Millisecond}, host.NewGroup(s.app)
+		s.network = healing{queue, 10 * time.Second}
+		for range clients {
+			group.Go(func() { must.Get(s.client().NewID(s.within(time.Minute))) })
+		}
+		if group.Wait(); queue.handshakes != clients {
+			s.Errorf("%d handshakes for %d clients", queue.handshakes, clients)
+		}
+	})
+}
+
 // A client that sends everything to the leader doesn't replace its main connection, so it may have no other.
 func TestClientWithOnlyItsLeadersConnectionLeavesIt(t *testing.T) {
 	play(t, func(s *stage) {

@@ -9,8 +9,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-// maxSlowdown is how often the time between dials may double while handshakes wait.
-const maxSlowdown = 3
+const (
+	// maxSlowdown is how often the time between dials may double while handshakes wait.
+	maxSlowdown = 3
+	// After more than this many dials that reached nothing, a crowd is probably coming back at once.
+	// A slow handshake then means a queue, which every node has, rather than a node that hangs.
+	outage = 3
+)
 
 // attempt is one dial of a search. Until it has reached a machine it costs the cluster nothing, so such dials are
 // started often, and a healed partition is soon found. After that it is a handshake in some node's queue:
@@ -74,7 +79,11 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 	if !slices.Contains(s.attempts, a) {
 		return false
 	}
-	s.nextDial = p.rt.Elapsed() + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
+	slowdown := s.handshakes()
+	if s.dials > outage+slowdown {
+		slowdown += 2
+	}
+	s.nextDial = p.rt.Elapsed() + p.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
 	a.reached = true
 	s.abandon(func(other *attempt) bool { return !other.reached && other.round != a.round })
 	return true
