@@ -75,7 +75,7 @@ func parsePointers(chunk position, row []byte) (pointers, error) {
 const maxOffset = 1 << 30
 
 // read passes on the wanted requests, after one read of the log.
-func (ps *pointers) read(log *wal.Pins, want func(position) bool, visit func(position, []byte)) error {
+func (ps *pointers) read(log logReader, want func(position) bool, visit func(position, []byte)) error {
 	var wanted []pointer
 	for _, p := range ps.list {
 		if want(p.position) {
@@ -102,13 +102,17 @@ func (ps *pointers) read(log *wal.Pins, want func(position) bool, visit func(pos
 	return nil
 }
 
+type logReader interface {
+	Read(at wal.Place, size int) ([]byte, error)
+}
+
 // readPointed is pointers.read for a row.
-func (s *Store) readPointed(key, row []byte, want func(position) bool, visit func(position, []byte)) error {
+func readPointed(log logReader, key, row []byte, want func(position) bool, visit func(position, []byte)) error {
 	ps, err := parsePointers(positionIn(key), row)
 	if err != nil {
 		return err
 	}
-	return ps.read(s.log, want, visit)
+	return ps.read(log, want, visit)
 }
 
 func everything(position) bool { return true }
@@ -123,7 +127,7 @@ func (s *Store) Request(receipt *Found) ([]byte, error) {
 		key := at.chunk().key(pointersRow)
 		row, err := get(p, key)
 		if row != nil {
-			err = s.readPointed(key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { request = data })
+			err = readPointed(s.log, key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { request = data })
 		}
 		if err == nil && request == nil {
 			request, err = get(p, at.key(contentsRow))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ type Import struct {
 	store   *Store
 	pending []*pb.Transfer_Row // the rows that change, which go in together at the end
 	marks   []uint64           // an entry for each frame of records, so that a retention sweeps them in steps
+	// gathered are rows of contents, in order, that wait for a file of their own.
+	gathered     []*pb.Transfer_Row
+	gatheredSize int
 	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
 	progress *pb.Progress
 	newest   uint64
@@ -55,31 +59,58 @@ var ErrBehind = errors.New("its store is behind that of an earlier source")
 
 // Add takes the result of one Snapshot.Next.
 func (im *Import) Add(rows []*pb.Transfer_Row) error {
-	var facts []*pb.Transfer_Row
+	var contents, records []*pb.Transfer_Row
 	index, stored := newIndex(im.store.seed), im.store.Stored().Index
 	for _, row := range rows {
 		switch {
 		case len(row.Key) > 0 && changes(row.Key):
 			im.pending = append(im.pending, row)
-			continue
 		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
 			return ErrBadRow
 		case positionIn(row.Key).index() <= stored: // as from a backup, which has all
-			continue
-		case row.Key[0] == recordsRow:
+		case row.Key[0] == contentsRow:
+			contents = append(contents, row)
+		default:
+			records = append(records, row)
 			err := eachRecord(row.Key, row.Value, func(r *Found) { index.add(&r.Statement, r.Object, proof.Locate(r.Object), r.position) })
 			if err != nil {
 				return fmt.Errorf("%w: %w", ErrBadRow, err)
 			}
 		}
-		facts = append(facts, row)
 	}
-	if len(facts) > 0 && facts[0].Key[0] == recordsRow {
-		im.marks = append(im.marks, positionIn(facts[0].Key).index())
+	if len(records) > 0 {
+		im.marks = append(im.marks, positionIn(records[0].Key).index())
 	}
-	return im.store.db.write(0, false, func(_ *pebble.DB, b *pebble.Batch) error {
+	return im.store.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 		index.writeTo(b)
-		return setAll(b, facts)
+		for _, row := range contents {
+			if err := im.gather(p, b, row); err != nil {
+				return err
+			}
+		}
+		return setAll(b, records)
+	})
+}
+
+// importFile is about the size of the files that an import writes, in bytes.
+const importFile = 16 << 20
+
+// gather keeps a row for the next file. No other row needs it before Finish.
+func (im *Import) gather(p *pebble.DB, b *pebble.Batch, row *pb.Transfer_Row) (err error) {
+	if n := len(im.gathered); n > 0 && (im.gatheredSize >= importFile || bytes.Compare(row.Key, im.gathered[n-1].Key) <= 0) {
+		err = im.writeGathered(p, b)
+	}
+	im.gathered, im.gatheredSize = append(im.gathered, row), im.gatheredSize+len(row.Key)+len(row.Value)
+	return err
+}
+
+func (im *Import) writeGathered(p *pebble.DB, b *pebble.Batch) error {
+	gathered, size := im.gathered, im.gatheredSize
+	im.gathered, im.gatheredSize = nil, 0
+	return im.store.writeRows(p, b, size, func(set func(key, row []byte)) {
+		for _, row := range gathered {
+			set(row.Key, row.Value)
+		}
 	})
 }
 
@@ -88,7 +119,10 @@ func (im *Import) Finish(at Point) error {
 	if at.Index < im.newest {
 		return ErrBehind
 	}
-	err := im.store.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error {
+	err := im.store.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
+		if err := im.writeGathered(p, b); err != nil {
+			return err
+		}
 		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
 		var swept position
 		if im.store.Stored().Index == 0 && len(im.swept) > 0 {

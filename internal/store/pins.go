@@ -49,6 +49,6 @@ func (s *Store) loadPins(p *pebble.DB) error {
 	}
 	newest := s.pins[len(s.pins)-1]
 	return scan(p, newest.first.chunk().key(pointersRow), (newest.last + 1).key(pointersRow), func(key, row []byte) error {
-		return s.readPointed(key, row, everything, func(position, []byte) {})
+		return readPointed(s.log, key, row, everything, func(position, []byte) {})
 	})
 }

@@ -40,7 +40,7 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 			if kind, step.Bytes = key[0], step.Bytes+len(key)+len(row); kind != pointersRow {
 				return nil
 			}
-			err := s.readPointed(key, row, everything, func(_ position, request []byte) { step.Bytes += len(request) })
+			err := readPointed(s.log, key, row, everything, func(_ position, request []byte) { step.Bytes += len(request) })
 			if damage, ok := errors.AsType[*ContentsError](err); ok {
 				step.Damaged, step.Bytes, err = append(step.Damaged, damage.Chunk), step.Bytes+size/16, nil
 			}

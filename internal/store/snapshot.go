@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // Snapshot is a store as of its last checkpoint. It gives another store only the rows that that one lacks.
@@ -15,6 +16,7 @@ type Snapshot struct {
 	Point
 	store    *Store
 	snapshot *pebble.Snapshot
+	log      *wal.Scanner
 	since    uint64
 	spans    []span // still to be read
 	// The rows with a position have been read up to these.
@@ -26,7 +28,7 @@ type span struct{ from, to []byte }
 
 // Snapshot prepares the rows that were written after the entry at an index.
 func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
-	snap := &Snapshot{store: s, since: since}
+	snap := &Snapshot{store: s, log: s.log.Scanner(), since: since}
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		snap.snapshot = p.NewSnapshot()
 		s.db.snapshots.Store(snap.snapshot, nil)
@@ -121,7 +123,7 @@ func (s *Snapshot) nextContents(f *frame, end position) (err error) {
 		case rows == copied:
 			f.add(bytes.Clone(rows.Key()), bytes.Clone(row))
 		default:
-			err = s.store.readPointed(rows.Key(), row, everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
+			err = readPointed(s.log, rows.Key(), row, everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
 		}
 		rows.Next()
 	}

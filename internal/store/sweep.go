@@ -137,7 +137,7 @@ func (s *Store) copyPointed(p *pebble.DB, from, to position, wanted map[position
 			}
 			b.Reset()
 		}
-		return s.readPointed(key, row, func(at position) bool { return wanted[at] }, func(at position, request []byte) {
+		return readPointed(s.log, key, row, func(at position) bool { return wanted[at] }, func(at position, request []byte) {
 			_ = b.Set(at.key(contentsRow), request, nil)
 		})
 	})

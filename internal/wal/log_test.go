@@ -250,3 +250,31 @@ func FuzzBatch(f *testing.F) {
 		must.Equal(t, string(encode(must.Get(decode(again, Place{})))), string(again))
 	})
 }
+
+func TestScannerReadsWhatWasWrittenInAnyOrder(t *testing.T) {
+	r := newRig(t, 1)
+	must.Do(r.run(time.Minute, func(l *Log, _ map[uint32]*Record) {
+		scanner := l.Pins(1).Scanner()
+		var written []*Record
+		check := func(w *Record) {
+			for i, e := range w.Entries {
+				if got := must.Get(scanner.Read(w.Places[i], len(e.Data))); !bytes.Equal(got, e.Data) {
+					t.Errorf("entry %d reads as %.20q", e.GetIndex(), got)
+				}
+			}
+		}
+		for first := uint64(1); first < 10; first += 2 {
+			w := entries(1, 1, first, first+1)
+			must.Do(l.Write(r.runs, []*Record{w}))
+			check(w) // the window must not hold what was there before this write
+			written = append(written, w)
+		}
+		for _, w := range slices.Backward(written) {
+			check(w)
+		}
+		for _, at := range []Place{written[0].Places[0].Plus(segmentSize), {Segment: SegmentID{9, 9}}} {
+			_, err := scanner.Read(at, 10)
+			must.Fail(t, err, ErrMissing.Error())
+		}
+	}))
+}

@@ -80,13 +80,18 @@ func (p *Pins) UnpinAllBut(keep func(SegmentID) bool) {
 // Read returns bytes of a pinned segment, unchecked.
 func (p *Pins) Read(at Place, size int) ([]byte, error) {
 	data := make([]byte, size)
-	f, err := p.log.dir.Open(at.Segment.String())
-	if err == nil {
-		defer f.Close()
-		_, err = f.ReadAt(data, at.Offset)
-	}
+	_, err := p.readAt(data, at)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = ErrMissing
 	}
 	return data, err
+}
+
+func (p *Pins) readAt(data []byte, at Place) (int, error) {
+	f, err := p.log.dir.Open(at.Segment.String())
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.ReadAt(data, at.Offset)
 }
