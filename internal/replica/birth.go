@@ -118,7 +118,7 @@ func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) erro
 	} else if request.Ready {
 		r.poll(ctx, func() bool { return r.store.Load().HasBequest(heir.Id) })
 	}
-	if request.Unhurried || request.Heir != nil || request.Progress != nil {
+	if request.Unhurried || request.Heir != nil || request.Progress != nil || r.unstoredAfter(request.Applied) >= smallRound {
 		r.flush(ctx)
 	}
 	return nil

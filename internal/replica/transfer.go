@@ -172,6 +172,7 @@ func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next f
 			return nil, sourceError{err}
 		}
 	}
+	r.Logger.Debug("copied", "from", from, "bytes", r.copied, "entries", len(entries))
 	r.importing = nil
 	return entries, err
 }
