@@ -50,4 +50,8 @@ At ten minutes a key, that is the abort storm after any outage of twenty.
 | The library seals a plain `Commit` again | It has one attempt, so that its closure is final |
 | **A new leader takes no new generation for two election time-outs** | Chosen. Nothing is reported retired until it has, so no promise changes. A shard that is overdue takes them at once, since it refuses commits. |
 
+That test then failed again, and the pause had made it likelier. While a shard holds back, it gives out its old keys. Then it jumped two generations in one entry,
+and closed requests that were a millisecond old. So a shard that is behind now goes first to the generation that it has announced, with the control group's as its next,
+and a moment later on to that. An emergency must still skip the announced key, so a keyring says since when all rotations have been in turn.
+
 A request that is held up on its own way, or behind a leader that is merely slow, is still closed after two rotations.

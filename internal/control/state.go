@@ -32,6 +32,9 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	// A rotation names the generation that it follows, so a number is never given to two keys.
 	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() && sameRoot(keyring, r.To) {
 		state.Keyring, state.RotatedMs = r.To.CloneVT(), timeMillis
+		if state.Keyring.InTurnSince = r.To.Active; r.To.Active == keyring.GetNext() {
+			state.Keyring.InTurnSince = keyring.InTurnSince
+		}
 	}
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
 	state.Map = cmp.Or(state.Map, call.FirstMap)

@@ -41,6 +41,7 @@ func gapName(first proof.KeyGeneration) string { return fmt.Sprintf("gap/%d", fi
 
 // rotate makes a later generation the active one. Its key stays for good, for reading.
 func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
+	keyring = s.stepToward(keyring)
 	generation := proof.KeyGeneration(keyring.Active)
 	if generation <= s.generation() {
 		return l.revise(s, keyring)
@@ -55,6 +56,19 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	l.recordRotation(s, generation, at)
 	l.store.SetValue(keyName(generation), shard.Keyring.ActiveKey)
 	return l.save(shard)
+}
+
+// stepToward returns the keyring to take in place of a later one. A shard that has missed rotations goes by way of
+// the generation that it has announced, so that requests in flight aren't closed. It doesn't if an emergency has skipped any.
+func (s *state) stepToward(later *pb.Keyring) *pb.Keyring {
+	now := s.Keyring
+	inTurn := later.InTurnSince != 0 && later.InTurnSince <= now.GetActive()
+	if !inTurn || later.Active <= now.Next || later.RootRevision != now.RootRevision || s.Held {
+		return later
+	}
+	step := later.CloneVT()
+	step.Active, step.ActiveKey, step.Next, step.NextKey = now.Next, now.NextKey, later.Active, later.ActiveKey
+	return step
 }
 
 // Keys returns an object's keys, or nil before the first rotation.

@@ -109,7 +109,7 @@ func (c *Cluster) Crashed() (err error) {
 }
 
 func (c *Cluster) crash(name string, p *Process) error {
-	if p.Running() || p.asked.Load() {
+	if p == nil || p.Running() || p.asked.Load() { // one that is being adopted has no process yet
 		return nil
 	}
 	return fmt.Errorf("%s has ended (%s). The last line of %s:\n  %s", name, p.cmd.ProcessState, c.LogPath(name), tail(c.Log(name), 1))

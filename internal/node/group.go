@@ -33,6 +33,7 @@ type group struct {
 	control   atomic.Pointer[pb.ControlState]
 	rooting   atomic.Pointer[rooting]
 	keyed     atomic.Int64 // when the shard last heard from the control group
+	stepping  atomic.Int64 // until when it stays on a generation that it took on the way to a later one
 	figures   groupFigures
 	reporting atomic.Bool  // to the control group
 	retained  atomic.Int64 // when the shard's clock last moved, or later
@@ -107,20 +108,33 @@ func (g *group) admit(request *pb.Request) (*pb.Request, error) {
 	return nil, nil
 }
 
-// hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader.
+// hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its last step.
 // The control group rotates on while a shard is down, so its keys could close them all.
 func (g *group) hasty(keyring *pb.Keyring, r *replica.Replica) bool {
-	if keyring == nil || g.Id == control.Group || r.Tenure() >= 2*g.node.election || g.overdue() {
+	if keyring == nil || g.Id == control.Group || g.overdue() {
 		return false
 	}
+	recent := r.Tenure() < 2*g.node.election || g.node.Runtime.Elapsed() < time.Duration(g.stepping.Load())
 	active := uint64(g.ledger.Load().Generation())
-	return active > 0 && keyring.Active > active
+	return recent && active > 0 && keyring.Active > active
+}
+
+// noteKeys notes that the control group has sent a keyring, which left the shard at a generation.
+func (g *group) noteKeys(sent *pb.Keyring, generation uint64) {
+	now := g.node.Runtime.Elapsed()
+	if g.keyed.Store(int64(now)); generation < sent.Active {
+		g.stepping.Store(int64(now + min(2*g.node.election, g.node.period()/4)))
+	}
+	g.node.noteGeneration(generation)
+}
+
+func (n *node) period() time.Duration {
+	return time.Duration(n.Map().Settings.RotateEveryMs) * time.Millisecond
 }
 
 // overdue reports whether the shard has missed several rotations. It reads no wall clock.
 func (g *group) overdue() bool {
-	period := time.Duration(g.node.Map().Settings.RotateEveryMs) * time.Millisecond
-	return g.node.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*period+time.Minute
+	return g.node.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*g.node.period()+time.Minute
 }
 
 func (g *group) prepare(c *call) {

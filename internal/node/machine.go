@@ -134,8 +134,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		if err := m.noteRoots(at.Index); err != nil {
 			return err
 		}
-		m.keyed.Store(int64(n.Runtime.Elapsed()))
-		n.noteGeneration(uint64(m.ledger.Generation()))
+		m.noteKeys(request.GetInstallKeys(), uint64(m.ledger.Generation()))
 	}
 	switch {
 	case c == nil:

@@ -913,6 +913,7 @@ type Keyring struct {
 	Revision      uint64                 `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                             // rises with each revocation, and each change of the root key
 	RootRevision  uint64                 `protobuf:"varint,71,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"` // the last that changed the root key
 	Revocations   uint64                 `protobuf:"varint,72,opt,name=revocations,proto3" json:"revocations,omitempty"`                       // the version of the map that has the last revocation
+	InTurnSince   uint64                 `protobuf:"varint,73,opt,name=in_turn_since,json=inTurnSince,proto3" json:"in_turn_since,omitempty"`  // every rotation since this generation has made the announced one active
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1000,13 @@ func (x *Keyring) GetRootRevision() uint64 {
 func (x *Keyring) GetRevocations() uint64 {
 	if x != nil {
 		return x.Revocations
+	}
+	return 0
+}
+
+func (x *Keyring) GetInTurnSince() uint64 {
+	if x != nil {
+		return x.InTurnSince
 	}
 	return 0
 }
@@ -1963,7 +1971,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vfirst_epoch\x18? \x01(\rR\n" +
 	"firstEpoch\x12 \n" +
 	"\vprovisional\x18A \x01(\bR\vprovisional\x12)\n" +
-	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\"\xea\x01\n" +
+	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\"\x8e\x02\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -1973,7 +1981,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
-	"\vrevocations\x18H \x01(\x04R\vrevocations\"\xf4\x01\n" +
+	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xf4\x01\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +

@@ -352,6 +352,7 @@ func (m *Keyring) CloneVT() *Keyring {
 	r.Revision = m.Revision
 	r.RootRevision = m.RootRevision
 	r.Revocations = m.Revocations
+	r.InTurnSince = m.InTurnSince
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1193,6 +1194,9 @@ func (this *Keyring) EqualVT(that *Keyring) bool {
 		return false
 	}
 	if this.Revocations != that.Revocations {
+		return false
+	}
+	if this.InTurnSince != that.InTurnSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2537,6 +2541,13 @@ func (m *Keyring) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InTurnSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InTurnSince))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Revocations != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revocations))
 		i--
@@ -3765,6 +3776,9 @@ func (m *Keyring) SizeVT() (n int) {
 	}
 	if m.Revocations != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revocations))
+	}
+	if m.InTurnSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InTurnSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6575,6 +6589,25 @@ func (m *Keyring) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revocations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTurnSince", wireType)
+			}
+			m.InTurnSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InTurnSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11050,6 +11083,25 @@ func (m *Keyring) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revocations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTurnSince", wireType)
+			}
+			m.InTurnSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InTurnSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
