@@ -216,7 +216,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	admin.run(failed, "backup", "create", backup, "--timeout", "2s").says("--salvage")
 	admin.run(ok, "backup", "create", backup, "--salvage").says("salvaged")
 	accept := []string{"accept-loss", "1", "--from", backup}
-	if shown := admin.run(failed, append(accept, "--confirm", "yes")...).says("does not confirm"); shown.said("STILL HAS") {
+	if shown := admin.run(failed, append(accept, "--confirm", "yes")...).says("does not confirm", "an earlier one may have more"); shown.said("STILL HAS") {
 		t.Errorf("a halted shard has nothing more to salvage: %s", shown)
 	}
 	accept = append(accept, "--confirm", admin.token(accept...))

@@ -99,6 +99,11 @@ func describePlan(p *rescue.Plan) string {
 	} else {
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
+	if kept == 0 {
+		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
+	} else if !p.Part.Current {
+		b.WriteString("This backup was salvaged, so an earlier one may have more. Try each, and compare the entries at which they end.\n")
+	}
 	if p.Child != 0 {
 		fmt.Fprintf(&b, "MISSING TOO: all that shard %d has decided, which is being split from it, and does not serve.\n", p.Child)
 	}
