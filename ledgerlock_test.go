@@ -32,6 +32,7 @@ func TestLibraryPullsInNoServerCode(t *testing.T) {
 
 // These need real TLS: the errors come from its alerts.
 func TestRefusedConnectionIsAClearError(t *testing.T) {
+	t.Parallel() // so that it runs last: its real tasks end a moment after it, and a simulated world replaces crypto/rand
 	ours, theirs := must.Get(pki.NewIssuer(time.Now())), must.Get(pki.NewIssuer(time.Now()))
 	admin := pki.Identity{Role: pki.Admin, Name: "admin"}
 	for _, test := range []struct {
