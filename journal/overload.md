@@ -25,6 +25,9 @@ clients' handshakes to compete with the servers, as they do in a test more than 
 The price of fewer pings would be slower news of a node that is cut off from its peers. So such a node now fails its waiting calls
 at once. The worst verdict in that scenario went from 628 to 589 ms.
 
+This is not solved for every machine. On 8 cores of a slower VM, the same scenario failed in three runs of three, one before and two after
+the changes for [reconnect storms](reconnect-storm.md): the admin's rotation got no answer in time. We have not found out why.
+
 ## Related
 
 - Idle connections could use up a node's file descriptors, and its next log segment stopped it. The listener now keeps some back,

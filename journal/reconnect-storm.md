@@ -1,0 +1,52 @@
+# Handshakes beside live traffic
+
+## The problem
+
+When 12,000 clients came back from a partition, everyone else's p99 was 189 ms on our fastest machine, and up to 1.2 s on small VMs. The goal is 50.
+Handshakes were already limited to half of a node's threads. We traced and profiled nodes through the storm, on VMs of 32 cores, with 12 for six nodes and three anchors.
+
+## What we found
+
+- The servers' cores were about 90% busy. Handshakes took their half however far behind the commits were.
+- The worst moments were garbage collections, which the handshakes' garbage brings on. With 10,000 connections, marking takes 160 to 430 ms,
+  about a third of it for stacks. Tasks then waited up to 320 ms for a processor, and one did so with a lock that Raft's messages need.
+- A handshake's second half queued behind all the first halves, with its memory held.
+- A client that had waited a second dialed again. Nodes accepted up to 39,000 connections for 12,000 clients. The kernel's search for ports
+  then probably took over the load's cores, which spent half their time in the kernel, and verdicts took 7 to 11 s.
+- We suspected the test's own processes. But the victims already run apart from the others, and giving them separate cores too left p99 at 171 ms.
+
+## What we tried
+
+At half the size, on the same cores. Each figure is a run. The hosts were noisy, so small differences mean nothing.
+
+| Change | Everyone else's p99, ms | Verdicts' p99, s |
+|---|---|---|
+| None | 164, 40, 132 | 1.5, 1.3, 1.4 |
+| Second halves first; nothing for a client that has hung up; 4 s before the second dial after an outage | 100, 72 | 1.6, 1.4 |
+| That, with a third of the threads | 92, 64 | 1.3, 1.5 |
+| That, with half, giving way while over 32 tasks are ready | 92, 30, 105 | 1.5, 1.5, 1.3 |
+| **The same, while over 4 are** | 41, 48 | 1.6, 1.3 |
+
+We took the last, with the number of threads as the limit (`internal/wire/gate.go`). Giving way for ever would leave a saturated node with 100 handshakes a second,
+so a handshake stops doing so once it has waited a second.
+
+At full size, in turns:
+
+| | Everyone else's p99, ms | Verdicts' p99, s |
+|---|---|---|
+| Before | 207, 112, 225; on another VM 211 | 9.0, 2.3, 2.3; 7.1 |
+| After | 159, 87, 132; 61 | 2.8, 2.7, 2.7; 2.6 |
+
+So the collapses have not recurred, and the others gain about a third, which is within the spread. The price is 0.4 s for the last clients in a good run.
+A planned stop of a node with a fleet showed the same price: p99 was 1.0 s.
+
+## What is left
+
+**The goal is missed.** On these machines the storm needs more processor time than is spare, and after its first second the handshakes take it.
+
+- With `GOGC=400` on the servers too, no collection fell into the storm on the node that we traced, and p99 was 60 and 64 ms. That would break the goal of 40 KiB a connection, where we have 31.
+- A connection without a task of its own would save the stacks' share of a collection. It needs a poller beside Go's, which we did not build.
+- We kept the post-quantum key exchange, and left resumption off: a client comes back to another node, so tickets would need a shared key.
+- Nodes still accept 1.5 to 1.9 connections for each client, and we have not found where all the extra ones come from. A fleet that starts at once
+  now makes two each, where it made one: probably its first handshakes wait longer than the 400 ms after which a new client tries another node.
+- A fleet at 80,000/s is limited by the same collections, and by a system call or two for each message. On these VMs the load alone took 18 of its 20 cores.
