@@ -82,7 +82,7 @@ func holdFixturePorts(t *testing.T) {
 
 func launch(t *testing.T, dir string) cluster {
 	t.Helper()
-	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	c := cluster{Cluster: must(local.Launch(dir, must(local.Binary()))), t: t}
 	t.Cleanup(func() {
 		for _, name := range c.Nodes() {
 			if t.Failed() {

@@ -87,7 +87,8 @@ func bait() []byte {
 
 type cluster struct {
 	*local.Cluster
-	t *testing.T
+	t           *testing.T
+	rotateEvery time.Duration // 0 for the default, which no test lasts
 }
 
 func start(t *testing.T, o local.Options) cluster {
@@ -95,7 +96,7 @@ func start(t *testing.T, o local.Options) cluster {
 	if o.Shards == 0 {
 		o.Shards = 2
 	}
-	return cluster{local.StartTest(t, o), t}
+	return cluster{local.StartTest(t, o), t, o.RotateEvery}
 }
 
 // startBehind starts a single node that clients reach only through the trap. With more nodes,

@@ -53,12 +53,15 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
 	retiredBelow, version := l.retiredBelow.Load(), len(w.committed)+1
+	began := time.Now()
 	v, err := session.Commit(ctx, session.Head(), w.contents(version))
 	switch {
 	case l.t.Context().Err() != nil:
 		return false
 	case err == nil && v.Outcome == ledgerlock.Closed:
-		w.closed = append(w.closed, v)
+		if !l.outwaited(v, time.Since(began)) {
+			w.closed = append(w.closed, v)
+		}
 		return true
 	case err != nil || v.Outcome != ledgerlock.Committed:
 		l.t.Errorf("%s version %d: outcome %v, cause %v, error %v", w.object, version, v.Outcome, v.Cause, err)
@@ -69,6 +72,11 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	w.committed = append(w.committed, v)
 	w.commits.Add(1)
 	return true
+}
+
+// outwaited reports whether a call was closed because a stalled machine held it through two scheduled rotations.
+func (l *load) outwaited(v ledgerlock.Verdict, took time.Duration) bool {
+	return v.Closure.Reason == ledgerlock.KeyRetired && l.rotateEvery > 0 && took >= l.rotateEvery/2 // the least time between two
 }
 
 // progress returns once every writer has begun and finished more commits.

@@ -232,7 +232,7 @@ func TestAnAnchorIsReplacedWhileTheClusterWaitsForIt(t *testing.T) {
 func startZoned(t *testing.T, addresses []string) cluster {
 	dir := t.TempDir()
 	newShell(t, filepath.Join(dir, "admin.toml")).run(ok, "init", "--dir", dir, "--topology", zoned(t, addresses[:6]))
-	c := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	c := cluster{Cluster: must(local.Launch(dir, must(local.Binary()))), t: t}
 	t.Cleanup(func() { check(t, errors.Join(c.Close(), c.Panics())) })
 	c.flawless()
 	return c

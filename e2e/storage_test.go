@@ -157,7 +157,7 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	admin.run(failed, append(restore[:5:5], "--root-keys", file(t, bytes.Repeat([]byte("ab"), 32)))...).says("does not open the backup", "it lacks the root key")
 	admin.run(failed, append(restore[:7:7], "--from", salvage)...).says("MISSING TOO", "shard 1")
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
-	restored := cluster{must(local.Launch(dir, must(local.Binary()))), t}
+	restored := cluster{Cluster: must(local.Launch(dir, must(local.Binary()))), t: t}
 	t.Cleanup(func() { _ = restored.Close() })
 	check(t, restored.WaitHealthy(patient(t)))
 	if slices.ContainsFunc(restored.Machines(), func(name string) bool { return slices.Contains(c.Machines(), name) }) {

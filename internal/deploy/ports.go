@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Ports are drawn from below the range that systems give to outgoing connections,
@@ -37,6 +38,8 @@ func (p *Ports) reserve(address string) error {
 	if err != nil {
 		return err
 	}
+	syscall.ForkLock.RLock() // a child would keep the port open until it had loaded its program
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		_ = hold.Close()

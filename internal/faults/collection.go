@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -53,13 +54,20 @@ func collectionUnderFire(r *run) {
 }
 
 func (r *run) floorsHaveRisen() {
-	status, err := r.admin.library.Admin().Retention(r.ctx)
-	for i := 0; r.must(err) && i < len(status.Shards); i++ {
-		if status.Shards[i].Floor.IsZero() {
-			err = errors.New("a shard's floor has not risen")
+	ctx, cancel := context.WithTimeout(r.ctx, r.Bound)
+	defer cancel()
+	for {
+		status, err := r.admin.library.Admin().Retention(ctx)
+		for i := 0; err == nil && i < len(status.Shards); i++ {
+			if status.Shards[i].Floor.IsZero() {
+				err = fmt.Errorf("a shard's floor has not risen within %v", r.Bound)
+			}
+		}
+		if err == nil || !sleep(ctx, 100*time.Millisecond) {
+			r.must(err)
+			return
 		}
 	}
-	r.must(err)
 }
 
 // quietPace is that of the storm's victims. A busy client's state directory takes up to 1 MiB, and one machine has them all.
