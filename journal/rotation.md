@@ -53,5 +53,6 @@ At ten minutes a key, that is the abort storm after any outage of twenty.
 That test then failed again, and the pause had made it likelier. While a shard holds back, it gives out its old keys. Then it jumped two generations in one entry,
 and closed requests that were a millisecond old. So a shard that is behind now goes first to the generation that it has announced, with the control group's as its next,
 and a moment later on to that. An emergency must still skip the announced key, so a keyring says since when all rotations have been in turn.
+That took the failures from 5 in 21 runs to 1. The pause followed only such a step, and a late plain rotation could still come just before the next. Now it follows every one.
 
 A request that is held up on its own way, or behind a leader that is merely slow, is still closed after two rotations.

@@ -33,7 +33,7 @@ type group struct {
 	control   atomic.Pointer[pb.ControlState]
 	rooting   atomic.Pointer[rooting]
 	keyed     atomic.Int64 // when the shard last heard from the control group
-	stepping  atomic.Int64 // until when it stays on a generation that it took on the way to a later one
+	rotated   atomic.Int64 // when it last went from one generation to another
 	figures   groupFigures
 	reporting atomic.Bool  // to the control group
 	retained  atomic.Int64 // when the shard's clock last moved, or later
@@ -108,24 +108,16 @@ func (g *group) admit(request *pb.Request) (*pb.Request, error) {
 	return nil, nil
 }
 
-// hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its last step.
-// The control group rotates on while a shard is down, so its keys could close them all.
+// hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its
+// last generation. The control group rotates on while a shard is down or slow, so its keys could close them all.
 func (g *group) hasty(keyring *pb.Keyring, r *replica.Replica) bool {
 	if keyring == nil || g.Id == control.Group || g.overdue() {
 		return false
 	}
-	recent := r.Tenure() < 2*g.node.election || g.node.Runtime.Elapsed() < time.Duration(g.stepping.Load())
-	active := uint64(g.ledger.Load().Generation())
+	n, active := g.node, uint64(g.ledger.Load().Generation())
+	justRotated := n.Runtime.Elapsed()-time.Duration(g.rotated.Load()) < min(2*n.election, n.period()/2)
+	recent := r.Tenure() < 2*n.election || justRotated && keyring.InTurnSince <= active
 	return recent && active > 0 && keyring.Active > active
-}
-
-// noteKeys notes that the control group has sent a keyring, which left the shard at a generation.
-func (g *group) noteKeys(sent *pb.Keyring, generation uint64) {
-	now := g.node.Runtime.Elapsed()
-	if g.keyed.Store(int64(now)); generation < sent.Active {
-		g.stepping.Store(int64(now + min(2*g.node.election, g.node.period()/4)))
-	}
-	g.node.noteGeneration(generation)
 }
 
 func (n *node) period() time.Duration {

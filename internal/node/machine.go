@@ -124,6 +124,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	if request.GetRetain() != nil {
 		m.retained.Store(int64(n.Runtime.Elapsed()))
 	}
+	before := m.ledger.Generation()
 	if err := m.ledger.Apply(request, encoded, at, &m.result); err != nil {
 		return err
 	}
@@ -134,7 +135,11 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		if err := m.noteRoots(at.Index); err != nil {
 			return err
 		}
-		m.noteKeys(request.GetInstallKeys(), uint64(m.ledger.Generation()))
+		now := int64(n.Runtime.Elapsed())
+		if m.keyed.Store(now); before != 0 && m.ledger.Generation() != before {
+			m.rotated.Store(now)
+		}
+		n.noteGeneration(uint64(m.ledger.Generation()))
 	}
 	switch {
 	case c == nil:

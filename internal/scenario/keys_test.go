@@ -55,6 +55,23 @@ func TestRequestsThatWaitedThroughAnOutageAreNotClosed(t *testing.T) {
 	}
 }
 
+func TestRotationsInARowLeaveRequestsTimeToArrive(t *testing.T) {
+	c := newCluster(t)
+	k := c.connected()
+	session := k.open()
+	request := get(k, func(ctx context.Context) (*ledgerlock.Request, error) {
+		return session.Prepare(ctx, session.Head(), []byte("v2"))
+	})
+	first, admin := c.rotate(false), c.newClientOn(adminID, c.NewDisk("state"))
+	second := begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
+		return admin.Admin().RotateKeys(ctx, false)
+	})
+	c.RunFor(200 * time.Millisecond)
+	v := c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Submit(ctx, request) }), "v2")
+	must.Equal(t, v.Receipt.KeyGeneration, first)
+	must.Equal(t, must.Get(second.wait()), first+1)
+}
+
 // Until it has the new keys, the shard gives out its old ones. Requests sealed with those have waited through nothing.
 func TestAShardThatMissedRotationsCatchesUpWithoutAClosure(t *testing.T) {
 	const period = 2 * time.Second
