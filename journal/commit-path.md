@@ -92,3 +92,31 @@ With 4,096 they gave 36, 46 and 37, and with 8 clients in place of 12, 200,000/s
 **What is left.** With 8,192 in flight at 240,000/s, p50 is 12 to 16 ms, and p99 52 to 77. The worst tenths of a second follow the load's own garbage collections: with a heap so large that it makes none,
 p99 was 42 and 48. On tmpfs too it was 32. `GOGC=300` in the nodes, 4 or 12 threads for each, four load processes and never shrinking stacks changed nothing that we could see.
 Long runs fell to half their rate after some 17 GB. That is the disk: `fio` alone gets 1.4 to 2.0 GB/s for 23 GB, and then 510 MB/s.
+
+## A third pass: the client, and what a few percent are worth
+
+With 12 cores for the load, the client was the limit: about 60 µs a commit, of which we put 12 down to computing. Merely reading an object's heads cost 0.6 µs, and a call was woken three times,
+each time on another core. Now the state directory's writer sends the request while its caller sleeps, and the transaction is encoded once, from scratch space, for both the disk and the wire.
+The load went from 74 and 68 µs a commit to 62 and 64 in turns, and from 67 and 67 to 66 and 61 side by side. We had hoped for a quarter.
+A reviewer found that the longer sleep passed for a stall of the process, and delayed failover by 130 ms.
+
+This VM was slower than the last, and changed speed by a fifth within minutes. Runs in turns showed 10% gains for `GOGC=300` and for fewer threads, and ten minutes later showed losses.
+So we ran **both builds at once**, each on 6 cores with its own load, and then swapped the cores. Two copies of one build then agree within 1 to 3%. Saturated:
+
+| Change | Commits/s, in each pair | Kept |
+|---|---|---|
+| Socket calls that Go's scheduler isn't told of (QUICK) | +1%, +1%. At 20,000/s, 1 to 2% less CPU. | No: 70 lines with `unsafe` |
+| Checkpoints of 512 MiB in place of 192 | 0%, +10%, with two thirds more memory | No |
+| `GOGC=300` | −2%, −5% | No |
+| 2 threads for each node in place of 3 | −9%, −8% | No |
+| Heads sorted before they go to Pebble | +2%, −2% | No |
+| A table's records in pages, a log buffer that is set up once, and separate buffers for requests | +2, −3, 0, 0, 0, −1%. p99 was lower in all six, by 0 to 13%. | Yes |
+| All of the first and the last two, with later compactions, fewer small files, and a memo of the last object | +15%, +3%, +3%, +3% | |
+
+In turns, huge pages for either heap, pinning each node to its own four cores, and one log write every 5 or 8 ms showed nothing either.
+
+**Where the time goes.** At 190,000/s the servers use 10 of their 12 cores, and a third of that is in the kernel. Of the whole: TLS and sockets 19%, checking seals 13%, applying 14%, Pebble 16%,
+scheduling 11%, the log 4%, signing 3%, proposing 3%, collecting garbage 3%, anchors 3%. The stalls in a trace were threads that waited 10 ms for a core, most often during a collection.
+The disk was 92% busy, and only a quarter of that was for the log's bytes. The rest was 8,800 flushes and small writes a second, at 70 µs each, which this device does one at a time.
+
+The one large item that the design doesn't require is writing heads at every checkpoint. They could be rebuilt from records, but transfers, listings and collection all read them. We did not build that.

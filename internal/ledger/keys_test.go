@@ -85,3 +85,21 @@ func TestHistoryOpensUnderTheGenerationOfEachReceipt(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatIsBehindUsesItsAnnouncedKeyUnlessAnEmergencySkippedIt(t *testing.T) {
+	for emergency, want := range map[bool]string{false: "v1 under key 2", true: "closed key_retired"} {
+		opened(t, func(s *shard) {
+			request, later := s.commit(tx{id: 1, by: "1a"}), s.keyring
+			for i := range 3 {
+				later = control.Rotation(later, roots, emergency && i == 0).Rotate.To
+			}
+			if later.InTurnSince = 1; emergency {
+				later.InTurnSince = 3
+			}
+			must.Do(s.apply(install(later)))
+			s.want(request, want)
+			must.Do(s.apply(install(later)))
+			must.Equal(s.t, uint64(s.Generation()), later.Active)
+		})
+	}
+}
