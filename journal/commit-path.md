@@ -105,7 +105,7 @@ So we ran **both builds at once**, each on 6 cores with its own load, and then s
 
 | Change | Commits/s, in each pair | Kept |
 |---|---|---|
-| Socket calls that Go's scheduler isn't told of (QUICK) | +1%, +1%. At 20,000/s, 1 to 2% less CPU. | No: 70 lines with `unsafe` |
+| Socket calls that Go's scheduler isn't told of (`34431d8`) | +1%, +1%. At 20,000/s, 1 to 2% less CPU. | No: 70 lines with `unsafe` |
 | Checkpoints of 512 MiB in place of 192 | 0%, +10%, with two thirds more memory | No |
 | `GOGC=300` | −2%, −5% | No |
 | 2 threads for each node in place of 3 | −9%, −8% | No |

@@ -78,7 +78,7 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		socket := l.sockets.add(quicken(raw))
+		socket := l.sockets.add(raw)
 		go func() {
 			suitLink(raw)
 			s, err := l.handshake(socket)
