@@ -76,7 +76,9 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 
 // outwaited reports whether a call was closed because a stalled machine held it through two scheduled rotations.
 func (l *load) outwaited(v ledgerlock.Verdict, took time.Duration) bool {
-	return v.Closure.Reason == ledgerlock.KeyRetired && l.rotateEvery > 0 && took >= l.rotateEvery/2 // the least time between two
+	const twoElections = 600 * time.Millisecond
+	apart := min(l.rotateEvery/2, twoElections) // at least, on a shard that is catching up
+	return v.Closure.Reason == ledgerlock.KeyRetired && apart > 0 && took >= apart
 }
 
 // progress returns once every writer has begun and finished more commits.
