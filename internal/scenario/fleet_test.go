@@ -114,25 +114,28 @@ func TestRolloutCommitsNowhereUnderAnIDThatIsReused(t *testing.T) {
 func TestAuditOfCommitsThatRaceRotations(t *testing.T) {
 	c := newCluster(t)
 	objects, k := c.rolloutPlan(8).Objects, c.newClient()
-	committed, stop := 0, false
-	var writers []write
-	for _, name := range objects {
-		writers = append(writers, begin(k, func(ctx context.Context) (v ledgerlock.Verdict, err error) {
-			for !stop {
-				if v, err = k.Put(ctx, name, nil); v.Outcome != ledgerlock.Committed {
-					return v, errors.Join(err, errors.New(v.String()))
-				}
-				committed++
-			}
-			return v, nil
-		}))
-	}
+	committed := 0
 	for range 12 {
+		c.RunFor(time.Second) // or the shard would put the rotation off, for thousands of commits that race nothing
+		var writers []write
+		stop := false
+		for _, name := range objects {
+			writers = append(writers, begin(k, func(ctx context.Context) (v ledgerlock.Verdict, err error) {
+				for !stop {
+					if v, err = k.Put(ctx, name, nil); v.Outcome != ledgerlock.Committed {
+						return v, errors.Join(err, errors.New(v.String()))
+					}
+					committed++
+				}
+				return v, nil
+			}))
+		}
+		c.RunFor(moment / 5)
 		c.rotate(false)
-	}
-	stop = true
-	for _, w := range writers {
-		must.Get(w.wait())
+		stop = true
+		for _, w := range writers {
+			must.Get(w.wait())
+		}
 	}
 	c.a.restore(c.empty()) // so its record of the rotations comes from a transfer
 	c.awaitLeader(c.a)
