@@ -31,9 +31,9 @@ synchronous_standby_names = 'ANY 1 (*)'
 commit_delay = %d
 
 # The data fits in memory, and no checkpoint falls inside a short run.
-shared_buffers = 4GB
+shared_buffers = 8GB
 checkpoint_timeout = 30min
-max_wal_size = 6GB
+max_wal_size = 24GB
 wal_keep_size = 1GB
 wal_buffers = 64MB
 wal_init_zero = off
