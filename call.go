@@ -18,11 +18,12 @@ import (
 // call is one library call's conversation about one object. Every reply is verified here, before anything relies on it.
 type call struct {
 	*Client
-	object string
-	known  known
-	view   view
-	seen   Head // the newest proven head when the last request was sent
-	hinted bool // the last reply gave the head and fence beside its proofs
+	object    string
+	known     known
+	view      view
+	seen      Head   // the newest proven head when the last request was sent
+	seenEpoch uint32 // the latest that was then known to have it
+	hinted    bool   // the last reply gave the head and fence beside its proofs
 }
 
 // fact is a statement whose proof has been verified.
@@ -61,9 +62,10 @@ func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact,
 // newCall completes a request with what this client knows of the object.
 func (k *call) newCall(request *pb.Request, commit []byte) *link.Call {
 	request.Object, request.KeyGeneration, request.Seen = k.object, uint64(k.view.keys.Active), nil
-	if k.seen, request.SeenEpoch = k.known.heads.Seen(); k.seen.Version > 0 {
+	if k.seen, k.seenEpoch = k.known.heads.Seen(); k.seen.Version > 0 {
 		request.Seen = k.seen.Message()
 	}
+	request.SeenEpoch = k.seenEpoch
 	return k.pool.NewCall(request, commit)
 }
 
@@ -75,8 +77,11 @@ func (k *call) await(ctx context.Context, c *link.Call) (*pb.Reply, []fact, erro
 			return nil, nil, err
 		}
 		if reply.Status != pb.Reply_DIVERGED {
-			facts, err := k.accept(reply)
-			return reply, facts, err
+			if facts, err := k.accept(reply); !errors.Is(err, errLate) {
+				return reply, facts, err
+			}
+			c = k.newCall(c.Request())
+			continue
 		}
 		if err := k.accuse(ctx); err != nil {
 			return nil, nil, err
@@ -135,8 +140,8 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	}
 	if len(facts) > 0 {
 		first := &facts[0]
-		if first.Kind == proof.Receipt || first.Kind == proof.State {
-			k.prove(first)
+		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
+			return nil, errLate
 		}
 		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
 			k.view.head, k.view.fence = first.Head, first.Fence

@@ -69,9 +69,12 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	return err
 }
 
-// prove keeps a fact's head, if that is the newest.
-func (k *call) prove(f *fact) {
-	k.known.heads.Prove(&f.Statement, k.seen, f.proof, k.verifier.Certificate(f.proof.Signer))
+// errLate is for an answer that an accepted loss has overtaken. It counts as lost on its way, so the new epoch is asked.
+var errLate = errors.New("the answer is from before an accepted loss")
+
+// prove keeps a fact's head, if that is the newest. It reports whether the fact is late, and must not be used.
+func (k *call) prove(f *fact) (late bool) {
+	return k.known.heads.Prove(&f.Statement, k.seen, k.seenEpoch, f.proof, k.verifier.Certificate(f.proof.Signer))
 }
 
 // judged takes the answer to evidence on which the shard has not halted: it has the head after all, or states a loss.

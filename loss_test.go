@@ -30,6 +30,44 @@ func TestLateAnswerFromANewEpochHidesNoLoss(t *testing.T) {
 	})
 }
 
+// A receipt is on its way while its version is lost, and another call hears from the new epoch first.
+func TestLateReceiptFromALostEpochIsAskedForAgain(t *testing.T) {
+	for _, newHead := range []Version{1, 2, 3} {
+		for _, cameThrough := range []bool{false, true} {
+			play(t, func(s *stage) {
+				c := s.client()
+				s.put(c, "kept")
+				s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+					switch reply := decide(); {
+					case request.GetRead() != nil:
+						return s.restate(reply, 0, func(state *proof.Statement) {
+							if state.Epoch = 1; newHead == 1 {
+								state.Head = proof.HeadOf(request.Seen)
+							} else if !cameThrough {
+								state.Head = Head{Version: newHead, Hash: proof.Hash{1}}
+							}
+						})
+					case request.GetCommit() == nil:
+						return reply
+					case request.SeenEpoch == 0:
+						s.nodes[node].NewSignal().Wait(s.ctx, 100*time.Millisecond)
+						return reply
+					case cameThrough:
+						return reply
+					}
+					return &pb.Reply{Status: pb.Reply_TOO_OLD}
+				}
+				s.app.Go(func() { s.sleep(10 * time.Millisecond); must.Get(c.Head(s.ctx, object)) })
+				if cameThrough {
+					s.equal("the version", s.put(c, "kept too").Receipt.Version, 2)
+				} else {
+					s.is(s.expect(Unknown)(c.Put(s.within(time.Minute), object, []byte("lost"))).Cause, ErrTooOld)
+				}
+			})
+		}
+	}
+}
+
 // The control group was rolled back too, further than the new epoch could know to skip.
 func TestClientTakesANewEpochsKeysEvenIfTheirGenerationIsLower(t *testing.T) {
 	play(t, func(s *stage) {

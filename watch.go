@@ -97,7 +97,7 @@ func (w *watch) run(ctx context.Context) error {
 			w.troubled = false
 			w.report(nil)
 		}
-		for err == nil {
+		for err == nil || errors.Is(err, errLate) {
 			err = w.next(ctx)
 		}
 		passing, ok := errors.AsType[outage](err)
@@ -149,6 +149,7 @@ func (w *watch) makeContact(ctx context.Context) error {
 // next waits for the versions that follow, and passes them on.
 func (w *watch) next(ctx context.Context) error {
 	at, start := w.at.Message(), w.rt.Elapsed()
+	_, w.seenEpoch = w.known.heads.Seen()
 	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Call: &pb.Request_Watch{Watch: &pb.Watch{
 		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest,
 	}}}, w.heartbeat)
@@ -216,6 +217,9 @@ func (w *watch) pass(ctx context.Context, p page) error {
 		if r.Kind != proof.Receipt || !follows && !skips {
 			return w.brokenChain(w.at.Version + 1)
 		}
+		if w.prove(r) {
+			return errLate
+		}
 		if w.at, w.failures = r.Head, 0; w.newest && w.at.Version < w.head.Version {
 			continue // it was read for others, just before this watch made contact
 		}
@@ -239,7 +243,6 @@ func (w *watch) show(ctx context.Context, p page, i int) (err error) {
 	case err != nil && !dropped:
 		return err
 	}
-	w.prove(r)
 	if value.Verdict = r.verdict(); !w.yield(value, err) {
 		return errEnough
 	}

@@ -32,7 +32,7 @@ func request(n, size int) []byte { return bytes.Repeat([]byte{byte(n)}, size) }
 func head(n int) proof.Head { return proof.Head{Version: proof.Version(n), Hash: proof.Hash{byte(n)}} }
 
 func prove(d *Directory, n int) {
-	d.Heads(object).Prove(&proof.Statement{Head: head(n)}, proof.Head{}, &pb.Proof{Statement: fmt.Append(nil, n), Signer: proof.SignerID(certificate)}, certificate)
+	d.Heads(object).Prove(&proof.Statement{Head: head(n)}, proof.Head{}, 0, &pb.Proof{Statement: fmt.Append(nil, n), Signer: proof.SignerID(certificate)}, certificate)
 }
 
 func check(t testing.TB, err error) {

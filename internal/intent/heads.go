@@ -76,12 +76,16 @@ func (h *Heads) Seen() (proven proof.Head, epoch uint32) {
 
 // Prove keeps a statement's head, with its verified proof and the certificate that the proof names, if the head is the newest.
 // One of a later epoch could hide a loss, so it replaces only the head that its request named as seen.
-func (h *Heads) Prove(s *proof.Statement, seen proof.Head, p *pb.Proof, certificate []byte) {
+// One of an epoch whose end has become known since that request is late: it may be of a lost version, and must not be used.
+func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *pb.Proof, certificate []byte) (late bool) {
 	if s.Head.Version == 0 {
-		return
+		return false
 	}
 	h.directory.addCertificate(p.Signer, certificate)
 	h.change(func() bool {
+		if late = h.epoch > max(s.Epoch, seenEpoch); late {
+			return false
+		}
 		if s.Head == h.proven {
 			h.epoch = max(h.epoch, s.Epoch)
 		}
@@ -93,6 +97,7 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, p *pb.Proof, certific
 		_, _ = p.MarshalToSizedBufferVT(h.proof) // it has room, so it can't fail
 		return true
 	})
+	return late
 }
 
 // Vouch notes that an epoch has found a head to be in its chain.

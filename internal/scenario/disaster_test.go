@@ -282,6 +282,55 @@ func TestAWatchThatIsBehindALostVersionIsTold(t *testing.T) {
 	must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
 }
 
+// The watch has been sent versions 2 and 3. While its caller is busy with the first, the second is lost, and another call hears from the new epoch.
+func TestAWatchShowsNoLostVersionOnceItsClientHasHeardFromTheNewEpoch(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	k, d := c.newClientAt(c.a), c.newDesk()
+	c.fill(1, 1)
+	resume := k.process.NewSignal()
+	watch := begin(k, func(ctx context.Context) (shown string, _ error) {
+		for value, err := range k.Watch(context.WithoutCancel(ctx), object, ledgerlock.Head{}) {
+			if shown += string(value.Contents); err != nil || value.Head().Version == 3 {
+				return shown, err
+			}
+			resume.Wait(context.Background(), time.Hour)
+		}
+		return shown, nil
+	})
+	c.RunFor(moment)
+	c.fill(2, 2)
+	d.backUp(false)
+	c.ends(c.newClient().put("lost"), "v3")
+	resume.Notify()
+	c.RunFor(moment)
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Do(d.acceptLoss())
+	c.fill(3, 4)
+	must.Equal(t, must.Get(k.head()).Version, 4)
+	resume.Notify()
+	must.Equal(t, must.Get(watch.wait()), "v1v2v3")
+}
+
+// The client's version 2 went with a rollback that nobody noticed. A retention then leaves only the head.
+// Once that is version 4, nothing is left to compare the client's with, and its position passes for a kept one.
+func TestALossShowsAnUnnoticedRollbackOnlyUntilTheNextVersionIsDropped(t *testing.T) {
+	for head, want := range map[int]error{3: ledgerlock.ErrLost, 4: nil} {
+		c := newCluster(t, controlOnA, retaining)
+		k, d := c.connected(), c.newDesk()
+		restoreAll := saveAll(c.servers())
+		c.ends(k.put("lost"), "v2")
+		restoreAll()
+		c.fill(2, head)
+		d.backUp(false)
+		each([]*server{c.b, c.c}, (*server).kill)
+		must.Do(d.acceptLoss())
+		c.RunFor(4 * keepHistory)
+		if _, err := k.head(); !errors.Is(err, want) {
+			t.Errorf("with %d versions: got %v, want %v", head, err, want)
+		}
+	}
+}
+
 // missed opens the object, and names the versions that the session reports.
 func (k *client) missed() string {
 	opened := k.open()

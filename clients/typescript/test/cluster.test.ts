@@ -8,10 +8,13 @@ import { basename, join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { hex } from "../src/bytes.js";
 import { type Reply, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { Heads } from "../src/heads.js";
 import { Client, type Verdict, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
+import { Trust } from "../src/trust.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
-import { Relay, signedLoss } from "./relay.js";
+import { Relay, signedLoss, signedState } from "./relay.js";
 
 const cluster = new Cluster();
 const other = new Cluster();
@@ -405,6 +408,20 @@ test("an accepted loss fails each call until it is acknowledged", async (t) => {
   assert.match(expectOutcome(await client.resolve(object, id), "unknown").cause, /accepted the loss/);
   client.acknowledgeLoss(object);
   await expectHead(client, object, 1n, ONE);
+});
+
+test("a receipt that a loss has overtaken is asked for again", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const state = newPath();
+  const client = await openClient(t, relay.profile, state);
+  const object = "app/late";
+  const trust = new Trust(cluster.table.ca);
+  relay.onReply = (reply, request) => {
+    if (request.call.case !== "commit") return;
+    if (request.seenEpoch === 1) Object.assign(reply, { status: Status.TOO_OLD, detail: "it went with the loss", proofs: [] });
+    else new Heads(join(state, hex(trust.cluster), "heads"), trust).note(trust.verify(signedState(cluster, object, 3, 1)), undefined);
+  };
+  assert.match(expectOutcome(await client.commit(object, ONE), "unknown").cause, /went with the loss/);
 });
 
 test("a dropped head from another epoch is judged by its proof", async (t) => {

@@ -10,7 +10,7 @@ import { type TLSSocket, connect, createServer } from "node:tls";
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { concat, sha256, u64, unsigned } from "../src/bytes.js";
 import { frame, messages } from "../src/frames.js";
-import { type Hello, HelloSchema, ProofSchema, type Reply, ReplySchema, type Request, RequestSchema } from "../src/gen/client_pb.js";
+import { type Hello, HelloSchema, type Proof, ProofSchema, type Reply, ReplySchema, type Request, RequestSchema } from "../src/gen/client_pb.js";
 import { parseAddress } from "../src/profile.js";
 import { Trust, certificateId } from "../src/trust.js";
 import type { Cluster } from "./cluster.js";
@@ -23,6 +23,18 @@ function nodeFile(cluster: Cluster, name: string): Buffer {
 export function signedLoss(cluster: Cluster, object: string, hash: string, epoch: number, kind = 6): Partial<Reply> {
   const header = concat("\x01", new Trust(cluster.table.ca).cluster, Uint8Array.of(kind, 0, 2), Buffer.alloc(16));
   const statement = concat(header, Buffer.from(hash, "hex"), u64(0n), Uint8Array.of(0, 0, epoch, 0, 1, 1, epoch, 1, 1), object);
+  return signed(cluster, statement);
+}
+
+/** The exported proof that an object is at a version, in an epoch. */
+export function signedState(cluster: Cluster, object: string, version: number, epoch: number): Proof {
+  const header = concat("\x01", new Trust(cluster.table.ca).cluster, Uint8Array.of(4, 0, 8), Buffer.alloc(16));
+  const statement = concat(header, Buffer.alloc(32, 1), u64(0n), Uint8Array.of(0, version, epoch, 0, 1, 1, epoch, 1, 1), object);
+  const { certificates, proofs } = signed(cluster, statement);
+  return { ...proofs[0], format: 1, certificate: certificates[0] };
+}
+
+function signed(cluster: Cluster, statement: Uint8Array): { certificates: [Buffer]; proofs: [Proof] } {
   const root = sha256("\x00", statement);
   const signature = sign(null, concat("ledgerlock/1/root\0", unsigned(4, 1), root), nodeFile(cluster, "signer-key.pem"));
   const { raw } = new X509Certificate(nodeFile(cluster, "signer-certificate.pem"));
