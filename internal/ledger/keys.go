@@ -41,7 +41,10 @@ func gapName(first proof.KeyGeneration) string { return fmt.Sprintf("gap/%d", fi
 
 // rotate makes a later generation the active one. Its key stays for good, for reading.
 func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
-	keyring = s.stepToward(keyring)
+	keyring, err := l.stepToward(s, keyring)
+	if err != nil {
+		return err
+	}
 	generation := proof.KeyGeneration(keyring.Active)
 	if generation <= s.generation() {
 		return l.revise(s, keyring)
@@ -60,15 +63,16 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 
 // stepToward returns the keyring to take in place of a later one. A shard that has missed rotations goes by way of
 // the generation that it has announced, so that requests in flight aren't closed. It doesn't if an emergency has skipped any.
-func (s *state) stepToward(later *pb.Keyring) *pb.Keyring {
+func (l *Ledger) stepToward(s *state, later *pb.Keyring) (step *pb.Keyring, err error) {
 	now := s.Keyring
 	inTurn := later.InTurnSince != 0 && later.InTurnSince <= now.GetActive()
-	if !inTurn || later.Active <= now.Next || later.RootRevision != now.RootRevision || s.Held {
-		return later
+	if !inTurn || later.Active <= now.Next || s.Held {
+		return later, nil
 	}
-	step := later.CloneVT()
-	step.Active, step.ActiveKey, step.Next, step.NextKey = now.Next, now.NextKey, later.Active, later.ActiveKey
-	return step
+	step = later.CloneVT()
+	step.Active, step.Next, step.NextKey = now.Next, later.Active, later.ActiveKey
+	step.ActiveKey, err = l.roots.Current().Rewrap(proof.KeyGeneration(now.Next), now.NextKey, seal.RootOf(later.Secret))
+	return step, err
 }
 
 // Keys returns an object's keys, or nil before the first rotation.

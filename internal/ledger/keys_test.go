@@ -103,3 +103,19 @@ func TestAShardThatIsBehindUsesItsAnnouncedKeyUnlessAnEmergencySkippedIt(t *test
 		})
 	}
 }
+
+// The step reports the new revision, so none of its keyring may need the old root key.
+func TestAShardThatIsBehindPutsItsAnnouncedKeyUnderTheNewRootKey(t *testing.T) {
+	opened(t, func(s *shard) {
+		both := append(seal.RootKeys{{2}}, roots...)
+		s.after, s.Ledger = func(*shard) {}, must.Get(Open(s.info, s.store, both))
+		request, later := s.commit(tx{id: 1, by: "1a"}), must.Get(control.RootChange(s.keyring, both, both[0].ID())).Rewrapped
+		for range 3 {
+			later = control.Rotation(later, both, false).Rotate.To
+		}
+		later.InTurnSince, later.Revision, later.RootRevision = 1, 1, 1
+		must.Do(s.apply(install(later)))
+		s.want(request, "v1 under key 2")
+		must.Equal(s.t, seal.RootOf(s.state.Load().Keyring.ActiveKey), both[0].ID())
+	})
+}

@@ -2,9 +2,12 @@ package scenario
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -47,6 +50,31 @@ func TestOldRootKeyCanGoOnceTheChangeHasReturned(t *testing.T) {
 		c.a.restore(disk) // it gets all that it needs under the new key
 		c.leadsWith(c.a, 4)
 	}
+}
+
+func TestAShardThatMissedRotationsAndAChangeOfRootKeyClosesNothing(t *testing.T) {
+	const period = 2 * time.Second
+	c := newClusterWithControlApart(t, period)
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	k, officer := c.connected(), c.officer()
+	session := k.open()
+	heal := []func(){c.a.part(c.b, c.c), c.b.part(c.c)}
+	changed := begin(officer, func(ctx context.Context) (any, error) {
+		return nil, officer.Admin().UseRootKey(context.WithoutCancel(ctx), newRoot.ID())
+	})
+	c.RunFor(3 * period)
+	for _, heal := range heal {
+		heal()
+	}
+	var generations []ledgerlock.KeyGeneration
+	for version := 2; len(generations) < 3; version++ {
+		name := fmt.Sprint("v", version)
+		generations = slices.Compact(append(generations, c.ends(k.commit(session, name), name).Receipt.KeyGeneration))
+	}
+	must.Equal(t, generations[1] == generations[0]+1 && generations[2] > generations[0]+2, true)
+	must.Get(changed.wait())
+	c.giveRoots(c.nodes, newRoot)
+	c.holds(int(session.Head().Version))
 }
 
 func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {
