@@ -203,3 +203,27 @@ func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	restored.resize(failed, "anchor", "replace", "anchor-2").says("did you mean anchor-2-")
 	restored.resize(ok, "node", "add", "--topology", zoned(t, ports.Addresses)).says("is at " + ports.Addresses[7])
 }
+
+// Two restores of one backup would otherwise give them the same names.
+func TestMachinesThatAreAddedAfterARestoreGetItsTag(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, backup, dir := c.admin(), t.TempDir(), t.TempDir()
+	admin.run(ok, "backup", "create", backup)
+	c.each(c.Machines(), c.Kill)
+	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", c.Path("node-1/root-keys")}
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+
+	restored := launch(t, dir)
+	tag := strings.TrimPrefix(restored.Nodes()[0], "node-1")
+	restored.resize(ok, "node", "add")
+	restored.resize(ok, "node", "add", "--name", "oslo")
+	restored.resize(ok, "node", "add", "--name", "bonn"+tag) // as a try that was cut short advises
+	restored.resize(ok, "anchor", "add", "east")
+	nodes, anchors, err := deploy.Folders(dir)
+	check(t, err)
+	got, want := strings.Join(slices.Concat(nodes, anchors), " "), "bonn* node-1* node-2* node-3* node-7* oslo* anchor-1* anchor-2* anchor-3* anchor-4* anchor-5* anchor-6*"
+	if want = strings.ReplaceAll(want, "*", tag); got != want {
+		t.Errorf("the machines are %s, want %s", got, want)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,13 +25,17 @@ import (
 // Init makes a new cluster in dir: a folder for each machine, the CA's certificate and the admin's profile,
 // which alone holds the CA's key. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
 func Init(dir string, t *Topology) (*profile.Profile, error) {
-	return create(dir, t, func() (newCluster, error) {
+	return create(dir, t, func(string) (newCluster, error) {
 		issuer, err := pki.NewIssuer(time.Now())
 		return newCluster{issuer: issuer, clusterMap: t.clusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
 	})
 }
 
-func create(dir string, t *Topology, begin func() (newCluster, error)) (admin *profile.Profile, err error) {
+// unfinishedDir holds a cluster until it is whole, so that a command that is killed leaves no machine that could be started.
+const unfinishedDir = ".unfinished"
+
+// create calls begin with the directory in which the machines' folders are being written.
+func create(dir string, t *Topology, begin func(scratch string) (newCluster, error)) (*profile.Profile, error) {
 	if err := t.complete(); err != nil {
 		return nil, err
 	}
@@ -43,26 +48,40 @@ func create(dir string, t *Topology, begin func() (newCluster, error)) (admin *p
 		return nil, err
 	}
 	defer lock.Close()
-	paths := []string{filepath.Join(dir, AdminProfile), filepath.Join(dir, CAFile)}
+	names := []string{CAFile}
 	for _, m := range t.machines {
-		paths = append(paths, filepath.Join(dir, m.Name))
+		names = append(names, m.Name)
 	}
-	for _, path := range paths {
-		if err := MustBeFree(path); err != nil {
+	names = append(names, AdminProfile) // it comes last: where it exists, the cluster is whole
+	for _, name := range slices.Backward(names) {
+		if err := MustBeFree(filepath.Join(dir, name)); err != nil {
 			return nil, err
 		}
 	}
-	if admin, err = writeCluster(dir, top, t, begin); err != nil {
-		for _, path := range paths {
-			err = errors.Join(err, os.RemoveAll(path))
+	scratch := filepath.Join(dir, unfinishedDir)
+	if err := os.RemoveAll(scratch); err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	admin, err := writeCluster(scratch, t, begin)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = os.Rename(filepath.Join(scratch, names[i]), filepath.Join(dir, names[i]))
+	}
+	if err = cmp.Or(err, top.SyncDir()); err != nil {
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 		}
 		return nil, err
 	}
 	return admin, nil
 }
 
-func writeCluster(dir string, top host.Dir, t *Topology, begin func() (newCluster, error)) (*profile.Profile, error) {
-	c, err := begin()
+func writeCluster(dir string, t *Topology, begin func(string) (newCluster, error)) (*profile.Profile, error) {
+	top, err := host.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := begin(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +103,6 @@ func writeCluster(dir string, top host.Dir, t *Topology, begin func() (newCluste
 	if admin.Credentials, err = c.issue(pki.Admin, "admin"); err != nil {
 		return nil, err
 	}
-	// The profile comes last: where it exists, the cluster is whole.
 	return admin, host.WriteFile(top, AdminProfile, admin.Marshal())
 }
 

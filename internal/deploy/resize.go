@@ -107,7 +107,7 @@ func (t *Topology) NodesNotIn(m *pb.ClusterMap) (missing, removed []Machine) {
 		i := slices.IndexFunc(m.Nodes, here)
 		switch {
 		case i >= 0 && (n.unnamed || m.Nodes[i].Name == n.Name || tagged(m.Nodes[i].Name, n.Name)):
-		case m.Removed(n.Name) || n.unnamed && slices.ContainsFunc(m.FormerNodes, here):
+		case m.Removed(nameIn(m, n.Name)) || n.unnamed && slices.ContainsFunc(m.FormerNodes, here):
 			removed = append(removed, n)
 		default:
 			missing = append(missing, n)
@@ -204,7 +204,7 @@ func completeNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	if node.Name == "" {
 		node.Name = freeName(m, "node", len(m.Nodes)+len(m.FormerNodes))
 	}
-	if m.Removed(node.Name) {
+	if node.Name = nameIn(m, node.Name); m.Removed(node.Name) {
 		return nil, fmt.Errorf("%s was removed, and a node's name is never used again", node.Name)
 	}
 	if node.Address == "" && node.Listen != "" {
@@ -233,7 +233,7 @@ func completeNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 
 func freeName(m *pb.ClusterMap, table string, index int) string {
 	for ; ; index++ {
-		if name := defaultName(table, index); m.NodeNamed(name) == nil && m.Anchor(name) == nil && !m.Removed(name) {
+		if name := nameIn(m, defaultName(table, index)); m.NodeNamed(name) == nil && m.Anchor(name) == nil && !m.Removed(name) {
 			return name
 		}
 	}

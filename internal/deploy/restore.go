@@ -143,6 +143,21 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 
 const tagLength = 6
 
+func addTag(name, tag string) string {
+	const longestName = 63
+	return fmt.Sprintf("%.*s-%s", longestName-1-len(tag), name, tag)
+}
+
+// nameIn returns what a cluster calls a new machine. One that was restored adds the tag that all its machines have.
+func nameIn(m *pb.ClusterMap, name string) string {
+	if m.Settings.GetFirstEpoch() == 0 {
+		return name
+	}
+	other := m.Anchors[0].Name
+	tag := other[strings.LastIndex(other, "-")+1:]
+	return addTag(strings.TrimSuffix(name, "-"+tag), tag)
+}
+
 // tagged reports whether a name could be what a restore has made of another.
 func tagged(name, original string) bool {
 	tag, ok := strings.CutPrefix(name, original+"-")
@@ -165,12 +180,11 @@ func CheckRenamed(m *pb.ClusterMap, name string) error {
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 func (r *Restore) Write(dir string, t *Topology) error {
-	const longestName = 63
-	tag := "-" + strings.ToLower(rand.Text()[:tagLength])
+	tag := strings.ToLower(rand.Text()[:tagLength])
 	for at, m := range t.machines {
-		m.Name = fmt.Sprintf("%.*s%s", longestName-len(tag), cmp.Or(m.Name, defaultName(at.table, at.index)), tag)
+		m.Name = addTag(cmp.Or(m.Name, defaultName(at.table, at.index)), tag)
 	}
-	_, err := create(dir, t, func() (c newCluster, err error) {
+	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
 			return c, err
@@ -179,7 +193,7 @@ func (r *Restore) Write(dir string, t *Topology) error {
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
 			for _, m := range shard.Members {
-				if err := seed(r.from, part, filepath.Join(dir, c.clusterMap.Node(m.Node).Name), shard.Id); err != nil {
+				if err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id); err != nil {
 					return c, err
 				}
 			}

@@ -1,0 +1,33 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/must"
+)
+
+// A copy of the directory, taken while the folders are being written, is what a kill would leave.
+func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
+	dir, killed := t.TempDir(), t.TempDir()
+	topology := func() *Topology { return Loopback([]string{"127.0.0.1:1", "127.0.0.1:2"}, 1) }
+	_, err := create(dir, topology(), func(scratch string) (newCluster, error) {
+		must.Do(os.Mkdir(filepath.Join(scratch, "node-1"), 0o700))
+		for _, name := range []string{configFile, "leftover"} {
+			must.Do(os.WriteFile(filepath.Join(scratch, "node-1", name), nil, 0o600))
+		}
+		must.Do(os.CopyFS(killed, os.DirFS(dir)))
+		return newCluster{}, errors.New("it went no further")
+	})
+	must.Fail(t, err, "no further")
+	must.Equal(t, len(must.Get(os.ReadDir(dir))), 0)
+	must.Equal(t, fmt.Sprint(Folders(killed)), "[] [] <nil>")
+
+	must.Get(Init(killed, topology()))
+	must.Equal(t, fmt.Sprint(Folders(killed)), "[node-1] [anchor-1] <nil>")
+	must.Equal(t, len(must.Get(os.ReadDir(killed))), 4)
+	must.Do(MustBeFree(filepath.Join(killed, "node-1", "leftover")))
+}
