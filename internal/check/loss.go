@@ -10,20 +10,23 @@ import (
 
 // AcceptedLoss is what an admin has given up: all that came after an entry of the log of a range of hashes.
 type AcceptedLoss struct {
-	// Start is before the admin began, and End after the new epoch served.
+	// Start is before the admin began, and End after the old epoch could last serve.
 	Start, End int64
 	// Safe is when the backup began that the new epoch starts from. It is 0 if that was salvaged.
 	Safe        int64
 	First, Last uint64
 	Epoch       uint32 // the new one
-	Index       uint64
-	Floor       time.Time
+	// Redated is a restored cluster's final date. Until then it may state a loss in any epoch from Epoch on, and decides nothing.
+	Redated uint32
+	Index   uint64
+	Floor   time.Time
 }
 
 // Event is the loss as a history records it.
 func (l AcceptedLoss) Event() Event {
 	return Event{Op: Accepted, Start: l.Start, End: l.End, Request: uint64(l.Safe), Statement: Statement{
-		Epoch: uint64(l.Epoch), Index: l.Index, Previous: l.First, Hash: l.Last, Key: uint64(l.Floor.UnixMilli()),
+		Epoch: uint64(l.Epoch), Version: uint64(max(l.Epoch, l.Redated)),
+		Index: l.Index, Previous: l.First, Hash: l.Last, Key: uint64(l.Floor.UnixMilli()),
 	}}
 }
 
@@ -78,6 +81,9 @@ func (c *checker) divide(events []*Event, loss *Event) (before, after []*Event) 
 			if earlier {
 				c.broke(Mourned, "an epoch served before its loss was accepted", e, loss)
 			}
+			if e.IsVerdict() && e.Epoch < loss.Version {
+				c.broke(Mourned, "a restored cluster decided an ID under a date that was not final", e, loss)
+			}
 			after = append(after, e)
 		case e.readsHead():
 			if earlier || !later && lostHeads[e.Hash] {
@@ -99,7 +105,7 @@ func (c *checker) statedLosses(events []*Event, chain []link) {
 		if !e.Kind.isLoss() {
 			continue
 		}
-		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch == e.Epoch }) {
+		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch <= e.Epoch && e.Epoch <= l.Version }) {
 			c.broke(Mourned, "a loss is stated that no admin has accepted", e)
 		}
 		if e.Kind != Loss && len(c.retentions) == 0 {

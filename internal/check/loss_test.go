@@ -40,6 +40,9 @@ func TestALossExcusesOnlyWhatWasAccepted(t *testing.T) {
 		"too old above the floor":    {func(s story) { s["too old"].ID = [16]byte{5: 1} }, Kept},
 		"a kept version called lost": {func(s story) { s["stated"].Contents = 101 }, Mourned},
 		"doubt with no retention":    {func(s story) { s["stated"].Kind, s["stated"].Contents = PossibleLoss, 101 }, Kept},
+		"stated in another epoch":    {func(s story) { s["stated"].Epoch = 2 }, Mourned},
+		"stated, and then redated":   {func(s story) { s["loss"].Version, s["stated"].Epoch, s["commit again"].Epoch = 3, 2, 3 }, ""},
+		"decided, and then redated":  {func(s story) { s["loss"].Version = 3 }, Mourned},
 		"a fault in the lost past":   {func(s story) { s["commit 4"].Previous = 999 }, OneChain},
 	} {
 		var h History

@@ -20,16 +20,8 @@ import (
 // disaster takes the steps of docs/disaster.md amid faults. The checker allows only the loss that was accepted.
 func disaster(r *run) {
 	o := r.newOperator(4)
-	backup, began := filepath.Join(r.Dir, "backup"), int64(0)
 	o.chaos.banned = func(f machineFault) bool { return f.lingers } // later steps need the other disks whole
-	o.step("backup taken", func() {
-		o.repeat(func() {
-			began = now()
-			r.must(os.RemoveAll(backup))
-			o.ask("backup", "create", backup)
-			o.do("backup", "verify", backup)
-		})
-	})
+	backup, began := o.backUp()
 
 	// From here on the steps themselves lose all the data that the cluster can spare.
 	o.chaos.banned = func(f machineFault) bool { return f.losesData }
@@ -83,6 +75,20 @@ func disaster(r *run) {
 	o.learnOfLoss(object, began != 0)
 }
 
+// backUp is a step that returns the last of its backups, and when that began.
+func (o *operator) backUp() (backup string, began int64) {
+	backup = filepath.Join(o.Dir, "backup")
+	o.step("backup taken", func() {
+		o.repeat(func() {
+			began = now()
+			o.must(os.RemoveAll(backup))
+			o.ask("backup", "create", backup)
+			o.do("backup", "verify", backup)
+		})
+	})
+	return backup, began
+}
+
 // commitIn gives the admin proof of a version in a shard, and returns its object.
 func (o *operator) commitIn(shard *pb.ShardInfo) (object string) {
 	for i := 0; object == ""; i++ {
@@ -113,17 +119,26 @@ func (o *operator) learnOfLoss(object string, gone bool) {
 	o.must(errors.Join(err, o.admin.Audit(ctx, object, 1)))
 }
 
-// pickLoss returns a shard, and two of its nodes that the control group can do without.
-func (o *operator) pickLoss() (shard *pb.ShardInfo, gone []string) {
+// clusterMap is nil if the run has failed.
+func (o *operator) clusterMap() *pb.ClusterMap {
 	resizer, err := deploy.NewResizer(o.cluster.Path("admin.toml"))
 	if !o.must(err) {
-		return nil, nil
+		return nil
 	}
 	defer resizer.Close()
 	ctx, cancel := context.WithTimeout(o.ctx, o.Bound)
 	defer cancel()
 	m, err := resizer.Change(ctx, nil)
 	if !o.must(err) {
+		return nil
+	}
+	return m
+}
+
+// pickLoss returns a shard, and two of its nodes that the control group can do without.
+func (o *operator) pickLoss() (shard *pb.ShardInfo, gone []string) {
+	m := o.clusterMap()
+	if m == nil {
 		return nil, nil
 	}
 	for _, i := range o.random.Perm(len(m.Shards)) {
@@ -156,6 +171,11 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 	var next struct{ Shard, Epoch uint32 }
 	o.must(json.Unmarshal(o.insist(args...), &next))
 	loss.End, loss.Epoch = now(), next.Epoch
+	o.recordLoss(loss, next.Shard)
+}
+
+// recordLoss tells the checker of a loss, with the floor of the shard that goes on.
+func (o *operator) recordLoss(loss check.AcceptedLoss, shard uint32) {
 	o.until(func() error {
 		ctx, cancel := context.WithTimeout(o.ctx, usualTimeout)
 		defer cancel()
@@ -163,9 +183,9 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(status.Shards, func(s admin.ShardRetention) bool { return s.ID == next.Shard && !s.Floor.IsZero() })
+		i := slices.IndexFunc(status.Shards, func(s admin.ShardRetention) bool { return s.ID == shard && !s.Floor.IsZero() })
 		if i < 0 {
-			return fmt.Errorf("shard %d reports no floor", next.Shard)
+			return fmt.Errorf("shard %d reports no floor", shard)
 		}
 		loss.Floor = status.Shards[i].Floor
 		return nil

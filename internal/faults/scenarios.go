@@ -88,6 +88,11 @@ var Scenarios = []Scenario{
 		script: disaster, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
 	{
+		Name: "restore-cluster", About: "every machine is lost for good, and the cluster is restored from a backup, amid faults",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 24 * time.Second},
+		script: restoreCluster, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
 		Name: "partition-storm", About: "a fifth of the clients are cut off in doubt, and reconcile at once",
 		Size:   Size{Clients: fleetSize, Rate: peakRate, Duration: 2 * time.Minute},
 		script: partitionStorm, victims: 0.2, timeout: usualTimeout,
