@@ -55,6 +55,7 @@ A cluster that has decided something stays open to this, as the original is. It 
 So it now closes no ID for a client with far later keys.
 
 Restores also shared their default names and addresses, so a machine of one passed for a machine of the other. Each now tags its names.
+Machines that were added later had none, so two restores both made a `node-7`. They take the tag of the others, since a new one for each would stop `node add` from being repeated.
 
 ## Key generations after a restore
 
@@ -100,3 +101,35 @@ The same work found three more faults:
 - A loss named the wrong kept version once the true one had been dropped, since a missing receipt passed for one of epoch 0. It now names none.
 - A watch that was behind its client's proof went on into the new epoch, untold.
 - An independent check ran `Missed` on a session from before an acknowledged loss, and got the new epoch's versions and a broken chain. One that was under way could also set the cursor to a lost head.
+
+## A receipt that the loss overtakes
+
+A client keeps one proof for each object, its highest. A lost receipt that arrived after a head of the new epoch was reported as committed, and then forgotten if that head was as high.
+A watch did the same with versions that it had been sent, while its caller was busy.
+
+| The late receipt is | Outcome |
+|---|---|
+| Kept in place of the newer proof | Not built. The next call would tell, but heads on disk only rise, and the new epoch's evidence would go. |
+| Sent as evidence before it is reported | Not built. Its `LossError` would be about a version that the application never saw, and would stop no other call. |
+| **Treated as lost on its way** | The new epoch gives the same receipt, or says "too old". It takes one comparison, under the lock that keeps the proof. |
+
+A receipt's own epoch is not enough to go by: the new epoch rightly gives old receipts. What counts is whether the client has heard of a later one since it asked.
+
+## A rollback that nobody noticed
+
+A position vouches for a dropped head only if one history ever had that position. A scripted case shows the wrong "it came through". We found no cheap way around it:
+
+| A dropped head at or before the cut is | Outcome |
+|---|---|
+| Always in doubt | Safe, but every client that was away for a retention gets a `LossError` for a version that almost surely came through. |
+| Compared by its time with the cut's | It catches only a backup of the earlier branch, and makes a verdict depend on clocks. |
+| Compared with its key generation's tenure | It catches only branches that rotated at different positions. |
+| Compared with a hash of the log | Statements have none, and the shard would have to keep one for each position, which is what a retention is there to drop. |
+
+Within an epoch the same head is taken on trust, so the loss adds nothing to what the retention had already hidden. The manual states the limit.
+
+## A restore under faults
+
+`restore-cluster` kills `restore` while it writes. That left half-written folders under the first try's tag. The second try, with another tag, found nothing in its way and reported success,
+and the directory could then not be started: 3 of the first 6 seeds. Deleting leftovers would be unsafe, since an admin may have moved `admin.toml` away from folders that are in use.
+`init` and `restore` now write in a hidden directory, which alone is ever cleared, and move the folders out at the end.

@@ -46,6 +46,7 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 }
 
 // judgeDropped judges another epoch's proof of a head whose version has been dropped.
+// A position can't show a rollback that nobody has noticed: that is a limit of a retention, with or without a loss.
 func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
 	if next, err := d.ledger.store.ByVersion(d.object, evidence.Head.Version+1); err != nil || next.Kind != 0 {
 		return inChainIf(next.Previous == evidence.Head.Hash), err
