@@ -36,12 +36,22 @@ func TestASalvageCountsWhatIsOnlyInALogAndSaysWhyItHasNone(t *testing.T) {
 			LoggedCommits     int `json:"logged_commits"`
 		}
 	}
-	check(t, json.Unmarshal([]byte(admin.run(ok, "backup", "create", t.TempDir(), "--salvage", "--json").stdout.String()), &report))
-	if p := report.Parts[0]; p.Objects+p.LoggedObjects != 3 || p.Receipts+p.LoggedCommits < 3 || p.Receipts+p.LoggedCommits > 12 {
-		t.Errorf("%+v, want 3 objects and up to 12 versions", p)
+	salvage := func() {
+		t.Helper()
+		report.Parts = nil
+		check(t, json.Unmarshal([]byte(admin.run(ok, "backup", "create", t.TempDir(), "--salvage", "--json").stdout.String()), &report))
+		if p := report.Parts[0]; p.Objects+p.LoggedObjects != 3 || p.Receipts+p.LoggedCommits < 3 || p.Receipts+p.LoggedCommits > 12 {
+			t.Errorf("%+v, want 3 objects and up to 12 versions", p)
+		}
 	}
+	salvage()
 
 	c.each(c.Machines(), c.Kill)
+	check(t, c.Restart("node-1"))
+	salvage() // with no anchor
+
+	check(t, c.Kill("node-1"))
+	check(t, c.Wipe("node-1"))
 	check(t, c.Restart("node-1"))
 	refused := admin.run(failed, "backup", "create", t.TempDir(), "--salvage", "--timeout", patience.String())
 	if refused.says("no replica", "node-1: it waits for its node's anchors", "node-2: unreachable").said("timed out") {

@@ -21,6 +21,16 @@ even if the "lost" replicas are alive behind a partition, or their disks come ba
 The last entries of a surviving log may have been acknowledged to clients, so keeping them looks generous. But they may be a deposed leader's, whose IDs the rest of the group then closed.
 Applying them would commit a change that a client has proof can never commit. A salvage stops at the commit index, and the rest becomes "too old to tell".
 
+## Disks whose anchors are gone
+
+A node opened its replicas only once it had joined its anchors. So if those were lost and the nodes restarted, three intact disks were out of reach, and the manual could only warn of it.
+
+| Option | Outcome |
+|---|---|
+| A command that reads a stopped node's folder | Not built: a second way into the log and the stores, and somebody has to compare the disks. |
+| Open the replicas before the anchors answer, always | Not built: every start would open stores that the anchors may say are deleted. |
+| **Open them when an admin asks for a copy, and close them at the join** | 55 lines, and the usual salvage picks the best. They never run, so nothing else changes. |
+
 ## Nodes that are gone
 
 A dead node can't anchor its replica's deletion, and two dead nodes are the usual reason for a loss. The admin has the CA's key, so it claims their anchors as they would.

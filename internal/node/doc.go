@@ -15,7 +15,7 @@
 //
 // The map: layout.go, mapfile.go and gossip.go know it, hosting.go and split.go follow it, and steer.go changes it.
 //
-// Upkeep: retain.go, scrub.go and rootkeys.go. After a restore: dating.go.
+// Upkeep: retain.go, scrub.go and rootkeys.go. Before and after a restore: salvage.go and dating.go.
 //
 // Operators: admin.go, status.go, inquiry.go, figures.go and monitor.go.
 package node

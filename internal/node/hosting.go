@@ -39,12 +39,12 @@ type hosted struct {
 
 // host claims an incarnation, starts the replicas, and then follows the map.
 func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Config) error {
-	record, err := n.anchors.Join(n.ctx)
+	n.disk, n.stores = disk, stores
+	record, err := n.join(logs)
 	if err != nil {
 		return err
 	}
 	n.Logger.Info("node has joined its anchors", "incarnation", record.Version.Incarnation, "replicas", len(record.Promises))
-	n.disk, n.stores = disk, stores
 	n.behind.Store(record.MapVersion)
 	for _, shard := range slices.Sorted(maps.Keys(logs)) {
 		if !slices.ContainsFunc(record.Promises, logs[shard].Promise.SameReplica) {
@@ -74,6 +74,16 @@ func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Con
 		}
 	}
 	return nil
+}
+
+// join waits for the anchors, and offers the disk for a salvage meanwhile.
+func (n *node) join(logs map[uint32]*wal.Record) (*pb.Record, error) {
+	waiting, joined := context.WithCancel(n.ctx)
+	offering := host.NewGroup(n.Runtime)
+	offering.Go(func() { n.offerDisk(waiting, logs) })
+	defer offering.Wait()
+	defer joined()
+	return n.anchors.Join(n.ctx)
 }
 
 // reshape deletes and creates replicas, so that they are those of a newer map.

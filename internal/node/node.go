@@ -77,6 +77,7 @@ type node struct {
 	knownSigner atomic.Pointer[pki.Credentials] // that the verifier last learned
 
 	hosting
+	salvage
 	dating
 }
 
@@ -144,6 +145,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
 		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
+		salvage: salvage{sought: rt.NewSignal()},
 	}
 	n.gate.LatestID = n.latestID
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {

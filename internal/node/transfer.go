@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -24,6 +25,9 @@ func (n *node) serveTransfer(conn *wire.Conn) error {
 		return fmt.Errorf("%w: a transfer of no shard", wire.ErrProtocol)
 	}
 	r := n.replicaOf(request.Source())
+	if r == nil && conn.Peer().Role == pki.Admin {
+		r = n.salvaged(request.Source())
+	}
 	if r == nil {
 		return nil // not started yet; the asker tries again
 	}
