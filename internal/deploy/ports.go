@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -12,7 +14,7 @@ import (
 // so that none is taken while its machine is down.
 const firstPort, lastPort = 10000, 32000
 
-// Ports are loopback addresses that no other call of ReservePorts returns, in any process, until Release.
+// Ports are loopback addresses that no other call of ReservePorts returns, in any process, until Release, nor within a minute.
 type Ports struct {
 	Addresses []string
 	// holds are UDP sockets with the same numbers. They serve as locks that end with the process.
@@ -38,15 +40,49 @@ func (p *Ports) reserve(address string) error {
 	if err != nil {
 		return err
 	}
-	syscall.ForkLock.RLock() // a child would keep the port open until it had loaded its program
-	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
+	if err := lease(address); err != nil {
 		_ = hold.Close()
 		return err
 	}
 	p.Addresses, p.holds = append(p.Addresses, address), append(p.holds, hold)
-	return listener.Close()
+	return nil
+}
+
+// lease leaves a closed connection on a free port, which the kernel remembers for a minute. A server can listen
+// there meanwhile, but another lease fails. That covers the time between a command's exit and its machines' start.
+func lease(address string) error {
+	syscall.ForkLock.RLock() // a child would keep the port open until it had loaded its program
+	defer syscall.ForkLock.RUnlock()
+	strict := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error { return reuseAddress(socket, 0) }}
+	listener, err := strict.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		err = reuseAddress(socket, 1) // which the connection inherits
+	}
+	if err != nil {
+		return err
+	}
+	dialed, err := net.Dial("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	if err != nil {
+		return err
+	}
+	return accepted.Close() // the end that closes first is remembered
+}
+
+func reuseAddress(socket syscall.RawConn, on int) (err error) {
+	failure := socket.Control(func(fd uintptr) {
+		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, on)
+	})
+	return errors.Join(failure, err)
 }
 
 // Release lets others have the ports.

@@ -16,6 +16,9 @@ func TestReservedPortIsFreeButNotHandedOutAgain(t *testing.T) {
 	if second.reserve(first.Addresses[0]) == nil {
 		t.Error("the port was reserved twice")
 	}
+	if first.Release(); second.reserve(first.Addresses[0]) == nil {
+		t.Error("the port was reserved again before its server could start")
+	}
 	listener, err := net.Listen("tcp", first.Addresses[0])
 	if err != nil {
 		t.Fatal(err)
