@@ -143,3 +143,6 @@ Within an epoch the same head is taken on trust, so the loss adds nothing to wha
 `restore-cluster` kills `restore` while it writes. That left half-written folders under the first try's tag. The second try, with another tag, found nothing in its way and reported success,
 and the directory could then not be started: 3 of the first 6 seeds. Deleting leftovers would be unsafe, since an admin may have moved `admin.toml` away from folders that are in use.
 `init` and `restore` now write in a hidden directory, which alone is ever cleared, and move the folders out at the end.
+
+With that, 92 seeds of 92 passed: 16 at full size, 16 with five nodes and five anchors, and 60 at the size of `go test`. They made 1.2 million calls, and acknowledged 14,794 losses.
+The appliances' own faults are off, as in `disaster`. One that has lost its state directory is not told of a loss, and would look for its change in the wrong part of the history.
