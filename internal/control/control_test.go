@@ -79,6 +79,7 @@ type schedule struct {
 	state     *pb.ControlState
 	installed [3]uint64 // by shard
 	dead      uint32
+	slow      uint32               // takes its keys only after the next rotation
 	change    func(*pb.ClusterMap) // of the map that the scheduler sees; may be nil
 	start     func() *machine.Process
 }
@@ -94,8 +95,15 @@ func newSchedule(t *testing.T) *schedule {
 		case s.dead:
 			s.After(2*time.Second, func() { done(&pb.Reply{Status: pb.Reply_UNAVAILABLE}) })
 		default:
-			s.installed[shard] = request.GetInstallKeys().Active
-			done(&pb.Reply{KeyGeneration: s.installed[shard], LastOwned: m.Shards[shard].Last})
+			install := func() {
+				s.installed[shard] = request.GetInstallKeys().Active
+				done(&pb.Reply{KeyGeneration: s.installed[shard], LastOwned: m.Shards[shard].Last})
+			}
+			if shard == s.slow {
+				s.After(11*time.Minute, install)
+			} else {
+				install()
+			}
 		}
 	}
 	s.start = func() *machine.Process {
@@ -129,6 +137,16 @@ func TestDeadShardDelaysRetirementAndNoOtherShard(t *testing.T) {
 	s.RunFor(3 * time.Second)
 	must.Equal(t, s.installed, [3]uint64{0, 3, 3})
 	must.Equal(t, s.state.RetiredBelow, 3)
+}
+
+func TestShardThatIsAlwaysARotationBehindStillLetsKeysRetire(t *testing.T) {
+	s := newSchedule(t)
+	s.slow = 1
+	s.start()
+	s.RunFor(time.Hour)
+	if below := s.state.RetiredBelow; below < 3 || below > s.installed[1] {
+		t.Errorf("generations below %d are retired, and the slow shard has %d", below, s.installed[1])
+	}
 }
 
 func TestManyShardsTakeTurnsAndDeadOnesStarveNone(t *testing.T) {

@@ -69,25 +69,44 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		s.ask(Group, func() *pb.Request { return Request(rotationTo(least, state.Keyring, s.Roots)) })
 	}
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
-	// What counts is the range that each shard had when it took them: it may have split just before.
-	// A new epoch counts only once it is released. Until then the shard that it replaces may still serve.
 	var behind []uint32
-	var covered uint64 // every hash below this one is
-	everywhere, revision := false, state.Keyring.GetRevision()
+	slowest, revision := active, state.Keyring.GetRevision()
 	for _, shard := range state.Map.Shards[1:] {
-		s.mu.Lock()
-		installed := s.installed[shard.Id]
-		s.mu.Unlock()
+		installed := s.answerOf(shard)
 		if installed.GetKeyGeneration() < active || installed.GetRevision() < revision {
 			behind = append(behind, shard.Id)
-		} else if active > 0 && shard.First <= covered && !held(state.Map, shard) {
-			covered, everywhere = max(covered, installed.LastOwned+1), everywhere || installed.LastOwned == math.MaxUint64
 		}
+		slowest = min(slowest, cmp.Or(installed.GetKeyGeneration(), active))
 	}
 	s.sendKeys(state.Keyring, behind, now)
-	if everywhere && (state.RetiredBelow < active || state.InstalledRevision < revision) {
+	// Overloaded shards may never all have the newest keys at once. What they have all left behind is retired even so.
+	if !s.everywhere(state.Map, active, revision) {
+		active, revision = slowest, 0
+	}
+	if (state.RetiredBelow < active || state.InstalledRevision < revision) && s.everywhere(state.Map, active, revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
 	}
+}
+
+func (s *Scheduler) answerOf(shard *pb.ShardInfo) *pb.Reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.installed[shard.Id]
+}
+
+// everywhere reports whether every hash is in a shard that has taken a generation and a revision, or later ones.
+// What counts is the range that each shard had when it took them: it may have split just before.
+// A new epoch counts only once it is released. Until then the shard that it replaces may still serve.
+func (s *Scheduler) everywhere(m *pb.ClusterMap, generation, revision uint64) (all bool) {
+	var covered uint64 // every hash below this one is
+	for _, shard := range m.Shards[1:] {
+		installed := s.answerOf(shard)
+		has := installed.GetKeyGeneration() >= max(generation, 1) && installed.GetRevision() >= revision
+		if has && shard.First <= covered && !held(m, shard) {
+			covered, all = max(covered, installed.LastOwned+1), all || installed.LastOwned == math.MaxUint64
+		}
+	}
+	return all
 }
 
 // sendKeys fills the window with the shards whose last turn is longest ago.
