@@ -36,9 +36,13 @@ type client struct {
 func (c *cluster) newClient() *client { return c.newClientOn(applianceID, c.NewDisk("state")) }
 
 func (c *cluster) newClientOn(id pki.Identity, disk *machine.Disk) *client {
+	return c.newClientOf([]string{"a", "b", "c"}, id, disk)
+}
+
+func (c *cluster) newClientOf(addresses []string, id pki.Identity, disk *machine.Disk) *client {
 	k := &client{Machine: c.NewMachine(id.Name), cluster: c, disk: disk}
 	k.process = k.Start(id, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), time.Hour) })
-	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: []string{"a", "b", "c"}},
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: addresses},
 		func(s *setup.Client) { s.Runtime, s.Network, s.Dir = k.process, k.process, k.process.Dir(disk) }))
 	return k
 }

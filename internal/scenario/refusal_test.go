@@ -22,9 +22,12 @@ func TestAShortTimeOutNamesTheCause(t *testing.T) {
 		}).wait()
 		return err
 	}
-	k, admin := c.newClient(), c.newClientOn(adminID, c.NewDisk("state"))
-	for range 3 { // the later ones on a connection that has had pongs
-		must.Fail(t, within(k, func(ctx context.Context) error { _, err := k.Head(ctx, object); return err }), "shard 1 has no leader")
+	// Both use one node. Another has heard from no peer, so it would answer the admin at once.
+	for _, s := range c.nodes {
+		k, admin := c.newClientOf([]string{s.Name}, applianceID, c.NewDisk("state")), c.newClientOf([]string{s.Name}, adminID, c.NewDisk("state"))
+		for range 3 { // the later ones on a connection that has had pongs
+			must.Fail(t, within(k, func(ctx context.Context) error { _, err := k.Head(ctx, object); return err }), "shard 1 has no leader")
+		}
+		must.Fail(t, within(admin, func(ctx context.Context) error { _, err := admin.Admin().Status(ctx); return err }), "has no leader")
 	}
-	must.Fail(t, within(admin, func(ctx context.Context) error { _, err := admin.Admin().Status(ctx); return err }), "has no leader")
 }
