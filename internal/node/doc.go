@@ -11,7 +11,8 @@
 //
 // Watches: watch.go, feed.go and board.go. Other news for clients: notices.go.
 //
-// Other nodes: peer.go and raftframe.go carry Raft, leader.go guesses who leads, and transfer.go and seed.go bring a replica its state.
+// Other nodes: peer.go and raftframe.go carry Raft, leader.go guesses who leads, pace.go says how long to wait for them,
+// and transfer.go and seed.go bring a replica its state.
 //
 // The map: layout.go, mapfile.go and gossip.go know it, hosting.go and split.go follow it, and steer.go changes it.
 //

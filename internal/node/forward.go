@@ -39,12 +39,12 @@ func (p *peer) opening() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := &p.requests
-	return l.dialing && l.notYet == 0 && p.node.Runtime.Elapsed()-l.dialed < p.node.election/2
+	return l.dialing && l.notYet == 0 && p.node.Runtime.Elapsed()-l.dialed < p.node.timeout()/2
 }
 
 // silent reports whether a ping has gone unanswered for so long that another node may lead by now.
 func (p *peer) silent(now time.Duration) bool {
-	return p.requests.pinged && now-p.requests.heard > p.node.election/2
+	return p.requests.pinged && now-p.requests.heard > p.node.timeout()/2
 }
 
 // recall takes back the calls that wait for a silent peer, once their group has another leader.

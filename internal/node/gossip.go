@@ -70,7 +70,7 @@ func (p *peer) tend() {
 	})
 }
 
-func (n *node) usable() bool { return n.joined.Load() && n.log.Waiting() < n.election }
+func (n *node) usable() bool { return n.joined.Load() && n.log.Waiting() < n.timeout() }
 
 func (p *peer) noteUsable(usable bool) {
 	if usable {

@@ -15,7 +15,7 @@ import (
 func (n *node) cutOff() bool {
 	votes := func(g *group) bool { m := g.Info().MemberOn(n.ID); return m != nil && !m.Joining }
 	return slices.ContainsFunc(n.groups(), votes) &&
-		!slices.ContainsFunc(n.groups(), func(g *group) bool { return g.knownLeader() != 0 || g.leaderless(2*n.election) })
+		!slices.ContainsFunc(n.groups(), func(g *group) bool { return g.knownLeader() != 0 || g.leaderless(2*n.timeout()) })
 }
 
 // leaderless reports whether most of the group has answered this node lately, and names no leader out of its reach.

@@ -62,6 +62,7 @@ type node struct {
 	anchors *anchor.Set
 	log     *replica.Log
 
+	pace
 	mapping
 	router
 	signing     *host.Mailbox[*call]
@@ -107,6 +108,7 @@ func Run(ctx context.Context, c Config) error {
 	n.showToMonitor()
 	n.reads.start(n)
 	n.start(func() error { return n.host(disk, logs, stores) })
+	n.tasks.Go(n.measurePace)
 	n.tasks.Go(n.gossip)
 	n.tasks.Go(n.releaseHeirs)
 	n.tasks.Go(n.retry)

@@ -55,7 +55,7 @@ func newPeer(n *node, info *pb.NodeInfo) *peer {
 
 func (p *peer) dial(purpose pb.Hello_Purpose) (*wire.Conn, func(), error) {
 	n := p.node
-	conn, err := wire.DialMachine(n.ctx, n.Runtime, n.Network, p.Address, pki.Identity{Role: pki.Node, Name: p.Name}, purpose, 3*n.election)
+	conn, err := wire.DialMachine(n.ctx, n.Runtime, n.Network, p.Address, pki.Identity{Role: pki.Node, Name: p.Name}, purpose, 3*n.timeout())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -138,14 +138,14 @@ func (p *peer) checkSilence(cutOff bool) {
 	for _, l := range []*link{&p.raft, &p.requests} {
 		switch silence := now - l.heard; {
 		case l.conn == nil || !l.owed:
-		case silence > n.election/2 && !l.pinged:
+		case silence > n.timeout()/2 && !l.pinged:
 			// The time-out runs from the ping, so that this node's own pause doesn't count against the peer.
 			if l.pinged, l.heard = true, now; l == &p.raft {
 				l.conn.Send(raftFrame{})
 			} else {
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
 			}
-		case l.pinged && silence > 3*n.election:
+		case l.pinged && silence > 3*n.timeout():
 			l.conn.CloseWith(errSilent)
 		}
 	}

@@ -29,7 +29,7 @@ func (n *node) health() *pb.NodeStatus {
 	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
 	}
-	if waiting := n.log.Waiting(); waiting > n.election && status.Problem == "" {
+	if waiting := n.log.Waiting(); waiting > n.timeout() && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
 	}
 	for _, g := range n.groups() {
@@ -54,7 +54,7 @@ func (n *node) usage() (cpuMicros int64, memory uint64) {
 
 // clusterStatus asks every node about itself, and has every group commit an entry.
 func (n *node) clusterStatus() *pb.ClusterStatus {
-	patience, layout := 3*n.election, n.layout.Load()
+	patience, layout := 3*n.timeout(), n.layout.Load()
 	nodes, groups := make([]*pb.Reply, len(layout.peers)), make([]*pb.Reply, len(layout.groups))
 	var mu sync.Mutex
 	missing, arrived := len(nodes)+len(groups), n.Runtime.NewSignal()

@@ -73,7 +73,7 @@ func (m *member) keepsUp(follower uint64) (keepsUp bool) {
 
 // heardLately reports whether a replica has sent anything within two heartbeats.
 func (m *member) heardLately(replica uint64) bool {
-	return m.Runtime.Elapsed()-m.heard[replica] < 2*heartbeatTicks*m.ElectionTimeout/electionTicks
+	return m.Runtime.Elapsed()-m.heard[replica] < 2*heartbeatTicks*m.Timeout()/electionTicks
 }
 
 // advanceHandover tells Raft, once all that was proposed has been answered.

@@ -88,13 +88,12 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 }
 
 func (m *member) run(ctx context.Context) (err error) {
-	tick := m.ElectionTimeout / electionTicks
-	for nextTick := m.Runtime.Elapsed() + tick; err == nil && ctx.Err() == nil; {
+	for nextTick := m.Runtime.Elapsed() + m.Timeout()/electionTicks; err == nil && ctx.Err() == nil; {
 		for _, e := range m.inbox.Take() {
 			err = cmp.Or(err, m.handle(e))
 		}
 		if now := m.Runtime.Elapsed(); now >= nextTick {
-			nextTick = now + tick
+			nextTick = now + m.Timeout()/electionTicks
 			m.tick()
 		}
 		if err != nil || m.behind.leader != 0 {
@@ -186,7 +185,7 @@ func (m *member) step(message *raftpb.Message) {
 }
 
 func (m *member) tick() {
-	if m.stalled = m.Log.Waiting() > m.ElectionTimeout; !m.stalled {
+	if m.stalled = m.Log.Waiting() > m.Timeout(); !m.stalled {
 		m.raft.Tick()
 		m.balance()
 		m.reconcile()
@@ -293,7 +292,7 @@ func (m *member) noteLeader() {
 	status := m.raft.BasicStatus()
 	leads := status.RaftState == raft.StateLeader
 	switch {
-	case !leads && !m.votes(m.id) && m.Runtime.Elapsed()-m.heard[status.Lead] > m.ElectionTimeout:
+	case !leads && !m.votes(m.id) && m.Runtime.Elapsed()-m.heard[status.Lead] > m.Timeout():
 		m.setLeader(0) // it never campaigns, so Raft would name the last leader for ever
 	case !leads && !m.stalled:
 		m.setLeader(pb.NodeOf(status.Lead))

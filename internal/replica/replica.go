@@ -50,6 +50,8 @@ type Config struct {
 	Ready func(replica uint64)
 	// ElectionTimeout is the shortest silence after which a follower campaigns.
 	ElectionTimeout time.Duration
+	// Timeout is ElectionTimeout, or more while the node is overloaded. Raft ticks by it.
+	Timeout func() time.Duration
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
 	// Send passes a message to a node, or drops it. It never waits.
