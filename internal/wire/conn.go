@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -128,7 +127,7 @@ func (c *Conn) buffers() *sync.Pool {
 
 func (c *Conn) flush() {
 	if c.patient {
-		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
+		yield(c.stream) // on a busy machine, lets the tasks that are ready add their frames
 	}
 	c.gather()
 	for batch, tails := c.nextBatch(); batch != nil; batch, tails = c.nextBatch() {

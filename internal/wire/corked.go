@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"net"
 	"sync"
 )
@@ -10,6 +11,12 @@ type corked struct {
 	net.Conn
 	// pass is set during a server's handshake, which holds a slot except while it reads.
 	pass *pass
+	// line is set after it, if the peer is a client.
+	line *line
+	// answered is called, and cleared, when a dialer reads its first byte.
+	answered func()
+	// promised means that the first byte of the next write has been sent ahead.
+	promised bool
 
 	mu       sync.Mutex // TLS may also write from its Read
 	gathered *[]byte
@@ -20,12 +27,36 @@ func (c *corked) Read(p []byte) (int, error) {
 		c.pass.pause()
 		defer c.pass.resume()
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if c.answered != nil && n > 0 {
+		c.answered()
+		c.answered = nil
+	}
+	if c.line != nil && c.line.long.Load() {
+		c.line.yield()
+	}
+	return n, err
+}
+
+// handshakeRecord is the first byte of every answer to a ClientHello but a refusal.
+const handshakeRecord = 22
+
+// promise sends that byte ahead of the rest, as a sign of life that needs no extension of TLS.
+func (c *corked) promise() {
+	_, err := c.Conn.Write([]byte{handshakeRecord})
+	c.promised = err == nil
 }
 
 func (c *corked) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.promised {
+		if c.promised = false; p[0] != handshakeRecord {
+			return 0, errors.Join(errors.New("it is too late for an alert"), c.Close())
+		}
+		n, err := c.Conn.Write(p[1:])
+		return n + 1, err
+	}
 	if c.gathered == nil {
 		return c.Conn.Write(p)
 	}

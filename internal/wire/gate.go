@@ -40,6 +40,9 @@ type pass struct {
 	arrived time.Time
 }
 
+// queues reports whether a new handshake would have to wait for others.
+func (g *gate) queues() bool { return len(g.door) > 0 }
+
 // enter takes a slot for a new handshake.
 func (g *gate) enter() *pass {
 	p := &pass{g, time.Now()}

@@ -50,6 +50,9 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 // nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.pass == nil {
+		if l.gate.queues() {
+			raw.promise() // or the client would take this node for one that hangs, and queue at another too
+		}
 		if raw.pass = l.gate.enter(); raw.Conn.(*socket).hungUp() {
 			return nil, errors.New("the client has stopped waiting")
 		}
@@ -65,6 +68,7 @@ type tlsListener struct {
 	log     *slog.Logger
 	sockets *sockets
 	gate    *gate
+	line    line
 }
 
 func (l *tlsListener) Serve(handle func(Stream)) error {
@@ -111,6 +115,9 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	}
 	if s.peer, err = pki.IdentityOf(s.ConnectionState().PeerCertificates[0]); err != nil {
 		return nil, err
+	}
+	if s.peer.Role == pki.Client {
+		s.raw.line = &l.line
 	}
 	return s, raw.SetDeadline(time.Time{})
 }

@@ -152,3 +152,23 @@ func TestBusyNodeDelaysACrowdByASecondInAll(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuedClientHearsFromTheNodeAtOnce(t *testing.T) {
+	p := newPorch(t)
+	ahead, first, second := p.gate.enter(), make(chan error), make(chan error)
+	go func() { first <- p.visit(t.Context(), holder(p.issuer, pki.Client)) }()
+	await(p.gate.queues)
+	heard := make(chan struct{})
+	go func() {
+		second <- p.visit(OnAnswer(t.Context(), func() { close(heard) }), holder(p.issuer, pki.Client))
+	}()
+	select {
+	case <-heard:
+	case err := <-second:
+		t.Fatal(err)
+	}
+	must.Equal(t, p.answered.Load(), 0)
+	ahead.pause()
+	must.Do(<-first)
+	must.Do(<-second)
+}
