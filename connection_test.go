@@ -175,6 +175,27 @@ func TestSlowNodeIsPingedEverLessOften(t *testing.T) {
 	})
 }
 
+func TestNodeThatWasJustSlowIsNotPingedForEveryCall(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.onCommit(func(_ *pb.Transaction, decide func() *pb.Reply) *pb.Reply {
+			s.sleep(time.Second)
+			return decide()
+		})
+		s.put(c, "a")
+		s.requests = nil
+		for range 5 {
+			s.put(c, "b")
+		}
+		s.equal("a ping was sent", slices.ContainsFunc(s.requests, func(r *pb.Request) bool { return r.GetPing() != nil }), false)
+
+		s.script = nil
+		s.sleep(5 * time.Second)
+		s.nodes[s.connected()[0]].Pause()
+		s.putWithin(time.Second, c)
+	})
+}
+
 func TestClientStaysWhileTheShardHasNoLeader(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.client()
@@ -348,6 +369,49 @@ func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 	})
 }
 
+// answering is a queue of handshakes whose nodes give a sign of life.
+type answering struct{ *handshakeQueue }
+
+func (a answering) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+	a.After(time.Millisecond, func() { wire.Answered(ctx) })
+	return a.handshakeQueue.Dial(ctx, address, role, timeout)
+}
+
+func TestCrowdThatStartsAtOnceShakesHandsOnceEach(t *testing.T) {
+	play(t, func(s *stage) {
+		const clients = 100
+		queue, group := &handshakeQueue{stage: s, cost: 25 * time.Millisecond}, host.NewGroup(s.app)
+		s.network = answering{queue}
+		for range clients {
+			group.Go(func() { must.Get(s.client().NewID(s.within(time.Minute))) })
+		}
+		group.Wait()
+		s.equal("handshakes", queue.handshakes, clients)
+	})
+}
+
+func TestCrowdThatKnowsOtherNodesComesBackToOneEach(t *testing.T) {
+	play(t, func(s *stage) {
+		const clients = 50
+		network, group := &healing{handshakeQueue: &handshakeQueue{stage: s, cost: 25 * time.Millisecond}}, host.NewGroup(s.app)
+		s.network, s.advertise = network, []string{"node-2", "node-3"}
+		for i := range clients {
+			c, name := s.client("node-1"), fmt.Sprint(object, i)
+			s.expect(Committed)(c.Put(s.ctx, name, nil))
+			group.Go(func() {
+				s.sleep(5 * time.Second)
+				s.expect(Committed)(c.Put(s.ctx, name, nil))
+			})
+		}
+		for _, pipe := range s.Pipes() {
+			pipe.Hold()
+		}
+		network.at, network.handshakes = s.Now()+20*time.Second, 0
+		group.Wait()
+		s.equal("handshakes", network.handshakes, clients)
+	})
+}
+
 // healing is a queue of handshakes that no dial reaches until a time.
 type healing struct {
 	*handshakeQueue
@@ -360,6 +424,80 @@ func (h healing) Dial(ctx context.Context, address string, role pki.Role, timeou
 		return nil, os.ErrDeadlineExceeded
 	}
 	return h.handshakeQueue.Dial(ctx, address, role, timeout)
+}
+
+// blackHole is a network in which no dial reaches anything.
+type blackHole struct {
+	*stage
+	started, open int
+}
+
+func (b *blackHole) Dial(ctx context.Context, _ string, _ pki.Role, timeout time.Duration) (wire.Stream, error) {
+	b.started++
+	b.open++
+	host.Sleep(ctx, b.app, timeout)
+	b.open--
+	return nil, os.ErrDeadlineExceeded
+}
+
+// callInto starts a call that keeps dialing, and returns once that is an outage.
+func (s *stage) callInto(hole *blackHole) {
+	s.network = hole
+	c := s.client()
+	s.app.Go(func() { _, _ = c.NewID(s.ctx) })
+	s.sleep(10 * time.Second)
+}
+
+// Each would connect at the heal.
+func TestFewDialsStayOpenInAnOutage(t *testing.T) {
+	play(t, func(s *stage) {
+		hole := &blackHole{stage: s}
+		s.callInto(hole)
+		for range 60 {
+			if s.sleep(time.Second); hole.open > 4 {
+				s.Errorf("%d dials are open, and only the last and three patient ones should be", hole.open)
+				return
+			}
+		}
+	})
+}
+
+// slowTo is a black hole, from which one address comes back behind a slow link.
+type slowTo struct {
+	*blackHole
+	address string
+}
+
+func (n slowTo) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+	if address != n.address || n.started < 10 {
+		return n.blackHole.Dial(ctx, address, role, timeout)
+	}
+	if !host.Sleep(ctx, n.app, 2*time.Second) {
+		return nil, context.Canceled
+	}
+	return n.app.Dial(ctx, address, role, timeout)
+}
+
+func TestOnlyLiveNodeIsFoundOverALinkThatCameBackSlower(t *testing.T) {
+	play(t, func(s *stage) {
+		for range 8 {
+			s.network = slowTo{&blackHole{stage: s}, "node-1"}
+			s.putWithin(2*time.Minute, s.client("node-1", "dead"))
+		}
+	})
+}
+
+func TestStarvedClientLooksAtItsDialsBeforeItStartsMore(t *testing.T) {
+	play(t, func(s *stage) {
+		hole := &blackHole{stage: s}
+		s.callInto(hole)
+		before := hole.started
+		s.After(2*time.Second, s.app.Pause())
+		s.sleep(3 * time.Second)
+		s.equal("dials just after a stall", hole.started, before)
+		s.sleep(2 * time.Second)
+		s.equal("it dials again", hole.started > before, true)
+	})
 }
 
 func TestCrowdThatComesBackShakesHandsOnceEach(t *testing.T) {

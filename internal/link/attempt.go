@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -47,14 +48,19 @@ func Reached(ctx context.Context) bool {
 	return !ok || reached()
 }
 
-func (p *Pool) startDial(address string) {
+// startDial dials after a delay, unless another dial reaches a machine first.
+func (p *Pool) startDial(address string, delay time.Duration) {
 	s := &p.search
 	ctx, cancel := context.WithCancel(context.Background())
-	a := &attempt{round: s.dials, reachBy: p.rt.Elapsed() + p.timing.reach(s.dials), cancel: cancel}
+	a := &attempt{round: s.dials, reachBy: p.rt.Elapsed() + delay + p.timing.reach(s.dials, s.inOutage()), cancel: cancel}
 	s.attempts = append(s.attempts, a)
 	timeout := p.timing.dial()
 	p.rt.Go(func() {
-		c, err := p.dial(context.WithValue(ctx, reachedKey{}, func() bool { return p.reached(a) }), address, timeout)
+		if delay > 0 && !host.Sleep(ctx, p.rt, delay) {
+			return
+		}
+		ctx := context.WithValue(ctx, reachedKey{}, func() bool { return p.reached(a) })
+		c, err := p.dial(wire.OnAnswer(ctx, func() { p.answered(a) }), address, timeout)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		wanted := slices.Contains(s.attempts, a)
@@ -72,6 +78,7 @@ func (p *Pool) startDial(address string) {
 }
 
 // reached lets one round's dials go on to their handshakes, however many rounds a healed network lets through at once.
+// After an outage it lets only one.
 func (p *Pool) reached(a *attempt) (wanted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -85,9 +92,22 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 	}
 	s.nextDial = p.rt.Elapsed() + p.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
 	a.reached = true
-	s.abandon(func(other *attempt) bool { return !other.reached && other.round != a.round })
+	alone := s.inOutage()
+	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
+	s.reachedIn = s.dials
 	return true
 }
+
+// answered gives a node that is alive time to work through its queue.
+func (p *Pool) answered(a *attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := &p.search; slices.Contains(s.attempts, a) {
+		s.nextDial = max(s.nextDial, p.rt.Elapsed()+p.timing.queue())
+	}
+}
+
+func (s *search) inOutage() bool { return s.dials-s.reachedIn > outage }
 
 func (s *search) handshakes() (n int) {
 	for _, a := range s.attempts {

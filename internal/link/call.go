@@ -119,7 +119,7 @@ func (p *Pool) exchange(ctx context.Context, w *Call) {
 		if next.send {
 			next.conn.wire.SendAfter(w.message(), next.gap)
 		}
-		if w.signal.Wait(ctx, next.wait) && w.replied.Load() {
+		if await(ctx, w.signal, next.wait) && w.replied.Load() {
 			return
 		}
 	}

@@ -34,6 +34,8 @@ type conn struct {
 	usedAt    time.Duration    // the last request
 	servedAt  time.Duration    // the last reply that was OK, pongs aside
 	pongs     int              // since the last other reply
+	took      time.Duration    // for the last reply,
+	tookAt    time.Duration    // which came then
 	ping      struct {
 		tag    uint64 // 0 if no pong is owed
 		sentAt time.Duration
@@ -185,6 +187,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	delete(c.pending, reply.Tag)
 	w.reply, c.pongs = reply, 0
+	if w.request != nil { // not a watch
+		c.took, c.tookAt = now-w.sentAt, now
+	}
 	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
 	if served {
 		c.servedAt, c.trouble, c.holdUp, p.search.moves = now, nil, "", 0
@@ -203,6 +208,16 @@ func (c *conn) gap() time.Duration {
 	return host.Gather
 }
 
+// slowness is the silence that is to be expected of a node that has lately been alive but slow.
+// A ping costs it about as much as a commit, so a fleet that pinged for every late reply would halve what it can do.
+func (c *conn) slowness() time.Duration {
+	expected := minQuiet << (2 * min(c.pongs, 2))
+	if c.usedAt-c.tookAt < slowFor {
+		expected = max(expected, 2*c.took)
+	}
+	return min(expected, maxQuiet)
+}
+
 // watch pings a silent node, doubts one that stays silent, and returns how soon to look again.
 func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince)
@@ -211,8 +226,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 		return quiet
 	}
 	if c.ping.tag == 0 {
-		// A node that is alive but slow is asked ever less often, or a fleet's pings would be most of its work.
-		if left := max(quiet, minQuiet<<(2*min(c.pongs, 2))) - silence; left > 0 {
+		if left := max(quiet, c.slowness()) - silence; left > 0 {
 			return left
 		}
 		p.lastTag++

@@ -25,7 +25,7 @@ type search struct {
 	attempts []*attempt  // the dials under way
 
 	// Since a node last greeted this client:
-	dials             int
+	dials, reachedIn  int // rounds of them, and the last in which one reached a machine
 	failures, strayed int // of dials to stable addresses, and to learned ones
 	nextDial          time.Duration
 	failure           error // the latest
@@ -68,35 +68,53 @@ func (p *Pool) runSearch(wake host.Signal) {
 	s := &p.search
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for first := true; p.lacksMain(); {
+	for first, excused := true, false; p.lacksMain(); {
 		if wait := s.nextDial - p.rt.Elapsed(); wait > 0 {
 			if len(p.waiting) == 0 && (p.main == nil || len(p.main.pending) == 0) {
 				break
 			}
-			p.unlocked(func() { wake.Wait(context.Background(), wait) })
+			due := s.nextDial
+			p.unlocked(func() { await(context.Background(), wake, wait) })
+			// A process that is far behind may not have noticed that its last dial has connected. Once a round, it waits longer.
+			if late := p.rt.Elapsed() - due; late > minQuiet && len(s.attempts) > 0 && !excused {
+				s.nextDial, excused = max(s.nextDial, due+late+min(3*late, 4*maxLag)), true
+			}
 			continue
 		}
-		if p.main != nil {
-			s.avoid = p.main.address
-		}
-		if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
-			s.next++
-		}
-		s.dials, first = s.dials+1, false
-		now := p.rt.Elapsed()
-		s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
-		s.nextDial = now + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
-		address := s.stable[s.next%len(s.stable)]
-		p.startDial(address)
-		// A learned address never takes the turn of a stable one.
-		if s.dials > 1 || address == s.avoid || s.moves > 0 {
-			if p.recall(); len(s.learned) > 0 {
-				s.nextLearned++
-				p.startDial(s.learned[s.nextLearned%len(s.learned)])
-			}
-		}
+		p.startRound(first)
+		first, excused = false, false
 	}
 	s.wake = nil
+}
+
+// startRound dials the next stable address, and perhaps a learned one.
+func (p *Pool) startRound(first bool) {
+	s := &p.search
+	if p.main != nil {
+		s.avoid = p.main.address
+	}
+	if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
+		s.next++
+	}
+	if s.dials++; patient(s.dials) && s.inOutage() { // or it might fall to the same dead address each time
+		s.next, s.nextLearned = int(host.Random()>>48), int(host.Random()>>48)
+	}
+	now := p.rt.Elapsed()
+	s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
+	s.nextDial = now + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
+	address := s.stable[s.next%len(s.stable)]
+	p.startDial(address, 0)
+	// A learned address never takes the turn of a stable one.
+	if s.dials > 1 || address == s.avoid || s.moves > 0 {
+		if p.recall(); len(s.learned) > 0 {
+			s.nextLearned++
+			var delay time.Duration
+			if s.inOutage() { // two at once would both get through when it ends
+				delay = (s.nextDial - now) / 2
+			}
+			p.startDial(s.learned[s.nextLearned%len(s.learned)], delay)
+		}
+	}
 }
 
 func (p *Pool) install(c *conn) {
@@ -142,7 +160,7 @@ func (s *search) triedLearned() bool {
 }
 
 func (s *search) succeeded() {
-	s.dials, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, nil, nil
+	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
 }
 
 // stop ends the dials under way.

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"context"
+	"runtime"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -11,8 +13,11 @@ const (
 	maxBackoff        = 400 * time.Millisecond
 	maxRetryAfter     = 5 * time.Second
 	minQuiet, minPong = 150 * time.Millisecond, 350 * time.Millisecond
-	maxLag            = 500 * time.Millisecond
-	maxRoundTrip      = 3 * time.Second
+	maxQuiet          = 16 * minQuiet
+	// slowFor is how long a slow reply is taken as a guide to the next.
+	slowFor      = 5 * time.Second
+	maxLag       = 500 * time.Millisecond
+	maxRoundTrip = 3 * time.Second
 	// A large request may take much longer to send than a round trip.
 	large       = 16 << 10
 	maxSlowness = 5
@@ -26,6 +31,15 @@ func Backoff(try int) time.Duration {
 		return 0
 	}
 	return host.Jitter(min(5*time.Millisecond<<min(try, 10), maxBackoff))
+}
+
+// await is Signal.Wait for a task that blames a node if its time runs out. It first lets the tasks that are ready run,
+// as one may have the news. A timer's task would jump that queue, and hide how far behind this process is.
+func await(ctx context.Context, signal host.Signal, timeout time.Duration) (notified bool) {
+	if notified = signal.Wait(ctx, timeout); !notified {
+		runtime.Gosched()
+	}
+	return notified
 }
 
 // timing derives every time-out from what the link has shown.
@@ -103,13 +117,22 @@ func (t *timing) stagger(dials int) time.Duration {
 	return 500*time.Millisecond + host.Jitter(600*time.Millisecond) + 4*t.roundTrip
 }
 
+// queue is how long a handshake may wait at a node that has answered, before another dial starts beside it.
+func (t *timing) queue() time.Duration { return host.Jitter(8*time.Second) + 4*t.roundTrip }
+
 // reach is how long a dial may take to reach a machine. Every eighth is patient, for a link that is slower than it was.
-func (t *timing) reach(dials int) time.Duration {
-	if dials%8 == 1 {
+// In an outage the others end as the next starts. TCP repeats each one's SYN, so all that are left would connect at the heal.
+func (t *timing) reach(dials int, inOutage bool) time.Duration {
+	switch {
+	case patient(dials):
 		return t.dial()
+	case inOutage:
+		return 700*time.Millisecond + 4*t.roundTrip
 	}
 	return 2500*time.Millisecond + 10*t.roundTrip
 }
+
+func patient(dials int) bool { return dials%8 == 1 }
 
 // dial is a whole dial's time-out, with its wait in a busy node's queue of handshakes.
 func (t *timing) dial() time.Duration { return 20*time.Second + 10*t.roundTrip }
