@@ -31,6 +31,8 @@ func (n *node) offerDisk(ctx context.Context, logs map[uint32]*wal.Record) {
 		if g == nil {
 			continue
 		}
+		// Each store pins its own segments again when its replica starts.
+		defer n.disk.Pins(shard).UnpinAllBut(func(wal.SegmentID) bool { return false })
 		r, err := n.open(g, logs[shard].Promise, logs[shard])
 		if err != nil {
 			n.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)

@@ -152,8 +152,8 @@ func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, shard uint32, commit
 	}
 	wanted := &pb.Promise{Shard: shard, LastIndex: committed, LastTerm: math.MaxUint64}
 	p.Send(&pb.TransferRequest{Promise: wanted, Unhurried: committed != math.MaxUint64})
-	var frame pb.Transfer
-	if err = p.Receive(&frame, wire.MaxFrame); err == nil && frame.Offer == nil {
+	var frame pb.Transfer // a node that waits for its anchors has to open its stores first
+	if err = p.receive(&frame); err == nil && frame.Offer == nil {
 		err = wire.ErrProtocol
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -48,6 +49,7 @@ type server struct {
 	identity pki.Identity
 	roots    seal.RootKeys
 	onTable  func() // if set, a node calls it as a store begins to write a table
+	onOpen   func() // the same, as it begins to open a store
 	main     func(*server, *machine.Process) error
 	process  *machine.Process
 	err      error // with which it ended
@@ -135,6 +137,13 @@ func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		onTable()
 	}
 	return fs.FS.Create(name, category)
+}
+
+func (fs watchedFS) Lock(name string) (io.Closer, error) {
+	if onOpen := fs.server.onOpen; onOpen != nil {
+		onOpen()
+	}
+	return fs.FS.Lock(name)
 }
 
 func (c *cluster) issue(id pki.Identity) *pki.Credentials {
