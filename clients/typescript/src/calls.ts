@@ -109,7 +109,7 @@ export class Calls {
       const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active };
       const reply = await nodes.ask(request, deadline);
       // Another call has heard from a later epoch meanwhile, so this answer may be of a lost version.
-      if ((heads.get(object)?.statement.epoch ?? 0) > (seenEpoch ?? 0)) continue;
+      if ((heads.get(object)?.statement.epoch ?? 0) > Math.max(seenEpoch ?? 0, seen?.statement.epoch ?? 0)) continue;
       if (reply.status === Status.OK) {
         if (reply.keys && reply.keys.active >= (this.#keys?.active ?? 0n)) this.#keys = reply.keys;
         const accepted = accept(reply, seen);

@@ -8,8 +8,9 @@ import { basename, join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { create } from "@bufbuild/protobuf";
 import { hex } from "../src/bytes.js";
-import { type Reply, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { PrepareSchema, type Reply, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Heads } from "../src/heads.js";
 import { Client, type Verdict, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
 import { Trust } from "../src/trust.js";
@@ -422,6 +423,25 @@ test("a receipt that a loss has overtaken is asked for again", async (t) => {
     else new Heads(join(state, hex(trust.cluster), "heads"), trust).note(trust.verify(signedState(cluster, object, 3, 1)), undefined);
   };
   assert.match(expectOutcome(await client.commit(object, ONE), "unknown").cause, /went with the loss/);
+});
+
+test("a shard may vouch for a head that was read in a later epoch, as from a rehearsed restore", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const state = newPath();
+  const [writer, client] = [await openClient(t, cluster.profile), await openClient(t, relay.profile, state)];
+  const object = "app/rehearsed";
+  await proven(writer.commit(object, ONE), "committed");
+  await proven(writer.commit(object, TWO), "committed");
+  const trust = new Trust(cluster.table.ca);
+  new Heads(join(state, hex(trust.cluster), "heads"), trust).note(trust.verify(signedState(cluster, object, 1, 1)), undefined);
+  relay.onRequest = (request) => {
+    request.seen = undefined; // The head is made up, so the shard must not judge it.
+    if (request.call.case === "evidence") request.call = { case: "prepare", value: create(PrepareSchema) };
+  };
+  relay.onReply = (reply, request) => {
+    if (request.seenEpoch === 1) Object.assign(reply, { status: Status.DIVERGED, proofs: [] });
+  };
+  await expectHead(client, object, 2n, TWO);
 });
 
 test("a dropped head from another epoch is judged by its proof", async (t) => {
