@@ -59,7 +59,7 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	case l.t.Context().Err() != nil:
 		return false
 	case err == nil && v.Outcome == ledgerlock.Closed:
-		if !l.outwaited(v, time.Since(began)) {
+		if !l.outwaited(w, v, time.Since(began)) {
 			w.closed = append(w.closed, v)
 		}
 		return true
@@ -75,7 +75,10 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 }
 
 // outwaited reports whether a call was closed because a stalled machine held it through two scheduled rotations.
-func (l *load) outwaited(v ledgerlock.Verdict, took time.Duration) bool {
+func (l *load) outwaited(w *writer, v ledgerlock.Verdict, took time.Duration) bool {
+	if n := len(w.committed); n > 0 && v.Closure.KeyGeneration < w.committed[n-1].Receipt.KeyGeneration+2 {
+		return false
+	}
 	const twoElections = 600 * time.Millisecond
 	apart := min(l.rotateEvery/2, twoElections) // at least, on a shard that is catching up
 	return v.Closure.Reason == ledgerlock.KeyRetired && apart > 0 && took >= apart
