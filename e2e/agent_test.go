@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/local"
@@ -220,6 +221,28 @@ func TestAgentGoesOnAfterAnAcceptedLossWithTheNextCommit(t *testing.T) {
 	a.commit("anew")
 	a.ran("3=three 2=anew")
 	a.run(failed, "watch", "config").says("accepted the loss") // the agent has acknowledged it only for itself
+}
+
+func TestARevokedAgentTakesUpItsNewProfile(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	a, admin := c.appliance("a1/config"), c.admin()
+	a.profile = filepath.Join(t.TempDir(), "a1.toml")
+	enroll := func() { admin.run(ok, "enroll", "a1", "--read", "a1/", "--out", a.profile) }
+	enroll()
+	a.commit("one")
+	agent := a.agent("")
+	a.ran("1=one")
+	revoked := time.Now()
+	admin.run(ok, "revoke", "a1")
+	a.commit("two")
+	agent.willSay("has been revoked")
+	a.ran("1=one")
+	enroll()
+	a.ran("1=one 2=two")
+	if time.Since(revoked) >= time.Minute {
+		t.Error("it waited for the node to close its connection")
+	}
 }
 
 func TestAgentRefusesWhatCanNeverWork(t *testing.T) {

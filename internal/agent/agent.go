@@ -89,14 +89,15 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 
 	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
-	client, err := ledgerlock.New(c.Profile, ledgerlock.WithStateDir(filepath.Join(a.records.path, "proofs")))
-	if err != nil {
+	f := &follower{
+		Config: a.Config, proofs: filepath.Join(a.records.path, "proofs"),
+		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1),
+	}
+	if err := f.newClient(); err != nil {
 		return err
 	}
-	defer client.Close()
 	var following sync.WaitGroup
 	defer following.Wait()
-	f := &follower{Config: a.Config, client: client, had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1)}
 	following.Go(func() { f.run(ctx) })
 
 	for pause := lookEvery; ctx.Err() == nil; {

@@ -17,17 +17,35 @@ const contactTimeout = 5 * time.Second
 type follower struct {
 	Config
 	client        *ledgerlock.Client
+	proofs        string                // its state directory
 	newest        chan ledgerlock.Value // holds the newest that the agent has not taken
 	had           Version               // the last that it was given, or found in its record
 	lacksContents bool                  // of that version
 	trouble       error                 // as last reported
 }
 
+// newClient replaces the client, if there is one, and so its connections.
+func (f *follower) newClient() error {
+	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs))
+	if err != nil {
+		return err
+	}
+	old := f.client
+	if f.client = client; old == nil {
+		return nil
+	}
+	return old.Close()
+}
+
 func (f *follower) run(ctx context.Context) {
+	defer func() { _ = f.client.Close() }() // it writes only hints
 	for pause := time.Second; ; pause *= 2 {
 		err := f.follow(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, ledgerlock.ErrDenied) { // only a new connection shows a profile that has been enrolled again
+			err = errors.Join(err, f.newClient())
 		}
 		if f.trouble == nil {
 			pause = time.Second
