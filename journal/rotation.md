@@ -55,4 +55,7 @@ and closed requests that were a millisecond old. So a shard that is behind now g
 and a moment later on to that. An emergency must still skip the announced key, so a keyring says since when all rotations have been in turn.
 That took the failures from 5 in 21 runs to 1. The pause followed only such a step, and a late plain rotation could still come just before the next. Now it follows every one.
 
+A black-box check then found that a new leader waited even after an emergency, and took some 200 new commits under the key that may have leaked. No promise broke, since the rotation had not been reported done.
+But an emergency is meant to close requests, so it no longer waits.
+
 A request that is held up on its own way, or behind a leader that is merely slow, is still closed after two rotations.

@@ -110,14 +110,15 @@ func (g *group) admit(request *pb.Request) (*pb.Request, error) {
 
 // hasty reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its
 // last generation. The control group rotates on while a shard is down or slow, so its keys could close them all.
+// An emergency is meant to, and never waits.
 func (g *group) hasty(keyring *pb.Keyring, r *replica.Replica) bool {
 	if keyring == nil || g.Id == control.Group || g.overdue() {
 		return false
 	}
 	n, active := g.node, uint64(g.ledger.Load().Generation())
 	justRotated := n.Runtime.Elapsed()-time.Duration(g.rotated.Load()) < min(2*n.election, n.period()/2)
-	recent := r.Tenure() < 2*n.election || justRotated && keyring.InTurnSince <= active
-	return recent && active > 0 && keyring.Active > active
+	recent, emergency := r.Tenure() < 2*n.election || justRotated, keyring.InTurnSince > active
+	return recent && !emergency && active > 0 && keyring.Active > active
 }
 
 func (n *node) period() time.Duration {

@@ -55,6 +55,21 @@ func TestRequestsThatWaitedThroughAnOutageAreNotClosed(t *testing.T) {
 	}
 }
 
+func TestAnEmergencyGivesAShardThatWasDownNoTimeWithItsOldKey(t *testing.T) {
+	c := newClusterWithControlApart(t, time.Hour)
+	old := c.ends(c.newClient().put("v1"), "v1").Receipt.KeyGeneration
+	each(c.nodes[:3], (*server).kill)
+	admin := c.newClientOn(adminID, c.NewDisk("state"))
+	begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
+		return admin.Admin().RotateKeys(ctx, true)
+	})
+	c.RunFor(time.Second)
+	each(c.nodes[:3], (*server).start)
+	c.awaitLeader(c.nodes[:3]...)
+	c.RunFor(4 * moment)
+	must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.KeyGeneration, old+2)
+}
+
 func TestRotationsInARowLeaveRequestsTimeToArrive(t *testing.T) {
 	c := newCluster(t)
 	k := c.connected()
