@@ -390,6 +390,52 @@ func TestCrowdThatStartsAtOnceShakesHandsOnceEach(t *testing.T) {
 	})
 }
 
+func TestDialThatWasGivenUpHoldsUpNoLaterOne(t *testing.T) {
+	play(t, func(s *stage) {
+		queue := &handshakeQueue{stage: s}
+		s.network = answering{queue}
+		c := s.client()
+		s.put(c, "a")
+		s.sleep(10 * time.Second)
+		node := s.nodes[s.connected()[0]]
+		queue.cost = time.Second
+		s.After(700*time.Millisecond, node.Pause()) // it is back after another has answered, and before that handshake ends
+		s.put(c, "b")
+		s.equal("handshakes", queue.handshakes, 2)
+
+		queue.cost, queue.busyUntil = 0, 0
+		node.Kill()
+		s.putWithin(2*time.Second, c)
+	})
+}
+
+// answeringStranger is a black hole, but for a learned address that another cluster now has.
+type answeringStranger struct{ *blackHole }
+
+func (n answeringStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+	if address != "node-2" || !link.Reached(ctx) {
+		return n.blackHole.Dial(ctx, address, role, timeout)
+	}
+	wire.Answered(ctx)
+	n.sleep(time.Millisecond)
+	return nil, wire.ErrCertificate
+}
+
+func TestStrangerThatAnswersDoesNotSlowTheSearch(t *testing.T) {
+	play(t, func(s *stage) {
+		network := &struct{ wire.Network }{s.app}
+		s.network, s.advertise = network, []string{"node-2"}
+		c, hole := s.client("node-1"), &blackHole{stage: s}
+		s.put(c, "a")
+		network.Network = answeringStranger{hole}
+		s.nodes["node-1"].Kill()
+		s.app.Go(func() { _, _ = c.Head(s.ctx, object) })
+		if s.sleep(4 * time.Second); hole.started < 3 {
+			s.Errorf("its own address was dialed %d times", hole.started)
+		}
+	})
+}
+
 func TestCrowdThatKnowsOtherNodesComesBackToOneEach(t *testing.T) {
 	play(t, func(s *stage) {
 		const clients = 50

@@ -25,6 +25,7 @@ type attempt struct {
 	round   int // the search's count of dials when it started
 	reachBy time.Duration
 	reached bool
+	alone   time.Duration // no dial starts beside it until then
 	cancel  context.CancelFunc
 }
 
@@ -67,6 +68,7 @@ func (p *Pool) startDial(address string, delay time.Duration) {
 		s.abandon(func(other *attempt) bool { return other == a })
 		switch {
 		case err == nil && wanted:
+			c.greetBy = a.alone
 			p.install(c)
 			p.rt.Go(func() { p.read(c) }) // on a new stack: the handshake has grown this one
 		case err == nil:
@@ -102,9 +104,19 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 func (p *Pool) answered(a *attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := &p.search; slices.Contains(s.attempts, a) {
-		s.nextDial = max(s.nextDial, p.rt.Elapsed()+p.timing.queue())
+	a.alone = p.rt.Elapsed() + p.timing.queue()
+}
+
+// dialDue is when the next dial may start. A node's sign of life puts that off only while its greeting may still come.
+func (p *Pool) dialDue() time.Duration {
+	due := p.search.nextDial
+	for _, a := range p.search.attempts {
+		due = max(due, a.alone)
 	}
+	if p.main != nil && !p.main.greeted {
+		due = max(due, p.main.greetBy)
+	}
+	return due
 }
 
 func (s *search) inOutage() bool { return s.dials-s.reachedIn > outage }

@@ -30,6 +30,7 @@ type conn struct {
 
 	pending   map[uint64]*Call // by tag; nil once the connection is dropped
 	greeted   bool             // the node's Hello has arrived
+	greetBy   time.Duration    // no other node is dialed for want of it until then
 	owedSince time.Duration    // the first request since the node was last heard
 	usedAt    time.Duration    // the last request
 	servedAt  time.Duration    // the last reply that was OK, pongs aside

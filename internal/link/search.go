@@ -69,11 +69,11 @@ func (p *Pool) runSearch(wake host.Signal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for first, excused := true, false; p.lacksMain(); {
-		if wait := s.nextDial - p.rt.Elapsed(); wait > 0 {
+		if wait := p.dialDue() - p.rt.Elapsed(); wait > 0 {
 			if len(p.waiting) == 0 && (p.main == nil || len(p.main.pending) == 0) {
 				break
 			}
-			due := s.nextDial
+			due := p.dialDue()
 			p.unlocked(func() { await(context.Background(), wake, wait) })
 			// A process that is far behind may not have noticed that its last dial has connected. Once a round, it waits longer.
 			if late := p.rt.Elapsed() - due; late > minQuiet && len(s.attempts) > 0 && !excused {
@@ -131,6 +131,7 @@ func (p *Pool) install(c *conn) {
 // and a stable one for good, it ends the calls that wait, and returns the reason.
 func (p *Pool) dialFailed(address string, awaited bool, err error) (refused error) {
 	s := &p.search
+	s.notify()
 	if !slices.Contains(s.stable, address) {
 		s.strayed++
 		return nil
@@ -140,7 +141,6 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 	s.failure = fmt.Errorf("cannot reach the cluster at %s: %w", address, err)
 	if awaited {
 		s.nextDial = min(s.nextDial, p.rt.Elapsed()+Backoff(s.failures-len(s.stable)+1))
-		s.notify()
 	}
 	if refused = refusal(address, err); refused != nil {
 		s.refused = refused
