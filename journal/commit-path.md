@@ -120,3 +120,33 @@ scheduling 11%, the log 4%, signing 3%, proposing 3%, collecting garbage 3%, anc
 The disk was 92% busy, and only a quarter of that was for the log's bytes. The rest was 8,800 flushes and small writes a second, at 70 µs each, which this device does one at a time.
 
 The one large item that the design doesn't require is writing heads at every checkpoint. They could be rebuilt from records, but transfers, listings and collection all read them. We did not build that.
+
+## Twice the peer, and why we don't claim it
+
+On a VM that happened to be fast, the unchanged code met the goal: 254,000/s against 118,000, by the usual search. It saturated at 340,000 to 360,000/s, for 27 µs a commit.
+
+But PostgreSQL's misses looked odd. At 127,000/s its p50 was 3 ms and its p99 163, it used half of its cores, and it fell short of the offered rate, as if it stalled at the very end.
+By our arithmetic, a run at that rate just reaches the 3 GB of log at which it starts a checkpoint, though its settings said that none would. We gave it more.
+
+| PostgreSQL, saturated | 4 GB of buffers, 6 GB of log | 4 and 24 | 8 and 24 |
+|---|--:|--:|--:|
+| The fast VM; other work disturbed the last two | 154,000, 154,000 | 133,000 | 182,000 |
+| A slower VM, in turns | 57,000, 125,000, 128,000 | | 126,000, 126,000, 125,000 |
+
+So we never proved the cause, and the limits matter only where it is fast enough to reach them. We kept the larger settings. By the time that the machine was quiet again it had lost a third of its speed,
+and the search gave 200,000 against 106,000. We did not repeat it to get a better ratio.
+
+Ledgerlock gains more from a fast machine than PostgreSQL does: saturated, it fell from 340,000 to 228,000/s, and PostgreSQL from 182,000 to 138,000.
+
+We looked once more for a limit other than the processors, on a slower VM. These are the two runs of six that its host left alone, 6 s each.
+
+| Saturated | Thousands/s | p99, ms |
+|---|--:|--:|
+| As shipped | 207, 205 | 49, 47 |
+| The data on tmpfs | 231, 238 | 46, 45 |
+| 12,288 calls in flight | 242, 247 | 115, 106 |
+| Both | 240, 267 | 129, 105 |
+| Six shards | 175, 202 | 51, 45 |
+
+None is free. Turning the load's garbage collections off changed nothing at saturation either, though at 60,000/s on one VM it took p99 from 62–82 ms to 18.
+By the profile, fewer copies of entries, heads that are rebuilt from records, and a log entry that doesn't name the same head twice would save about a tenth together. We built none of them.

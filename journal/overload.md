@@ -63,6 +63,9 @@ did as well as those above, so that change is the least proven. Letting a client
 Failover kept its speed. At 6,667 calls/s, the worst verdict of three runs each was, before and after: 511 and 495 ms for a killed node, 772 and 889 for a paused one,
 and 720 and 852 for one that was cut off. The medians of those maxima were 384 and 398, 603 and 631, and 684 and 799. The disk was shared, and stalled both builds.
 
+On a quiet machine the line cost the headline nothing: saturated, 247,000 and 253,000/s against 248,000 and 246,000, in turns. It does cost a commit's fan-out to 10,000 watchers.
+In three pairs, a delivery took 105 to 110 µs against 98 to 102, and the last watcher's median was 101 to 117 ms against 93 to 99. On 8 quiet cores the scenario passed.
+
 ## What is left
 
 - **The scenario still fails on so few cores when the machine is busy,** now because up to 646 calls of 800,000 wait 30 to 42 s. We have not traced those calls.

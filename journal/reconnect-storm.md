@@ -65,7 +65,7 @@ The others gain nothing, and may lose: the same handshakes now come in a third o
 
 ## What is left
 
-**The goal was missed at the last measurement at full size,** which came before those changes. On these machines the storm needs more processor time than is spare, and after its first second the handshakes take it.
+**The goal is still missed.** At full size on a quiet VM, the verdicts' p99 was 2.3, 2.4 and 2.5 s, and everyone else's 64, 75 and 147 ms. On these machines the storm needs more processor time than is spare, and after its first second the handshakes take it.
 
 - With `GOGC=400` on the servers too, no collection fell into the storm on the node that we traced, and p99 was 60 and 64 ms. That would break the goal of 40 KiB a connection, where we have 31.
 - A connection without a task of its own would save the stacks' share of a collection. It needs a poller beside Go's, which we did not build.
