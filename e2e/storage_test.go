@@ -301,10 +301,20 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 		})
 	})
 	c.each(c.Nodes(), c.Stop)
-	for i, name := range c.Nodes() {
-		// One version on each node, past the first quarter of a segment: a checkpoint that comes before that is written copies the contents.
+	candidates := samples[11:30]
+	for _, name := range c.Nodes() {
+		// Another version on each node. A checkpoint copies the contents of a segment that is still sparse, and nothing reads those in the log.
+		tables := must(filepath.Glob(filepath.Join(c.DataDir(name), "store", "shard-1", "*.sst")))
+		i := slices.IndexFunc(candidates, func(sample []byte) bool {
+			return !slices.ContainsFunc(tables, func(path string) bool { return bytes.Contains(read(path), sample) })
+		})
+		if i < 0 {
+			t.Fatalf("the store of %s points to none of these contents", name)
+		}
+		t.Logf("%s has copied %d of the versions that might have rotted", name, i)
 		// A request that was sent twice is in the log twice, so every copy rots.
-		sample, copies := samples[11+i], 0
+		sample, copies := candidates[i], 0
+		candidates = candidates[i+1:]
 		rotten := append([]byte{sample[0] ^ 1}, sample[1:]...)
 		for _, path := range must(filepath.Glob(filepath.Join(c.DataDir(name), "log", "*"))) {
 			if segment := read(path); bytes.Contains(segment, sample) {
