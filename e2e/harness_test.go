@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -143,6 +144,7 @@ type shell struct {
 	profile, state string
 	stdin          io.Reader
 	wrapper        []string
+	binary         string // empty for this build's
 }
 
 func newShell(t *testing.T, profile string) shell {
@@ -151,6 +153,12 @@ func newShell(t *testing.T, profile string) shell {
 
 func (s shell) with(stdin string) shell {
 	s.stdin = strings.NewReader(stdin)
+	return s
+}
+
+// using returns the same shell with another build's command.
+func (s shell) using(binary string) shell {
+	s.binary = binary
 	return s
 }
 
@@ -166,7 +174,7 @@ func (s shell) newID() string {
 }
 
 func (s shell) spawn(args ...string) *command {
-	words := append(append(s.wrapper, must(local.Binary())), args...)
+	words := append(append(s.wrapper, cmp.Or(s.binary, must(local.Binary()))), args...)
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Env = append(os.Environ(), "LEDGERLOCK_PROFILE="+s.profile, "LEDGERLOCK_STATE="+s.state,
 		"GORACE=atexit_sleep_ms=0 halt_on_error=1")
