@@ -12,7 +12,6 @@ import (
 	"os"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,23 +21,32 @@ func main() {
 	only := flag.String("run", "", "break only the rules whose names match this regular expression")
 	with := flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/sim -run Seeds'")
 	jobs := flag.Int("j", runtime.GOMAXPROCS(0), "how many rules to break at once")
+	shares := flag.Uint("shares", 1, "deal the rules into this many shares, and break only one of them")
+	share := flag.Uint("share", 0, "which share to break, counted modulo -shares, so that any rising number takes them in turn")
 	flag.Parse()
-	if err := run(*only, strings.Fields(*with), max(*jobs, 1)); err != nil {
+	inShare := func(position int) bool { return uint(position)%max(*shares, 1) == *share%max(*shares, 1) }
+	if err := run(*only, inShare, strings.Fields(*with), max(*jobs, 1)); err != nil {
 		fmt.Fprintln(os.Stderr, "ledgerlock-break:", err)
 		os.Exit(1)
 	}
 }
 
-func run(only string, with []string, jobs int) error {
+func run(only string, inShare func(position int) bool, with []string, jobs int) error {
 	wanted, err := regexp.Compile(only)
 	if err != nil {
 		return err
 	}
-	rules, err := loadRules()
+	all, err := loadRules()
 	if err != nil {
 		return err
 	}
-	if rules = slices.DeleteFunc(rules, func(r rule) bool { return !wanted.MatchString(r.name) }); len(rules) == 0 {
+	var rules []rule
+	for position, r := range all {
+		if inShare(position) && wanted.MatchString(r.name) {
+			rules = append(rules, r)
+		}
+	}
+	if len(rules) == 0 {
 		return fmt.Errorf("no rule matches %q", only)
 	}
 	started, baseline := time.Now(), with
