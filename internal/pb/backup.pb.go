@@ -30,6 +30,8 @@ type Backup struct {
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	KeyGeneration uint64                 `protobuf:"varint,4,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the highest that any group had
+	RootKey       string                 `protobuf:"bytes,160,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`                  // the ID of the one in use when it ended; empty if the control group did not say
+	Rehearsal     bool                   `protobuf:"varint,161,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`                            // it is of a rehearsed restore, so no real cluster may go on from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,20 @@ func (x *Backup) GetKeyGeneration() uint64 {
 		return x.KeyGeneration
 	}
 	return 0
+}
+
+func (x *Backup) GetRootKey() string {
+	if x != nil {
+		return x.RootKey
+	}
+	return ""
+}
+
+func (x *Backup) GetRehearsal() bool {
+	if x != nil {
+		return x.Rehearsal
+	}
+	return false
 }
 
 // Part is a committed prefix of one shard's log. It is the first frame of that shard's file, and Transfer frames follow.
@@ -200,12 +216,14 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rreplica.proto\"\x9c\x01\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rreplica.proto\"\xd7\x01\n" +
 	"\x06Backup\x12\x19\n" +
 	"\btaken_ms\x18\x01 \x01(\x03R\atakenMs\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12&\n" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
-	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\"\xf3\x01\n" +
+	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
+	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xf3\x01\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +

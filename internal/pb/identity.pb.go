@@ -203,9 +203,10 @@ type NodeIdentity struct {
 	RootKeys        []string               `protobuf:"bytes,1,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`                        // the IDs of those in the node's folder
 	MissingRootKeys []string               `protobuf:"bytes,2,rep,name=missing_root_keys,json=missingRootKeys,proto3" json:"missing_root_keys,omitempty"` // that its next start needs, and would not find there
 	// The disks of all its replicas hold this change of the root key, and need no earlier key.
-	RootRevision    uint64 `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
-	ClientExpiresMs int64  `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
-	Client          string `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
+	RootRevision    uint64   `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
+	ClientExpiresMs int64    `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
+	Client          string   `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
+	NeededRootKeys  []string `protobuf:"bytes,160,rep,name=needed_root_keys,json=neededRootKeys,proto3" json:"needed_root_keys,omitempty"`   // the IDs of those that its replicas' keys are under
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *NodeIdentity) GetClient() string {
 	return ""
 }
 
+func (x *NodeIdentity) GetNeededRootKeys() []string {
+	if x != nil {
+		return x.NeededRootKeys
+	}
+	return nil
+}
+
 var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
@@ -291,13 +299,14 @@ const file_identity_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x12installed_revision\x18\x02 \x01(\x04R\x11installedRevision\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12#\n" +
-	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xc0\x01\n" +
+	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xeb\x01\n" +
 	"\fNodeIdentity\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12*\n" +
 	"\x11missing_root_keys\x18\x02 \x03(\tR\x0fmissingRootKeys\x12#\n" +
 	"\rroot_revision\x18\x03 \x01(\x04R\frootRevision\x12*\n" +
 	"\x11client_expires_ms\x18\x05 \x01(\x03R\x0fclientExpiresMs\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\tR\x06clientB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x06client\x18\x06 \x01(\tR\x06client\x12)\n" +
+	"\x10needed_root_keys\x18\xa0\x01 \x03(\tR\x0eneededRootKeysB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_identity_proto_rawDescOnce sync.Once

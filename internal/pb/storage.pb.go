@@ -127,6 +127,8 @@ type StoreStatus struct {
 	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`     // that reached the end
 	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`     // versions whose contents were damaged, and came from a peer
 	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"` // versions whose contents are damaged now, and that no peer could supply
+	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`      // why the shard has halted; it names an object, so it is for admins only
+	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`        // for admins only too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,97 @@ func (x *StoreStatus) GetUnmended() uint64 {
 	return 0
 }
 
+func (x *StoreStatus) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetHalt() *Halt {
+	if x != nil {
+		return x.Halt
+	}
+	return nil
+}
+
+// Halt is the evidence on which a shard has halted.
+type Halt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`  // the client's, as an exported Proof
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // of the entry that judged it
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	HeadVersion   uint64                 `protobuf:"varint,4,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"` // of the object, in the shard's own chain
+	OwnHash       []byte                 `protobuf:"bytes,5,opt,name=own_hash,json=ownHash,proto3" json:"own_hash,omitempty"`              // of the proof's version in that chain; empty if it has no such version
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Halt) Reset() {
+	*x = Halt{}
+	mi := &file_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Halt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Halt) ProtoMessage() {}
+
+func (x *Halt) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Halt.ProtoReflect.Descriptor instead.
+func (*Halt) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Halt) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Halt) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Halt) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Halt) GetHeadVersion() uint64 {
+	if x != nil {
+		return x.HeadVersion
+	}
+	return 0
+}
+
+func (x *Halt) GetOwnHash() []byte {
+	if x != nil {
+		return x.OwnHash
+	}
+	return nil
+}
+
 // Loss says that a shard starts a new epoch, in place of one whose loss an admin has accepted. It never changes.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +320,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +332,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +345,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
+	return file_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Loss) GetEpoch() uint32 {
@@ -358,7 +451,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +463,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +476,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Release) GetEpoch() uint32 {
@@ -420,7 +513,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +525,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +538,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetContents() uint64 {
@@ -481,7 +574,7 @@ type Retention_Mark struct {
 
 func (x *Retention_Mark) Reset() {
 	*x = Retention_Mark{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +586,7 @@ func (x *Retention_Mark) String() string {
 func (*Retention_Mark) ProtoMessage() {}
 
 func (x *Retention_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,14 +643,22 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xbf\x01\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xfd\x01\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
-	"\bunmended\x18\a \x01(\x04R\bunmended\"\xe7\x02\n" +
+	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x15\n" +
+	"\x05alarm\x18\xa0\x01 \x01(\tR\x05alarm\x12%\n" +
+	"\x04halt\x18\xa1\x01 \x01(\v2\x10.ledgerlock.HaltR\x04halt\"\x89\x01\n" +
+	"\x04Halt\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12!\n" +
+	"\fhead_version\x18\x04 \x01(\x04R\vheadVersion\x12\x19\n" +
+	"\bown_hash\x18\x05 \x01(\fR\aownHash\"\xe7\x02\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\rR\x04lost\x12\x14\n" +
@@ -597,24 +698,26 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),      // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
-	(*Loss)(nil),           // 2: ledgerlock.Loss
-	(*Release)(nil),        // 3: ledgerlock.Release
-	(*Progress)(nil),       // 4: ledgerlock.Progress
-	(*Retention_Mark)(nil), // 5: ledgerlock.Retention.Mark
+	(*Halt)(nil),           // 2: ledgerlock.Halt
+	(*Loss)(nil),           // 3: ledgerlock.Loss
+	(*Release)(nil),        // 4: ledgerlock.Release
+	(*Progress)(nil),       // 5: ledgerlock.Progress
+	(*Retention_Mark)(nil), // 6: ledgerlock.Retention.Mark
 }
 var file_storage_proto_depIdxs = []int32{
-	5, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
+	6, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
 	0, // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
-	2, // 2: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
+	3, // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -628,7 +731,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
