@@ -30,13 +30,18 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Entry, error
 
 // ListAfter is List for the names above a given one, so that a caller can go on where it stopped.
 func (c *Client) ListAfter(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return c.list(ctx, prefix, after, false)
+}
+
+// list is ListAfter, and can also yield the objects that hold the records of rollouts.
+func (c *Client) list(ctx context.Context, prefix, after string, records bool) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		prefixes, err := c.readable(prefix)
 		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
 			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
 		}
 		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
-			more, err = c.merge(ctx, &pb.List{Prefix: []byte(prefixes[0]), After: after, Last: math.MaxUint64}, yield)
+			more, err = c.merge(ctx, &pb.List{Prefix: []byte(prefixes[0]), After: after, Last: math.MaxUint64, RolloutRecords: records}, yield)
 		}
 		if err != nil {
 			yield(Entry{}, err)
@@ -73,7 +78,8 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 		if len(unsorted) == 0 {
 			s, e := ready[0], ready[0].entries[0]
 			head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
-			if !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer)}, nil) {
+			hidden := !all.RolloutRecords && proof.IsRolloutRecord(e.Object) // an older node lists these to everyone
+			if !hidden && !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer)}, nil) {
 				return false, nil
 			}
 			s.entries, ready, unsorted = s.entries[1:], slices.Delete(ready, 0, 1), append(unsorted, s)
@@ -113,10 +119,10 @@ func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error
 		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", wire.ErrProtocol)
 	}
 	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
-		s.rest = &pb.List{Prefix: asked.Prefix, After: page.Next, First: asked.First, Last: page.Last}
+		s.rest = &pb.List{Prefix: asked.Prefix, After: page.Next, First: asked.First, Last: page.Last, RolloutRecords: asked.RolloutRecords}
 	}
 	if page.Last < asked.Last {
-		beyond = &span{rest: &pb.List{Prefix: asked.Prefix, After: asked.After, First: page.Last + 1, Last: asked.Last}}
+		beyond = &span{rest: &pb.List{Prefix: asked.Prefix, After: asked.After, First: page.Last + 1, Last: asked.Last, RolloutRecords: asked.RolloutRecords}}
 	}
 	return beyond, nil
 }

@@ -22,7 +22,8 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 	listing, size := &pb.Listing{Last: min(last, list.Last)}, 0
 	for i := range objects {
 		o := &objects[i]
-		if at := proof.Locate(o.Name); o.Head.Version > 0 && list.First <= at && at <= listing.Last {
+		listed := o.Head.Version > 0 && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))
+		if at := proof.Locate(o.Name); listed && list.First <= at && at <= listing.Last {
 			listing.Entries = append(listing.Entries, &pb.Listing_Entry{
 				Object: o.Name, Version: uint64(o.Head.Version), Hash: o.Head.Hash[:], Writer: o.Fence.Number,
 			})

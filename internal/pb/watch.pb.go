@@ -26,13 +26,14 @@ const (
 // List asks the shard that owns the hash `first` for a page of its objects that have a version.
 // The caller must be allowed to read every name with the prefix. Like a read, it waits for a new entry.
 type List struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`   // only names above this one, bytewise
-	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // only objects whose hashes are in this range, both ends included
-	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Prefix         []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After          string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`   // only names above this one, bytewise
+	First          uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // only objects whose hashes are in this range, both ends included
+	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
+	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the objects that hold the records of rollouts
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
@@ -91,6 +92,13 @@ func (x *List) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *List) GetRolloutRecords() bool {
+	if x != nil {
+		return x.RolloutRecords
+	}
+	return false
 }
 
 // Listing answers a List. It is not signed.
@@ -542,12 +550,13 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"^\n" +
+	"ledgerlock\"\x88\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x06R\x04last\"\xcd\x01\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
+	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\"\xcd\x01\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +

@@ -29,6 +29,7 @@ func (m *List) CloneVT() *List {
 	r.After = m.After
 	r.First = m.First
 	r.Last = m.Last
+	r.RolloutRecords = m.RolloutRecords
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -228,6 +229,9 @@ func (this *List) EqualVT(that *List) bool {
 		return false
 	}
 	if this.Last != that.Last {
+		return false
+	}
+	if this.RolloutRecords != that.RolloutRecords {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -490,6 +494,18 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RolloutRecords {
+		i--
+		if m.RolloutRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Last != 0 {
 		i -= 8
@@ -965,6 +981,9 @@ func (m *List) SizeVT() (n int) {
 	if m.Last != 0 {
 		n += 9
 	}
+	if m.RolloutRecords {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1243,6 +1262,26 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Last = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolloutRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolloutRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2380,6 +2419,26 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Last = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolloutRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolloutRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

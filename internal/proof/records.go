@@ -1,0 +1,10 @@
+package proof
+
+import "strings"
+
+// RolloutRecordMark follows a rollout's prefix in the names of the objects that hold its record. It starts with a control
+// character, which no enrolled name has. So the rights to one appliance's part of that prefix never cover the record.
+const RolloutRecordMark = "\x1frollout/"
+
+// IsRolloutRecord reports whether an object is part of a rollout's record, which listings pass by.
+func IsRolloutRecord(object string) bool { return strings.Contains(object, RolloutRecordMark) }
