@@ -144,7 +144,7 @@ func (s *sim) runNode(p *program) error {
 	return node.Run(process.Context(), node.Config{
 		ID: uint32(p.index + 1), Map: cmp.Or(p.folder, s.cluster), Credentials: p.credentials, Signer: p.signer, RootKeys: s.roots,
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
-		LogDir: process.Dir(p.data.disk), StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
+		LogDir: watchedLog{process.Dir(p.data.disk), s, p}, StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
 		Logger: s.log.With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
 	})
 }

@@ -116,6 +116,7 @@ func (s *Store) collect() error {
 	if err == nil && r != (Retention{}) {
 		err = s.sweep(r)
 	}
+	s.unpinReleased()
 	if err == nil && r.Horizon > 0 {
 		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error { return dropHistory(p, b, r) })
 	}

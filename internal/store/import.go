@@ -126,7 +126,8 @@ func (im *Import) Finish(at Point) error {
 		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
 		var swept position
 		if im.store.Stored().Index == 0 && len(im.swept) > 0 {
-			swept = slices.Min(im.swept)
+			// A parent goes on sweeping after a split, at positions that its child will use for other entries.
+			swept = min(slices.Min(im.swept), firstOf(at.Index+1))
 			setPosition(b, sweptRow, swept)
 		}
 		for _, index := range append(im.marks, at.Index) {

@@ -30,6 +30,20 @@ func (s *Store) pinned(segment wal.SegmentID, at position) bool {
 	return true
 }
 
+// unpinReleased lets go of the segments that sweeps have released, once no reader can still follow a pointer into them.
+// The log's current segment may have been pinned again since its release, for newer contents, and then it stays.
+func (s *Store) unpinReleased() {
+	if len(s.released) == 0 || !s.db.quiet() {
+		return
+	}
+	for _, released := range s.released {
+		if len(s.pins) == 0 || released.segment.Compare(s.pins[0].segment) < 0 {
+			s.log.Unpin(released.segment)
+		}
+	}
+	s.released = nil
+}
+
 // loadPins pins the segments that the store points into, and checks that they are there. The newest
 // is read through, since a copy of a running directory may have caught it half written.
 func (s *Store) loadPins(p *pebble.DB) error {

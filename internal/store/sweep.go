@@ -86,12 +86,6 @@ func (s *Store) sweep(r Retention) error {
 		return err
 	}
 	s.released, s.pins = append(s.released, s.pins[:done]...), slices.Delete(s.pins, 0, done)
-	if s.db.quiet() {
-		for _, pin := range s.released {
-			s.log.Unpin(pin.segment)
-		}
-		s.released = nil
-	}
 	return nil
 }
 
@@ -122,22 +116,23 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) e
 	if err != nil {
 		return err
 	}
-	_ = b.DeleteRange(from.key(pointersRow), to.key(pointersRow), nil)
-	return s.copyPointed(p, from, to, stays)
+	// Every segment before the range is released too. The first release could leave pointers there, in a split's child.
+	_ = b.DeleteRange([]byte{pointersRow}, to.key(pointersRow), nil)
+	return s.copyPointed(p, to, func(at position) bool { return at < from || stays[at] })
 }
 
 // copyPointed gives contents in the log a row of their own too. That changes no answer, so it need not be atomic.
-func (s *Store) copyPointed(p *pebble.DB, from, to position, wanted map[position]bool) error {
+func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) bool) error {
 	b := p.NewBatch()
 	defer b.Close()
-	err := scan(p, from.key(pointersRow), to.key(pointersRow), func(key, row []byte) error {
+	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
 		if b.Len() > maxCopyBatch {
 			if err := b.Commit(pebble.NoSync); err != nil {
 				return err
 			}
 			b.Reset()
 		}
-		return readPointed(s.log, key, row, func(at position) bool { return wanted[at] }, func(at position, request []byte) {
+		return readPointed(s.log, key, row, wanted, func(at position, request []byte) {
 			_ = b.Set(at.key(contentsRow), request, nil)
 		})
 	})
