@@ -40,6 +40,10 @@ func (c *Client) RootKeys(ctx context.Context) (status *RootKeyStatus, err error
 
 func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 	status := &RootKeyStatus{InUse: s.Keyring.GetRoot(), Settled: s.Keyring.GetInstalledRevision() >= s.Keyring.GetRootRevision()}
+	if s.Map.GetSettings().GetFirstEpoch() != 0 && s.Keyring.GetRootRevision() == 0 {
+		status.Settled = false // a restored cluster has yet to put the backup's keys under its own root key
+	}
+	other := func(id string) bool { return id != status.InUse }
 	for _, info := range s.Map.GetNodes() {
 		n := pb.ByID(s.Nodes, info.Id).GetIdentity()
 		node := NodeRootKeys{Name: info.Name, Keys: n.GetRootKeys()}
@@ -48,7 +52,7 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 			node.Problem = "it does not answer"
 		case len(n.MissingRootKeys) > 0:
 			node.Problem = link.Printable(fmt.Sprintf("its folder lacks the root key %s, so it could not start again", n.MissingRootKeys[0]))
-		case n.RootRevision < s.Keyring.GetRootRevision():
+		case n.RootRevision < s.Keyring.GetRootRevision(), slices.ContainsFunc(n.NeededRootKeys, other):
 			node.Problem = "its disk still needs an older root key"
 		}
 		status.Nodes, status.Settled = append(status.Nodes, node), status.Settled && node.Problem == ""

@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
@@ -25,11 +27,15 @@ first, and those of any earlier restore that clients have written to. The profil
 	}
 	f, layout := addClientFlags(cmd), addMachineFlags(cmd)
 	from := cmd.Flags().String("from", "", "the backup's `directory`")
-	rootKeys := cmd.Flags().String("root-keys", "", "an old node's root-keys `file`")
+	var options deploy.RestoreOptions
+	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
+	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the one in use at the backup)")
+	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup)")
+	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup)")
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+		return f.rescue(cmd, func(c *conversation, rescuer *rescue.Admin) error {
 			c.timer.Stop() // nothing here waits for a cluster
 			profile, err := f.loadProfile()
 			if err != nil {
@@ -42,19 +48,25 @@ first, and those of any earlier restore that clients have written to. The profil
 			if err != nil {
 				return err
 			}
-			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), *rootKeys)
+			if cmd.Flags().Changed("contents-retention") {
+				options.ContentsRetention = new(layout.keepContents.Duration())
+			}
+			if cmd.Flags().Changed("history-retention") {
+				options.HistoryRetention = new(layout.keepHistory.Duration())
+			}
+			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), options)
 			if err != nil {
 				return err
 			}
-			if names := admin.Survivors(c.ctx, r.Backup); len(names) > 0 {
+			if names := rescuer.Survivors(c.ctx, r.Backup); len(names) > 0 {
 				return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good", strings.Join(names, ", "))
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation and change of settings.",
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation, and change of settings or root key.",
 					date(taken), time.Since(taken).Round(time.Second))
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "confirm": token},
-					missing+describeSalvage(r)+"\n\n"+describePlace(layout, t)+"\n\n"+lossConsequences)
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "confirm": token},
+					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+lossConsequences)
 				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
 			}
 			if err := r.Write(layout.dir, t); err != nil {
@@ -64,6 +76,25 @@ first, and those of any earlier restore that clients have written to. The profil
 		})
 	}
 	return cmd
+}
+
+// describeInherited lists what the new cluster takes from the backup, and that an admin may have changed since.
+func describeInherited(r *deploy.Restore) string {
+	m := r.Backup.Map
+	text := fmt.Sprintf("It will use the root key %s.", r.Backup.RootKey)
+	if len(r.SpareRootKeys) > 0 {
+		text += fmt.Sprintf(" The file also has %s. If you changed the key after the backup, name the later one with --use-root-key.",
+			strings.Join(r.SpareRootKeys, ", "))
+	}
+	text += fmt.Sprintf("\nIt will shut out the %s that the backup has. Repeat any later one as soon as it runs.",
+		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"))
+	kept := admin.Retention{
+		Contents: time.Duration(m.Settings.ContentsRetentionMs) * time.Millisecond, History: time.Duration(m.Settings.HistoryRetentionMs) * time.Millisecond,
+	}
+	if text += "\n" + describeKept(kept); kept != (admin.Retention{}) {
+		text += " It drops what is older once it runs. To keep more, give --history-retention or --contents-retention."
+	}
+	return text
 }
 
 // describePlace says where clients will have to find the new cluster.

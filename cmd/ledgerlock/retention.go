@@ -48,7 +48,8 @@ So make that longer than any snapshot that a client may be restored from is old.
 	return cmd
 }
 
-func describeRetention(s *admin.RetentionStatus) string {
+// describeKept says how long a retention keeps things.
+func describeKept(r admin.Retention) string {
 	span := func(d time.Duration) string {
 		if d == 0 {
 			return "for ever"
@@ -58,14 +59,17 @@ func describeRetention(s *admin.RetentionStatus) string {
 		}
 		return "for " + d.String()
 	}
-	contents := s.Contents
-	if s.History != 0 && (contents == 0 || s.History < contents) {
-		contents = s.History
+	if r.History != 0 && (r.Contents == 0 || r.History < r.Contents) {
+		r.Contents = r.History
 	}
+	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.", span(r.History), span(r.Contents))
+}
+
+func describeRetention(s *admin.RetentionStatus) string {
 	var t table
 	t.row("SHARD", "IN FORCE", "EPOCH", "FLOOR", "CLOCK")
 	for _, shard := range s.Shards {
 		t.row(shard.ID, shard.InForce, shard.Epoch, date(shard.Floor), date(shard.Clock))
 	}
-	return fmt.Sprintf("Verdicts and versions are kept %s, and replaced contents %s.\n\n%s", span(s.History), span(contents), &t)
+	return fmt.Sprintf("%s\n\n%s", describeKept(s.Retention), &t)
 }

@@ -24,6 +24,18 @@ func rootFor(from *pb.Keyring, roots seal.RootKeys) seal.RootKeys {
 	return roots.Named(Root(from))
 }
 
+// FirstRootName names a value in a restored cluster's map: the ID of the root key that its first keyring goes under.
+// The order of the keys in a node's file says nothing, since the first may have been given up.
+const FirstRootName = "first-root"
+
+// usableRoots returns the root keys that a rotation may use. There are none if the node lacks the right one.
+func usableRoots(state *pb.ControlState, roots seal.RootKeys) seal.RootKeys {
+	if id := state.Map.Value(FirstRootName); state.Keyring == nil && id != nil {
+		return roots.Named(string(id))
+	}
+	return rootFor(state.Keyring, roots)
+}
+
 // sameRoot reports whether a rotation's keys are under the root key in use. One that was made before
 // a change, or by a node that lacks the key, must not take effect.
 func sameRoot(now, to *pb.Keyring) bool {

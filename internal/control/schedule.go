@@ -66,8 +66,11 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		s.seen, s.due = active, now+min(max(left, period/2), period)
 	}
 	if least := state.Map.Settings.LeastGeneration; now >= s.due || active < least {
-		s.ask(Group, func() *pb.Request { return Request(rotationTo(least, state.Keyring, s.Roots)) })
+		if roots := usableRoots(state, s.Roots.Current()); len(roots) > 0 {
+			s.ask(Group, func() *pb.Request { return Request(rotationTo(least, state.Keyring, roots)) })
+		}
 	}
+	s.rewrapRestored(state)
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	var behind []uint32
 	slowest, revision := active, state.Keyring.GetRevision()
@@ -85,6 +88,16 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	}
 	if (state.RetiredBelow < active || state.InstalledRevision < revision) && s.everywhere(state.Map, active, revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
+	}
+}
+
+// rewrapRestored makes a restored cluster's first change of the root key, which is to the key in use. Its shards may have
+// come from the backup under other keys, and only a change is followed up until no disk needs those.
+func (s *Scheduler) rewrapRestored(state *pb.ControlState) {
+	if k := state.Keyring; state.Map.Settings.FirstEpoch != 0 && k != nil && k.RootRevision == 0 {
+		if change, err := RootChange(k, s.Roots.Current(), Root(k)); err == nil {
+			s.ask(Group, func() *pb.Request { return Request(change) })
+		}
 	}
 }
 

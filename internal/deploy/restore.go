@@ -102,17 +102,30 @@ func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
 type Restore struct {
 	Backup   *pb.Backup
 	Censuses []rescue.Census // one for each of its parts
-	from     host.Dir
+	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
+	SpareRootKeys []string
+	from          host.Dir
 	newCluster
 }
 
+// RestoreOptions are an admin's choices for a restore.
+type RestoreOptions struct {
+	// RootKeysPath is a file with all the root keys that the backup needs.
+	RootKeysPath string
+	// UseRootKey is the ID of the key to go on under. If it is empty, that is the one that was in use when the backup ended.
+	UseRootKey string
+	// These replace the backup's retentions, unless they are nil. A retention that was lengthened after the backup
+	// has to be given here, since the cluster starts to drop history before an admin could change it.
+	ContentsRetention, HistoryRetention *time.Duration
+}
+
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
-func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) (r *Restore, err error) {
+func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
 	r = &Restore{from: from}
 	if r.issuer, err = admin.Issuer(); err != nil {
 		return nil, err
 	}
-	if r.rootKeys, err = parseFile("", rootKeysPath, parseRootKeys); err != nil {
+	if r.rootKeys, err = parseFile("", o.RootKeysPath, parseRootKeys); err != nil {
 		return nil, err
 	}
 	if r.Backup, err = rescue.Load(from); err != nil {
@@ -130,15 +143,40 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, rootKeysPath string) 
 			return nil, err
 		}
 		r.Censuses = append(r.Censuses, census)
-		if state := ledger.StateIn(census.Values); state.GetKeyring() != nil {
-			for _, id := range append(state.Rewrap.GetRoots(), seal.RootOf(state.Keyring.Secret)) {
-				if r.rootKeys.Named(id) == nil {
-					return nil, fmt.Errorf("%s does not open the backup: it lacks the root key %s, which the nodes had when the backup was taken", rootKeysPath, id)
-				}
-			}
+	}
+	settings := r.Backup.Map.Settings
+	if o.ContentsRetention != nil {
+		settings.ContentsRetentionMs = o.ContentsRetention.Milliseconds()
+	}
+	if o.HistoryRetention != nil {
+		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
+	}
+	return r, r.chooseRootKey(o)
+}
+
+// chooseRootKey settles which key the new cluster uses, and checks that the file has all that are needed.
+func (r *Restore) chooseRootKey(o RestoreOptions) error {
+	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // it may be the key itself, so it is not shown
+		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
+	}
+	r.Backup.RootKey = cmp.Or(o.UseRootKey, rescue.RootKeyInUse(r.Backup, r.Censuses), r.rootKeys[0].ID())
+	needed := []string{r.Backup.RootKey}
+	for i := range r.Censuses {
+		needed = append(needed, r.Censuses[i].RootKeys()...)
+	}
+	for _, id := range needed {
+		if r.rootKeys.Named(id) == nil {
+			return fmt.Errorf("%s does not open the backup: it lacks the root key %s, which the nodes had when the backup was taken", o.RootKeysPath, id)
 		}
 	}
-	return r, nil
+	for _, key := range r.rootKeys {
+		if !slices.Contains(needed, key.ID()) {
+			r.SpareRootKeys = append(r.SpareRootKeys, key.ID())
+		}
+	}
+	inUse := r.rootKeys.Named(r.Backup.RootKey)
+	r.rootKeys = append(inUse, slices.DeleteFunc(r.rootKeys, func(key seal.RootKey) bool { return key == inUse[0] })...)
+	return nil
 }
 
 const tagLength = 6

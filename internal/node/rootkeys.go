@@ -28,6 +28,8 @@ func (m *machine) noteRoots(index uint64) error {
 		keyring, r.needs = m.ledger.Installed(), m.ledger.Roots()
 	} else if keyring != nil {
 		r.needs = []string{control.Root(keyring)}
+	} else if first := m.node.Map().Value(control.FirstRootName); first != nil {
+		r.needs = []string{string(first)}
 	}
 	r.revision, r.index = keyring.GetRootRevision(), index
 	if old := m.rooting.Load(); old != nil && index != 0 && old.revision == r.revision {
@@ -65,12 +67,11 @@ func (n *node) describeRoots(status *pb.NodeIdentity) {
 			continue
 		}
 		status.RootRevision = min(status.RootRevision, r.revision)
-		for _, id := range r.needs {
-			if !slices.Contains(status.RootKeys, id) && !slices.Contains(status.MissingRootKeys, id) {
-				status.MissingRootKeys = append(status.MissingRootKeys, id)
-			}
-		}
+		status.NeededRootKeys = append(status.NeededRootKeys, r.needs...)
 	}
+	slices.Sort(status.NeededRootKeys)
+	status.NeededRootKeys = slices.Compact(status.NeededRootKeys)
+	status.MissingRootKeys = slices.DeleteFunc(slices.Clone(status.NeededRootKeys), func(id string) bool { return slices.Contains(status.RootKeys, id) })
 }
 
 func describeKeyring(state *pb.ControlState) *pb.KeyringStatus {

@@ -68,9 +68,10 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
 		}
 	}
-	if _, err := a.lookAt(ctx, shards...); err != nil {
+	if v, err = a.lookAt(ctx, shards...); err != nil {
 		return nil, err
 	}
+	b.RootKey = v.Keyring.GetRoot()
 	return b, backup.SaveManifest(dir, b)
 }
 

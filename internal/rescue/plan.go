@@ -83,7 +83,13 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if p.Begun && (p.Part.Shard.Id != heir.Loss.Shard || p.Part.Log.LastIndex != heir.Loss.Index) {
 		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", heir.Id, shard, heir.Loss.Index)
 	}
-	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil || p.Begun {
+	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
+		return p, err
+	}
+	if p.Begun && v.shard(heir.Id).GetServing() {
+		return p, nil
+	}
+	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
 	}
 	offers := a.offers(ctx, v.Map, lost)

@@ -55,6 +55,10 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 		shard.Loss = lossOf(part, s.FirstEpoch, part.Shard.Id)
 		m.Values = append(m.Values, control.ReleaseValue(shard.Id, release))
 	}
+	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == control.FirstRootName })
+	if b.RootKey != "" {
+		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
+	}
 	slices.SortFunc(m.Values, func(a, b *pb.Value) int { return strings.Compare(a.Name, b.Name) })
 	return m, CheckWhole(b)
 }

@@ -42,7 +42,8 @@ type Census struct {
 	// LoggedCommits is the commits in those entries, and LoggedObjects the objects that only they name.
 	LoggedCommits, LoggedObjects int
 
-	named map[string]bool // while it is being taken
+	loggedKeyrings []*pb.Keyring   // that those entries install
+	named          map[string]bool // while it is being taken
 }
 
 func (c *Census) countLogged(e *pb.Transfer_Entry) error {
@@ -51,6 +52,9 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		request := new(pb.Request)
 		if request.UnmarshalVTUnsafe(logged.Data) != nil {
 			return fmt.Errorf("entry %d is malformed", e.Index)
+		}
+		if keyring := request.GetInstallKeys(); keyring != nil {
+			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
 		}
 		if request.GetCommit() == nil {
 			continue

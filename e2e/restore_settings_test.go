@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/backup"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+)
+
+// restored confirms a restore into a new directory, and starts it.
+func (s shell) restored(args ...string) cluster {
+	s.t.Helper()
+	dir := s.t.TempDir()
+	args = append([]string{"restore", "--dir", dir}, args...)
+	s.run(ok, append(args, "--confirm", s.token(args...))...)
+	return launch(s.t, dir)
+}
+
+func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, before, during := c.admin(), t.TempDir(), t.TempDir()
+	admin.put("config", "kept")
+	admin.run(ok, "retention", "--history", "30d")
+	admin.run(ok, "backup", "create", before)
+	old, made := read(c.Path("node-1/root-keys")), admin.run(ok, "keys", "root", "new").stdout.String()
+	oldID, newID, both := strings.Fields(string(old))[2], strings.Fields(made)[2], c.Path("node-1/root-keys")
+	c.each(c.Nodes(), func(name string) error { return os.WriteFile(c.Path(name+"/root-keys"), append(old, made...), 0o600) })
+	admin.spawn("keys", "root", "use", newID)
+	eventually(t, "the change has begun", func() bool { return admin.run(ok, "keys", "root", "status").said(newID + " is in use") })
+	admin.run(ok, "keys", "rotate") // so that every shard has it
+	admin.run(ok, "backup", "create", during)
+	c.each(c.Machines(), c.Kill)
+
+	// The first release's manifests name no root key.
+	manifest := must(rescue.Load(deploy.ReadOnly(during)))
+	manifest.RootKey = ""
+	check(t, backup.SaveManifest(must(host.OpenDir(during)), manifest))
+
+	plan := func(from, keys string, more ...string) *command {
+		return admin.run(failed, append([]string{"restore", "--dir", t.TempDir(), "--from", from, "--root-keys", keys}, more...)...)
+	}
+	plan(during, file(t, old)).says("lacks the root key " + newID)
+	plan(before, file(t, []byte(made))).says("lacks the root key " + oldID)
+	plan(before, both).says("will use the root key "+oldID, "also has "+newID, "kept for 30d", "0 revocations")
+	if cmd := plan(before, both, "--use-root-key", strings.Fields(made)[0]).says("not the ID"); cmd.said(strings.Fields(made)[0]) {
+		t.Errorf("the key was shown: %s", cmd)
+	}
+
+	for kept, args := range map[string][]string{
+		"kept for 30d":  {"--from", during},
+		"kept for ever": {"--from", before, "--use-root-key", newID, "--history-retention", "0"},
+	} {
+		restored := admin.restored(append(args, "--root-keys", both)...)
+		restored.admin().run(ok, "keys", "root", "status").says("Root key " + newID + " is in use")
+		restored.admin().run(ok, "retention").says(kept)
+		restored.admin().holds("config", "kept")
+		restored.each(restored.Machines(), restored.Kill)
+	}
+}
