@@ -166,6 +166,7 @@ func (a *agent) converge() error {
 			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)
 		}
 	}
+	a.target.noteAccess()
 	if !r.Done {
 		if err := a.runHook(r.Version); err != nil {
 			return fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err)

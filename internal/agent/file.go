@@ -15,8 +15,9 @@ import (
 
 // target is the file that the agent keeps.
 type target struct {
-	path string
-	seen fs.FileInfo // when it was last read or written; nil if it has never existed
+	path   string
+	seen   fs.FileInfo  // when it was last read or written; nil if it has never existed
+	access *host.Access // as it last was; nil likewise
 }
 
 // findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
@@ -52,7 +53,11 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 		return sum, err
 	}
 	defer f.Close()
-	t.seen = info
+	access, err := host.ReadAccess(t.path, info)
+	if err != nil {
+		return sum, err
+	}
+	t.seen, t.access = info, access
 	hash := sha256.New()
 	_, err = io.Copy(io.MultiWriter(w, hash), io.LimitReader(f, ledgerlock.MaxContents+1))
 	return ledgerlock.Hash(hash.Sum(nil)), err
@@ -61,20 +66,29 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 // touched reports whether the file may have changed since it was last read or written.
 func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
 
+// noteAccess keeps up with changes to who may use the file, in case it is deleted and has to be put back.
+func (t *target) noteAccess() {
+	if info, err := os.Stat(t.path); err == nil {
+		if access, err := host.ReadAccess(t.path, info); err == nil {
+			t.access = access
+		}
+	}
+}
+
 func unchanged(path string, seen fs.FileInfo) bool {
 	now, err := os.Stat(path)
 	return err == nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
 }
 
-// replace gives the file new contents, atomically and durably, with the mode and owner that it last had.
+// replace gives the file new contents, atomically and durably, with the access that it last had.
 // The temporary file always has the same name, so crashes leave at most one behind, until the next change.
 func (t *target) replace(contents []byte, reached func(step string)) error {
 	dir, temporary := filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path)))
 	var written fs.FileInfo
 	err := host.Replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
 		reached("created")
-		if _, err = f.WriteAt(contents, 0); err == nil && t.seen != nil {
-			err = host.Imitate(f, t.seen)
+		if _, err = f.WriteAt(contents, 0); err == nil && t.access != nil {
+			err = t.access.Apply(f)
 		}
 		if err == nil {
 			written, err = os.Stat(filepath.Join(dir, temporary))

@@ -20,7 +20,7 @@ type Progress struct {
 type newFile struct {
 	path string
 	data []byte
-	like fs.FileInfo // gives the owner and the mode, so that what root renews a service can still read
+	like fs.FileInfo // the file that is replaced, whose access is kept, so that what root renews a service can still read
 }
 
 // write replaces the file atomically and durably.
@@ -34,7 +34,11 @@ func (f *newFile) write() error {
 		if _, err := file.WriteAt(f.data, 0); err != nil || f.like == nil {
 			return err
 		}
-		return host.Imitate(file, f.like)
+		access, err := host.ReadAccess(f.path, f.like)
+		if err != nil {
+			return err
+		}
+		return access.Apply(file)
 	})
 }
 

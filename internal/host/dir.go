@@ -54,15 +54,6 @@ func OpenDir(path string) (Dir, error) {
 // DirAt is OpenDir for a directory that must not be made. If it is missing, each use fails.
 func DirAt(path string) Dir { return osDir(path) }
 
-// Imitate gives a file of this machine the owner and mode of another. It uses the open file, since its name could be made to lead elsewhere.
-func Imitate(f File, like os.FileInfo) error {
-	file, owner := f.(osFile), like.Sys().(*syscall.Stat_t)
-	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(like.Mode())); err != nil {
-		return fmt.Errorf("cannot keep its owner and mode: %w", err)
-	}
-	return nil
-}
-
 type osDir string
 
 func (d osDir) String() string          { return string(d) }
@@ -139,4 +130,9 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) chownLike(other os.FileInfo) error {
+	owner := other.Sys().(*syscall.Stat_t)
+	return f.Chown(int(owner.Uid), int(owner.Gid))
 }
