@@ -48,6 +48,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
+	if s.OnState != nil {
+		s.OnState(c.state)
+	}
 	c.pool.Remember(c.state)
 	if c.intents == nil {
 		c.intents = c.state

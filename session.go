@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 
@@ -33,7 +32,7 @@ type Session struct {
 }
 
 // Open fences every earlier writer of the object, so that its history is final up to the session's Head.
-// Then it resolves the intents that it finds. See Settled and Missed for what the application may not know.
+// Then it resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	k, err := c.beginWrite(ctx, object)
@@ -112,39 +111,6 @@ func (s *Session) Head() Head {
 // Settled returns the verdicts of the intents that Open found. One is Unknown only if the authority won't judge its ID,
 // which is too old to tell, or dated in the future.
 func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
-
-// Missed yields the versions that committed before the session opened, and that this state directory has no record
-// of reporting: those of other writers, of intents in doubt, and of intents lost with a restored disk.
-// Once it has run to its end, later sessions start after them. A version may be reported twice, but is never skipped:
-// a [DroppedError] stands for those that a history retention has dropped.
-// After an accepted loss it fails with ErrFenced, since the history that the session opened on may be gone.
-func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
-	return func(yield func(Verdict, error) bool) {
-		if err := s.missed(ctx, yield); err != nil {
-			yield(Verdict{}, err)
-		}
-	}
-}
-
-func (s *Session) missed(ctx context.Context, yield func(Verdict, error) bool) error {
-	k, err := s.client.begin(ctx, s.object)
-	if err != nil {
-		return err
-	}
-	overtaken := fmt.Errorf("%w: an admin has accepted a loss since it opened %q", ErrFenced, s.object)
-	inItsEpoch := func(ctx context.Context, read *pb.Read) (page, error) {
-		p, err := k.read(ctx, read)
-		if err == nil && p.state.Epoch != s.writer.Epoch {
-			return page{}, overtaken
-		}
-		return p, err
-	}
-	finished, err := k.walk(ctx, s.cursor.Head, &s.openedAt, inItsEpoch, k.notingGaps(s.cursor, yield))
-	if finished && !s.known.heads.ReportedSince(s.cursor, s.openedAt) {
-		return overtaken
-	}
-	return err
-}
 
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.

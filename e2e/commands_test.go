@@ -30,7 +30,7 @@ func TestCommitGetAndLog(t *testing.T) {
 	if v := sh.with("late").run(closed, "commit", "a", "-", "--expect", "0", "--json").verdict("closed"); v.Closure.Reason != "head_moved" {
 		t.Fatalf("a second creation gave %+v", v)
 	}
-	sh.with("").run(ok, "commit", "a", "-", "--expect", "1").says("committed", "version 2")
+	sh.with("").run(ok, "commit", "a", "-", "--expect", "1", "--allow-empty").says("committed", "version 2")
 	sh.with("third\n").run(ok, "commit", "a", "-")
 
 	for version, want := range map[string]string{"1": string(largest), "2": "", "3": "third\n"} {
@@ -98,7 +98,7 @@ func TestBadInputNeedsNoCluster(t *testing.T) {
 	dir := t.TempDir()
 	sh := newShell(t, filepath.Join(dir, "admin.toml"))
 	sh.run(ok, "init", "--dir", dir)
-	small, profile := file(t, nil), must(os.ReadFile(sh.profile))
+	small, profile := file(t, []byte("x")), must(os.ReadFile(sh.profile))
 
 	for _, args := range [][]string{
 		{"frobnicate"}, {"keys"}, {"keys", "frobnicate"}, {"commit", "a"}, {"get", "a", "b"}, {"get", "a", "--frobnicate"},

@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/intent"
+	"github.com/ledgerlock/ledgerlock/internal/setup"
 )
 
 // clientFlags are the flags that every client and admin command takes.
@@ -63,9 +65,10 @@ func (f *clientFlags) awaitProfile(cmd *cobra.Command) {
 type conversation struct {
 	*ledgerlock.Client
 	*clientFlags
-	cmd   *cobra.Command
-	ctx   context.Context // ends with the time-out, or a signal
-	timer *time.Timer
+	cmd       *cobra.Command
+	ctx       context.Context // ends with the time-out, or a signal
+	timer     *time.Timer
+	directory *intent.Directory
 }
 
 // converse runs talk with a client, within the time-out.
@@ -74,7 +77,13 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	if err != nil {
 		return err
 	}
-	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state))
+	var directory *intent.Directory
+	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
+		s.OnState = func(d *intent.Directory) {
+			directory = d
+			d.UseForCommand()
+		}
+	})
 	if err != nil {
 		return err
 	}
@@ -87,7 +96,7 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	defer cancel(nil)
 	timer := time.AfterFunc(f.timeout, func() { cancel(fmt.Errorf("timed out after %s", f.timeout)) })
 	defer timer.Stop()
-	return talk(&conversation{client, f, cmd, ctx, timer})
+	return talk(&conversation{client, f, cmd, ctx, timer, directory})
 }
 
 // list prints one of many results. The time-out starts afresh, however long the printing waits.
@@ -107,10 +116,25 @@ func (f *clientFlags) print(cmd *cobra.Command, value any, text string) error {
 
 // conclude prints a verdict, and returns its exit code even if it can't be printed.
 func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
-	if err := f.print(cmd, v, v.String()); err != nil {
-		note(cmd, "%v\n%s", err, v)
+	f.printVerdict(cmd, v)
+	return exitFor(v.Outcome)
+}
+
+// concludeWrite is conclude for a command that has told the state directory to hold its intents.
+// They stay unless the verdict has been printed, so that the next command still finds them.
+func (c *conversation) concludeWrite(v ledgerlock.Verdict) error {
+	if c.printVerdict(c.cmd, v) {
+		c.directory.Release()
 	}
 	return exitFor(v.Outcome)
+}
+
+func (f *clientFlags) printVerdict(cmd *cobra.Command, v ledgerlock.Verdict) (printed bool) {
+	err := f.print(cmd, v, v.String())
+	if err != nil {
+		note(cmd, "%v\n%s", err, v)
+	}
+	return err == nil
 }
 
 func exitFor(outcome ledgerlock.Outcome) error {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -17,44 +16,80 @@ func commitCommand() *cobra.Command {
 
 Exit codes: 0 committed, 3 closed (it can never commit), 4 unknown (no proof yet), 5 reused (the ID
 belongs to other contents). 1 means that this call sent nothing, which says nothing about earlier
-calls with the ID. Repeating a commit with its --id is always safe.`,
+calls with the ID. Repeating a commit with its --id is always safe.
+
+Without --id, a commit resumes an earlier one of the same contents to the same object, if the state
+directory has one whose verdict was never printed.`,
 		Args: arguments("OBJECT", "FILE"),
 	}
-	f := addClientFlags(cmd)
+	f, input := addClientFlags(cmd), addContentsFlags(cmd)
 	idText := cmd.Flags().String("id", "", "the change's `ID` (default: a new one)")
 	expect := cmd.Flags().Uint64("expect", 0, "commit only on this `version`; 0 creates (default: on whatever the head is)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var options []ledgerlock.WriteOption
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		ch := change{object: args[0]}
 		if cmd.Flags().Changed("id") {
-			id, err := parseID(*idText)
-			if err != nil {
+			if ch.id, err = parseID(*idText); err != nil {
 				return err
 			}
-			options = append(options, ledgerlock.WithID(id))
 		}
-		contents, err := readInput(cmd, args[1], ledgerlock.MaxContents)
-		if err != nil {
+		if cmd.Flags().Changed("expect") {
+			ch.expect = new(ledgerlock.Version(*expect))
+		}
+		if ch.contents, err = input.read(cmd, args[1]); err != nil {
 			return err
 		}
 		return f.converse(cmd, func(c *conversation) error {
-			var v ledgerlock.Verdict
-			var again []string
-			if cmd.Flags().Changed("expect") {
-				v, err = c.Commit(c.ctx, args[0], ledgerlock.Head{Version: ledgerlock.Version(*expect)}, contents, options...)
-				again = []string{"--expect", strconv.FormatUint(*expect, 10)}
-			} else {
-				v, err = c.Put(c.ctx, args[0], contents, options...)
+			c.directory.Hold()
+			if ch.id != (ledgerlock.ID{}) {
+				return c.commit(ch)
 			}
-			if err != nil {
-				return fmt.Errorf("nothing was sent: %w", err)
-			}
-			if v.Outcome == ledgerlock.Unknown {
-				defer advise(cmd, v, "it may have committed, or may still. To keep trying, with the same contents:\n  %s\n"+
-					"To get its verdict, and close it if it has none:\n  %s",
-					suggest(cmd, "commit", args, append([]string{"--id", v.ID.String()}, again...)...), suggestResolve(cmd, v))
-			}
-			return f.conclude(cmd, v)
+			return c.commitOnce(ch)
 		})
 	}
 	return cmd
+}
+
+// change is what a commit line asks for.
+type change struct {
+	object   string
+	contents []byte
+	id       ledgerlock.ID       // zero if the library is to mint one
+	expect   *ledgerlock.Version // nil if any head will do
+}
+
+func (c *conversation) commit(ch change) error {
+	v, err := c.send(ch)
+	if err != nil {
+		return err
+	}
+	return c.concludeCommit(ch, v)
+}
+
+func (c *conversation) send(ch change) (v ledgerlock.Verdict, err error) {
+	var options []ledgerlock.WriteOption
+	if ch.id != (ledgerlock.ID{}) {
+		options = append(options, ledgerlock.WithID(ch.id))
+	}
+	if ch.expect != nil {
+		v, err = c.Commit(c.ctx, ch.object, ledgerlock.Head{Version: *ch.expect}, ch.contents, options...)
+	} else {
+		v, err = c.Put(c.ctx, ch.object, ch.contents, options...)
+	}
+	if err != nil {
+		return v, fmt.Errorf("nothing was sent: %w", err)
+	}
+	return v, nil
+}
+
+func (c *conversation) concludeCommit(ch change, v ledgerlock.Verdict) error {
+	if v.Outcome == ledgerlock.Unknown {
+		again := append([]string{"--id", v.ID.String()}, givenFlags(c.cmd, "expect")...)
+		if len(ch.contents) == 0 {
+			again = append(again, "--allow-empty")
+		}
+		defer advise(c.cmd, v, "it may have committed, or may still. To keep trying, with the same contents:\n  %s\n"+
+			"To get its verdict, and close it if it has none:\n  %s",
+			suggest(c.cmd, "commit", c.cmd.Flags().Args(), again...), suggestResolve(c.cmd, v))
+	}
+	return c.concludeWrite(v)
 }

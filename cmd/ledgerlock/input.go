@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 )
 
@@ -26,18 +27,43 @@ func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
 	return data, nil
 }
 
+// contentsFlags belong to a command that commits what it reads.
+type contentsFlags struct{ allowEmpty bool }
+
+func addContentsFlags(cmd *cobra.Command) *contentsFlags {
+	f := new(contentsFlags)
+	cmd.Flags().BoolVar(&f.allowEmpty, "allow-empty", false, "permit empty contents")
+	return f
+}
+
+// read is readInput for contents. Empty ones are usually what a failed command has left in a pipe or a file.
+func (f *contentsFlags) read(cmd *cobra.Command, path string) ([]byte, error) {
+	contents, err := readInput(cmd, path, ledgerlock.MaxContents)
+	if err == nil && len(contents) == 0 && !f.allowEmpty {
+		return nil, fmt.Errorf("%s is empty, so nothing was sent. If that is meant, add --allow-empty", inputName(path))
+	}
+	return contents, err
+}
+
+func inputName(path string) string {
+	if path == "-" {
+		return "standard input"
+	}
+	return quote(path)
+}
+
 // withInput passes use a file, or standard input for "-". After a signal it returns an error, and leaves use running.
 func withInput(cmd *cobra.Command, path string, use func(name string, input io.Reader) error) error {
 	read := func() error {
 		if path == "-" {
-			return use("standard input", os.Stdin)
+			return use(inputName(path), os.Stdin)
 		}
 		input, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer input.Close()
-		return use(quote(path), input)
+		return use(inputName(path), input)
 	}
 	done := make(chan error, 1)
 	go func() { done <- read() }() // a signal doesn't end a read

@@ -16,7 +16,8 @@ func reconcileCommand() *cobra.Command {
 		Use:   "reconcile OBJECT",
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
-what committed since this client last knew. Run it after a crash, or a restore from a snapshot.`,
+what committed since this client last knew. Run it after a crash, or a restore from a snapshot.
+A program that shares the state directory is still told of those versions.`,
 		Args: arguments("OBJECT"),
 	}
 	f := addClientFlags(cmd)
@@ -28,6 +29,7 @@ what committed since this client last knew. Run it after a crash, or a restore f
 }
 
 func (c *conversation) reconcile(object string) error {
+	c.directory.Hold()
 	session, err := c.acknowledging(object)
 	if err != nil {
 		return err
@@ -38,6 +40,7 @@ func (c *conversation) reconcile(object string) error {
 			return err
 		}
 	}
+	c.directory.Release()
 	for v, err := range session.Missed(c.ctx) {
 		if passGap(c.cmd, err) {
 			continue

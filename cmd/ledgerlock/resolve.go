@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +15,11 @@ func resolveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resolve OBJECT ID",
 		Short: "Print an ID's verdict, and close the ID if it has none",
-		Args:  arguments("OBJECT", "ID"),
+		Long: `Print an ID's verdict, and close the ID if it has none. A verdict is for an ID on one object.
+
+If the state directory knows the ID only under other names, and OBJECT has no version, the name is
+taken to be misspelt, and nothing is closed.`,
+		Args: arguments("OBJECT", "ID"),
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -21,6 +28,10 @@ func resolveCommand() *cobra.Command {
 			return err
 		}
 		return f.converse(cmd, func(c *conversation) error {
+			if err := c.checkSpelling(args[0], id); err != nil {
+				return err
+			}
+			c.directory.Hold()
 			v, err := c.Resolve(c.ctx, args[0], id)
 			if err != nil {
 				return err
@@ -28,10 +39,41 @@ func resolveCommand() *cobra.Command {
 			if v.Outcome == ledgerlock.Unknown {
 				defer advise(cmd, v, "there is no proof yet. To ask again:\n  %s", suggestResolve(cmd, v))
 			}
-			return f.conclude(cmd, v)
+			return c.concludeWrite(v)
 		})
 	}
 	return cmd
+}
+
+// checkSpelling refuses to close an ID on an object that seems to be a slip for another, since "closed" would
+// then be read as the verdict of a change that may have committed. One ID may be in use on many objects, though.
+func (c *conversation) checkSpelling(object string, id ledgerlock.ID) error {
+	elsewhere, err := c.knownElsewhere(object, id)
+	if err != nil || elsewhere == "" {
+		return err
+	}
+	switch head, err := c.Head(c.ctx, object); {
+	case err != nil:
+		return fmt.Errorf("nothing was closed: %w\n%s", err, elsewhere)
+	case head.Version == 0:
+		return fmt.Errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", object, elsewhere)
+	}
+	note(c.cmd, "this verdict is for %q alone. %s", object, elsewhere)
+	return nil
+}
+
+// knownElsewhere says where the state directory knows an ID, unless that is nowhere, or on this object too.
+func (c *conversation) knownElsewhere(object string, id ledgerlock.ID) (advice string, err error) {
+	objects, err := c.directory.ObjectsOf(c.ctx, id)
+	if err != nil || len(objects) == 0 || slices.Contains(objects, object) {
+		return "", err
+	}
+	where := strconv.Quote(objects[0])
+	if len(objects) > 1 {
+		where += " and " + plural(len(objects)-1, "other object")
+	}
+	return fmt.Sprintf("This client knows the ID on %s. To get its verdict there:\n  %s",
+		where, suggest(c.cmd, c.cmd.Name(), []string{objects[0], id.String()})), nil
 }
 
 func lookupCommand() *cobra.Command {
@@ -53,7 +95,13 @@ So an ID without a verdict is unknown, and may still commit.`,
 			if err != nil && !errors.Is(err, ledgerlock.ErrTooOld) {
 				return err
 			}
-			if v.Outcome == ledgerlock.Unknown {
+			elsewhere, err := c.knownElsewhere(args[0], id)
+			switch {
+			case err != nil:
+				return err
+			case elsewhere != "" && v.Outcome != ledgerlock.Committed:
+				defer note(cmd, "this answer is for %q alone. %s", args[0], elsewhere)
+			case v.Outcome == ledgerlock.Unknown:
 				defer advise(cmd, v, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
 			}
 			return f.conclude(cmd, v)

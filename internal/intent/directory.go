@@ -43,6 +43,7 @@ type Directory struct {
 	cluster pki.ClusterID
 	open    func() (host.Dir, error) // nil if nothing is to be stored
 	log     logFile                  // the writer's alone
+	command bool                     // this process is the ledgerlock command
 
 	naming  sync.RWMutex // guards objects, and is taken last
 	objects map[string]*Heads
@@ -62,6 +63,10 @@ type Directory struct {
 	current bool  // the writer holds the lock and has read the log, so nobody else has added to it
 	blocked error // why the writer can't have the lock
 	closed  bool
+
+	holding  bool  // Settle waits for Release
+	held     []key // what it has been asked to drop meanwhile
+	released bool  // Release has dropped something
 }
 
 // change is an intent that was saved or, without a request, settled.
@@ -203,7 +208,11 @@ func (d *Directory) Unsettled(ctx context.Context, object string) (ids []proof.I
 func (d *Directory) Settle(object string, id proof.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.settle(key{object, id})
+	if d.holding {
+		d.held = append(d.held, key{object, id})
+	} else {
+		d.settle(key{object, id})
+	}
 }
 
 func (d *Directory) settle(k key) {
@@ -224,7 +233,10 @@ func (d *Directory) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.closed = true
-	if d.open == nil || !d.running && !d.unwritten() {
+	if d.open == nil {
+		return nil
+	}
+	if d.catchUpCursors(); !d.running && !d.unwritten() {
 		return nil
 	}
 	return d.await(context.Background(), &d.closers)

@@ -28,9 +28,9 @@ type Heads struct {
 	proven   proof.Head // the newest with a proof
 	proof    []byte     // a pb.Proof of it, without the certificate
 	epoch    uint32     // the latest that is known to have that head; it is not stored, and 0 only costs a question
-	cursor   proof.Head // every version up to it has been reported to the application
-	dirty    bool       // it differs from the log
-	losses   uint32     // how often they have been set back
+	cursors  cursors
+	dirty    bool   // it differs from the log
+	losses   uint32 // how often they have been set back
 }
 
 // Heads returns an object's, which stay valid for the life of the directory.
@@ -64,7 +64,7 @@ func Attached[T any](h *Heads) *T {
 func (h *Heads) Get() (proven, cursor proof.Head) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.proven, h.cursor
+	return h.proven, h.cursor()
 }
 
 // Seen returns the newest proven head, and the latest epoch that is known to have it.
@@ -109,49 +109,13 @@ func (h *Heads) Vouch(head proof.Head, epoch uint32) {
 	}
 }
 
-// Reported notes that the application has been told of the versions after one head, up to another.
-// The cursor moves only if that leaves no gap.
-func (h *Heads) Reported(after, upTo proof.Head) {
-	h.change(func() bool { return h.report(after, upTo) })
-}
-
-func (h *Heads) report(after, upTo proof.Head) bool {
-	if after.Version > h.cursor.Version || h.cursor.Version >= upTo.Version {
-		return false
-	}
-	h.cursor = upTo
-	return true
-}
-
-// Mark is the cursor as it once stood. It is void once a loss has been acknowledged.
-type Mark struct {
-	proof.Head
-	losses uint32
-}
-
-// Mark returns the cursor as it stands.
-func (h *Heads) Mark() Mark {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return Mark{h.cursor, h.losses}
-}
-
-// ReportedSince is Reported for the versions after a mark. It does nothing if that is void.
-func (h *Heads) ReportedSince(m Mark, upTo proof.Head) (valid bool) {
-	h.change(func() bool {
-		valid = m.losses == h.losses
-		return valid && h.report(m.Head, upTo)
-	})
-	return valid
-}
-
 // Forget clears the heads after an acknowledged loss, unless that has been done.
 func (h *Heads) Forget(lost proof.Head) {
 	h.change(func() bool {
 		if h.proven != lost {
 			return false
 		}
-		h.proven, h.epoch, h.proof, h.cursor = proof.Head{}, 0, nil, proof.Head{}
+		h.proven, h.epoch, h.proof, h.cursors = proof.Head{}, 0, nil, cursors{}
 		h.losses++
 		return true
 	})
@@ -203,7 +167,8 @@ func (h *Heads) appendTo(b []byte) []byte {
 	defer h.mu.Unlock()
 	var both [headsSize]byte
 	h.dirty = false
-	return appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursor), h.proven), h.losses), h.proof)
+	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursors.stored), h.proven), h.losses), h.proof)
+	return h.appendCommandCursor(b)
 }
 
 // apply takes in a record's fields. Heads only rise between losses, so records of them may come in any order.
@@ -213,11 +178,10 @@ func (h *Heads) apply(fields []byte) {
 	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
 		return
 	} else if losses > h.losses {
-		h.proven, h.proof, h.cursor, h.losses = proof.Head{}, nil, proof.Head{}, losses
+		h.proven, h.proof, h.cursors, h.losses = proof.Head{}, nil, cursors{}, losses
 	}
-	if cursor := parseHead(fields); cursor.Version > h.cursor.Version {
-		h.cursor = cursor
-	}
+	cursor := parseHead(fields)
+	h.cursors.program, h.cursors.stored = later(h.cursors.program, cursor), later(h.cursors.stored, cursor)
 	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
 		h.proven, h.epoch, h.proof = proven, 0, append(h.proof[:0], fields[headsSize:]...)
 	}

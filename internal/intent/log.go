@@ -14,6 +14,7 @@ import (
 //	record   CRC-32C of the rest (4), length of the rest (4), kind (1), object's length (2), object, fields
 //
 // The edition is random, and new whenever the log is rewritten. Numbers are big-endian.
+// A reader passes over a kind of record that it doesn't know.
 const Format = 1
 
 const (
@@ -27,11 +28,12 @@ const (
 type kind byte
 
 const (
-	kindIntent      kind = iota + 1 // ID, request
-	kindSettled                     // ID
-	kindHeads                       // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
-	kindCertificate                 // a signing certificate that proofs name; no object
-	kindNodes                       // a pb.NodeList; no object
+	kindIntent        kind = iota + 1 // ID, request
+	kindSettled                       // ID
+	kindHeads                         // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
+	kindCertificate                   // a signing certificate that proofs name; no object
+	kindNodes                         // a pb.NodeList; no object
+	kindCommandCursor                 // the command's cursor, losses (4 bytes); it follows the object's heads
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

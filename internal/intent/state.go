@@ -94,6 +94,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		h := d.Heads(object)
 		h.apply(fields)
 		s.count(h, recordOverhead+len(object)+len(fields))
+	case k == kindCommandCursor && len(fields) == headSize+4:
+		d.Heads(object).applyCommandCursor(fields)
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	case k == kindNodes:

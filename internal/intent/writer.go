@@ -21,6 +21,8 @@ const (
 	lockPoll   = 8 * time.Millisecond
 	// hintPatience is how long the writer waits for the lock when no intent does.
 	hintPatience = 250 * time.Millisecond
+	// releasePatience takes its place once a command has dropped an intent.
+	releasePatience = 30 * time.Second
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
@@ -108,7 +110,7 @@ func (d *Directory) runWriter() {
 			break
 		}
 	}
-	if errors.Is(err, host.ErrLocked) {
+	if errors.Is(err, host.ErrLocked) && !d.released {
 		err = nil
 	}
 	answer(take(&d.closers), err)
@@ -175,7 +177,7 @@ func (d *Directory) lock() error {
 		if d.blocked = nil; err == nil {
 			break
 		}
-		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > hintPatience {
+		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > d.lockPatience() {
 			return err
 		}
 		d.blocked = d.describe(err)
@@ -183,6 +185,13 @@ func (d *Directory) lock() error {
 		d.pause(host.Jitter(lockPoll))
 	}
 	return d.read()
+}
+
+func (d *Directory) lockPatience() time.Duration {
+	if d.released {
+		return releasePatience
+	}
+	return hintPatience
 }
 
 func (d *Directory) unlock() {

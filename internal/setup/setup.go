@@ -19,4 +19,6 @@ type Client struct {
 	StateDir string
 	// Intents replaces the directory for intents.
 	Intents intent.Store
+	// OnState is given the state directory, before its first use.
+	OnState func(*intent.Directory)
 }

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// commitOnce commits a change that has no ID. An intent for its object and contents means that an earlier command
+// never printed its verdict, so this one is a repeat. A new ID is minted only with proof that every such ID is closed.
+func (c *conversation) commitOnce(ch change) error {
+	earlier, err := c.InDoubt(c.ctx, ch.object, ch.contents)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	if len(earlier) == 1 && ch.expectsAs(earlier[0]) {
+		ch.id = earlier[0].ID()
+		note(c.cmd, "resuming the ID %s, an earlier commit of these contents whose verdict was never printed", ch.id)
+		v, err := c.send(ch)
+		if err != nil {
+			v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // the earlier command may have sent it
+		}
+		return c.concludeRepeat(ch, earlier[0], v)
+	}
+
+	// Sending one of these again could commit it beside another, or on a version that this line rules out.
+	var outcome ledgerlock.Verdict
+	var request *ledgerlock.Request // the one with that outcome
+	for _, r := range earlier {
+		v, _ := c.Resolve(c.ctx, ch.object, r.ID()) // an error is also the cause of an unknown verdict
+		note(c.cmd, "an earlier commit of these contents was in doubt, and is %s", v)
+		if v.Outcome == ledgerlock.Unknown {
+			return c.concludeRepeat(ch, r, v)
+		}
+		if v.Outcome == ledgerlock.Committed {
+			outcome, request = v, r
+		}
+	}
+	if request != nil {
+		return c.concludeRepeat(ch, request, outcome)
+	}
+	return c.commit(ch)
+}
+
+// expectsAs reports whether a request puts the same condition on the head as the change does.
+func (ch change) expectsAs(r *ledgerlock.Request) bool {
+	version, required := r.Expected()
+	if ch.expect == nil {
+		return !required
+	}
+	return required && version == *ch.expect
+}
+
+// concludeRepeat prints the verdict of an earlier command's request, and says what has happened to the head since then.
+func (c *conversation) concludeRepeat(ch change, r *ledgerlock.Request, v ledgerlock.Verdict) error {
+	exit := c.concludeCommit(ch, v)
+	if errors.Is(v.Cause, ledgerlock.ErrTooOld) {
+		note(c.cmd, "this line gets that answer until the intent is dropped:\n  %s", suggest(c.cmd, "reconcile", []string{ch.object}))
+	}
+	if v.Outcome != ledgerlock.Committed {
+		return exit
+	}
+	if expected, _ := r.Expected(); v.Receipt.Version > expected+1 {
+		note(c.cmd, "the head had moved from version %d to %d before this committed", expected, v.Receipt.Version-1)
+	}
+	switch head, err := c.Head(c.ctx, ch.object); {
+	case err != nil:
+		note(c.cmd, "cannot tell whether version %d is still the head: %v", v.Receipt.Version, err)
+	case head != v.Receipt.Head():
+		note(c.cmd, "the head has moved since, to version %d. To put these contents on top of that, commit them again", head.Version)
+	}
+	return exit
+}

@@ -1,0 +1,45 @@
+package ledgerlock
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// InDoubt returns the unsettled requests in the intent store that would commit these contents to the object, oldest first.
+// A caller that keeps no IDs can use it to tell a repeat from a new change. It sends none of them.
+//
+// It asks the cluster only if the object has intents, whose digests can't be compared without the object's keys.
+func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
+	k, err := c.beginWrite(ctx, object)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := k.intents.Unsettled(ctx, object)
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	if err := k.freshen(ctx); err != nil {
+		return nil, fmt.Errorf("cannot tell whether this repeats an earlier commit that has no verdict yet, %v: %w", ids, err)
+	}
+	var same []*Request
+	for _, id := range ids {
+		saved, err := k.saved(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if saved != nil && saved.contents.change.IsZero() && saved.contents.digest == k.view.keys.Secret.Salt(object, id).Digest(contents) {
+			same = append(same, saved)
+		}
+	}
+	return same, nil
+}
+
+// Expected returns the version that the request would follow. It is required if the change is closed at any other,
+// as that of a Commit is. A Put or an Update makes another attempt.
+func (r *Request) Expected() (version Version, required bool) {
+	t := new(pb.Transaction)
+	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote it
+	return Version(t.Expected.GetVersion()), r.attempt == 0
+}

@@ -1,0 +1,89 @@
+package ledgerlock
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// MissedSince yields the versions after the last one that the application has applied, up to the session's Head.
+// They include its own, if it was killed between a receipt and acting on it. Head{} stands for none applied.
+//
+// The application keeps that head with what it has applied, in the same file or transaction. Nothing here depends
+// on the state directory, so no crash, restore or other user of that can make it skip or repeat a version.
+//
+// A [DroppedError] stands for versions that a history retention has dropped. It fails with ErrNotFound if the
+// applied head is not in the chain, as after an accepted loss, and with ErrFenced if a loss has overtaken the session.
+func (s *Session) MissedSince(ctx context.Context, applied Head) iter.Seq2[Verdict, error] {
+	return func(yield func(Verdict, error) bool) {
+		if err := s.missedSince(ctx, applied, yield); err != nil {
+			yield(Verdict{}, err)
+		}
+	}
+}
+
+func (s *Session) missedSince(ctx context.Context, applied Head, yield func(Verdict, error) bool) error {
+	k, err := s.client.begin(ctx, s.object)
+	if err != nil {
+		return err
+	}
+	notInChain := fmt.Errorf("%w: the chain of %q lacks the version %d that was applied", ErrNotFound, s.object, applied.Version)
+	contradicts := func(h Head) bool { return h.Version == applied.Version && !applied.Hash.IsZero() && h != applied }
+	end := s.Head()
+	if end.Version < applied.Version || contradicts(end) {
+		return notInChain
+	}
+	_, err = k.walk(ctx, Head{Version: applied.Version}, &end, s.inItsEpoch(&k), func(v Verdict, err error) bool {
+		if err == nil && contradicts(Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}) {
+			yield(Verdict{}, notInChain)
+			return false
+		}
+		return yield(v, err)
+	})
+	return err
+}
+
+// Missed yields the versions that committed before the session opened, and that this state directory has no record
+// of reporting: those of other writers, of intents in doubt, and of intents lost with a restored disk.
+// An application that must act on every version uses [Session.MissedSince], since only it knows what it has acted on.
+//
+// Once Missed has run to its end, later sessions start after those versions. The application's own commit counts as
+// reported once it has committed to the object again, or has closed the client. A version may be reported twice.
+// A [DroppedError] stands for those that a history retention has dropped.
+// After an accepted loss it fails with ErrFenced, since the history that the session opened on may be gone.
+func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
+	return func(yield func(Verdict, error) bool) {
+		if err := s.missed(ctx, yield); err != nil {
+			yield(Verdict{}, err)
+		}
+	}
+}
+
+func (s *Session) missed(ctx context.Context, yield func(Verdict, error) bool) error {
+	k, err := s.client.begin(ctx, s.object)
+	if err != nil {
+		return err
+	}
+	finished, err := k.walk(ctx, s.cursor.Head, &s.openedAt, s.inItsEpoch(&k), k.notingGaps(s.cursor, yield))
+	if finished && !s.known.heads.ReportedSince(s.cursor, s.openedAt) {
+		return s.overtaken()
+	}
+	return err
+}
+
+// inItsEpoch reads only from the history that the session opened on.
+func (s *Session) inItsEpoch(k *call) reader {
+	return func(ctx context.Context, read *pb.Read) (page, error) {
+		p, err := k.read(ctx, read)
+		if err == nil && p.state.Epoch != s.writer.Epoch {
+			return page{}, s.overtaken()
+		}
+		return p, err
+	}
+}
+
+func (s *Session) overtaken() error {
+	return fmt.Errorf("%w: an admin has accepted a loss since it opened %q", ErrFenced, s.object)
+}
