@@ -119,8 +119,9 @@ type Part struct {
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	Halted  bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"` // the shard had halted before the backup began, so its later entries decide nothing
 	// In the manifest only:
-	Sha256        []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the file
-	Bytes         int64  `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Unread        []string `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"` // the copies that a salvage could not read, and that may hold more, each with the reason
+	Sha256        []byte   `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`   // of the file
+	Bytes         int64    `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +198,13 @@ func (x *Part) GetHalted() bool {
 	return false
 }
 
+func (x *Part) GetUnread() []string {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
 func (x *Part) GetSha256() []byte {
 	if x != nil {
 		return x.Sha256
@@ -223,7 +231,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xf3\x01\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\x8b\x02\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -232,6 +240,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x03log\x18\x04 \x01(\v2\x11.ledgerlock.OfferR\x03log\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x16\n" +
+	"\x06unread\x18n \x03(\tR\x06unread\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytesB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 

@@ -387,9 +387,12 @@ type TransferRequest struct {
 	Unhurried bool                   `protobuf:"varint,50,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // no group is short of a voter meanwhile, so the source's callers come first
 	// Set when the asker is a child that wants its range from its parent's store.
 	Heir          *ShardInfo `protobuf:"bytes,51,opt,name=heir,proto3" json:"heir,omitempty"`
-	Ready         bool       `protobuf:"varint,52,opt,name=ready,proto3" json:"ready,omitempty"`      // the heir has nearly all, so the source waits a while for the split
-	Progress      *Progress  `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // that other sources have made
-	Chunk         uint64     `protobuf:"varint,61,opt,name=chunk,proto3" json:"chunk,omitempty"`      // if set, only the contents of the records' row at this position are wanted, in one frame
+	Ready         bool       `protobuf:"varint,52,opt,name=ready,proto3" json:"ready,omitempty"`                              // the heir has nearly all, so the source waits a while for the split
+	Progress      *Progress  `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"`                         // that other sources have made
+	Chunk         uint64     `protobuf:"varint,61,opt,name=chunk,proto3" json:"chunk,omitempty"`                              // if set, only the contents of the records' row at this position are wanted, in one frame
+	PastDamage    bool       `protobuf:"varint,110,opt,name=past_damage,json=pastDamage,proto3" json:"past_damage,omitempty"` // contents that the source can't read are to be sent as placeholders
+	Pieces        bool       `protobuf:"varint,111,opt,name=pieces,proto3" json:"pieces,omitempty"`                           // only the offer is wanted, and every entry after applied that the source has, as pieces
+	Aside         uint32     `protobuf:"varint,112,opt,name=aside,proto3" json:"aside,omitempty"`                             // if set, the store is the one that the source has put aside with this number, from 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +476,27 @@ func (x *TransferRequest) GetChunk() uint64 {
 	return 0
 }
 
+func (x *TransferRequest) GetPastDamage() bool {
+	if x != nil {
+		return x.PastDamage
+	}
+	return false
+}
+
+func (x *TransferRequest) GetPieces() bool {
+	if x != nil {
+		return x.Pieces
+	}
+	return false
+}
+
+func (x *TransferRequest) GetAside() uint32 {
+	if x != nil {
+		return x.Aside
+	}
+	return 0
+}
+
 // Offer describes one cut of a replica's store and log.
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -485,9 +509,11 @@ type Offer struct {
 	TermAtApplied uint64   `protobuf:"varint,6,opt,name=term_at_applied,json=termAtApplied,proto3" json:"term_at_applied,omitempty"`
 	StoreIndex    uint64   `protobuf:"varint,7,opt,name=store_index,json=storeIndex,proto3" json:"store_index,omitempty"` // the log starts after this entry
 	StoreTerm     uint64   `protobuf:"varint,8,opt,name=store_term,json=storeTerm,proto3" json:"store_term,omitempty"`
-	Bequest       bool     `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"` // the cut is where a child's log starts
-	Leading       bool     `protobuf:"varint,60,opt,name=leading,proto3" json:"leading,omitempty"` // the source leads its group, so all that it has acknowledged is committed here
-	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`    // the source's own promise, while it finds no log that keeps it
+	Bequest       bool     `protobuf:"varint,50,opt,name=bequest,proto3" json:"bequest,omitempty"`       // the cut is where a child's log starts
+	Leading       bool     `protobuf:"varint,60,opt,name=leading,proto3" json:"leading,omitempty"`       // the source leads its group, so all that it has acknowledged is committed here
+	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`          // the source's own promise, while it finds no log that keeps it
+	Aside         uint32   `protobuf:"varint,110,opt,name=aside,proto3" json:"aside,omitempty"`          // as in the request
+	Unreadable    string   `protobuf:"bytes,111,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // why the store does not open; the offer is then that of an empty one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +625,20 @@ func (x *Offer) GetUnkept() *Promise {
 	return nil
 }
 
+func (x *Offer) GetAside() uint32 {
+	if x != nil {
+		return x.Aside
+	}
+	return 0
+}
+
+func (x *Offer) GetUnreadable() string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return ""
+}
+
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
 // then the entries after those, then the end.
 type Transfer struct {
@@ -609,6 +649,7 @@ type Transfer struct {
 	End           bool                   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	Progress      *Progress              `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // with rows
 	Damaged       bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
+	Pieces        []*Transfer_Entry      `protobuf:"bytes,110,rep,name=pieces,proto3" json:"pieces,omitempty"`    // entries of any log that the source has had, in no order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +726,13 @@ func (x *Transfer) GetDamaged() bool {
 	return false
 }
 
+func (x *Transfer) GetPieces() []*Transfer_Entry {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 type Transfer_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -743,6 +791,7 @@ type Transfer_Entry struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	Type          int32                  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	PreviousTerm  uint64                 `protobuf:"varint,110,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"` // of a piece: the term of the entry before it, or 0 if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +854,13 @@ func (x *Transfer_Entry) GetType() int32 {
 	return 0
 }
 
+func (x *Transfer_Entry) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -841,7 +897,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\"\x81\x02\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\xd0\x02\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
@@ -849,7 +905,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x04heir\x183 \x01(\v2\x15.ledgerlock.ShardInfoR\x04heir\x12\x14\n" +
 	"\x05ready\x184 \x01(\bR\x05ready\x120\n" +
 	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x14\n" +
-	"\x05chunk\x18= \x01(\x04R\x05chunk\"\xe0\x02\n" +
+	"\x05chunk\x18= \x01(\x04R\x05chunk\x12\x1f\n" +
+	"\vpast_damage\x18n \x01(\bR\n" +
+	"pastDamage\x12\x16\n" +
+	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
+	"\x05aside\x18p \x01(\rR\x05aside\"\x96\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +
@@ -864,22 +924,28 @@ const file_replica_proto_rawDesc = "" +
 	"store_term\x18\b \x01(\x04R\tstoreTerm\x12\x18\n" +
 	"\abequest\x182 \x01(\bR\abequest\x12\x18\n" +
 	"\aleading\x18< \x01(\bR\aleading\x12+\n" +
-	"\x06unkept\x18= \x01(\v2\x13.ledgerlock.PromiseR\x06unkept\"\xff\x02\n" +
+	"\x06unkept\x18= \x01(\v2\x13.ledgerlock.PromiseR\x06unkept\x12\x14\n" +
+	"\x05aside\x18n \x01(\rR\x05aside\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18o \x01(\tR\n" +
+	"unreadable\"\xd8\x03\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
 	"\aentries\x18\x03 \x03(\v2\x1a.ledgerlock.Transfer.EntryR\aentries\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x120\n" +
 	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x18\n" +
-	"\adamaged\x18= \x01(\bR\adamaged\x1a-\n" +
+	"\adamaged\x18= \x01(\bR\adamaged\x122\n" +
+	"\x06pieces\x18n \x03(\v2\x1a.ledgerlock.Transfer.EntryR\x06pieces\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x1aY\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x1a~\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04type\x18\x04 \x01(\x05R\x04typeB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x04type\x18\x04 \x01(\x05R\x04type\x12#\n" +
+	"\rprevious_term\x18n \x01(\x04R\fpreviousTermB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -928,11 +994,12 @@ var file_replica_proto_depIdxs = []int32{
 	7,  // 11: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
 	8,  // 12: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
 	16, // 13: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 14: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
