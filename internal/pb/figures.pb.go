@@ -130,21 +130,23 @@ func (x *Count) GetCount() uint64 {
 }
 
 type NodeFigures struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	UptimeMs      int64                  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	DiskBytes     uint64                 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // of the file system that holds the data directory; 0 if not known
-	DiskFreeBytes uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	Commit        *Histogram             `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`      // from a client's commit reaching this node to its statement leaving
-	Sync          *Histogram             `protobuf:"bytes,6,opt,name=sync,proto3" json:"sync,omitempty"`          // a write and fsync of the log
-	Durable       *Histogram             `protobuf:"bytes,7,opt,name=durable,proto3" json:"durable,omitempty"`    // a replica's write, until it is synced and anchored
-	Closures      []*Count               `protobuf:"bytes,8,rep,name=closures,proto3" json:"closures,omitempty"`  // decided as leader, by reason
-	Refusals      uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"` // of attempts
-	Repeats       uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`  // commits and resolves that were answered from the ID's record
-	Failures      []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"` // replies to clients that carried no statement, by status
-	Watches       uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`  // held now
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Release          string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	UptimeMs         int64                  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	DiskBytes        uint64                 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // of the file system that holds the data directory; 0 if not known
+	DiskFreeBytes    uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	Commit           *Histogram             `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`                                                  // from a client's commit reaching this node to its statement leaving
+	Sync             *Histogram             `protobuf:"bytes,6,opt,name=sync,proto3" json:"sync,omitempty"`                                                      // a write and fsync of the log
+	Durable          *Histogram             `protobuf:"bytes,7,opt,name=durable,proto3" json:"durable,omitempty"`                                                // a replica's write, until it is synced and anchored
+	Closures         []*Count               `protobuf:"bytes,8,rep,name=closures,proto3" json:"closures,omitempty"`                                              // decided as leader, by reason
+	Refusals         uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"`                                             // of attempts
+	Repeats          uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`                                              // commits and resolves that were answered from the ID's record
+	Failures         []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`                                             // replies to clients that carried no statement, by status
+	Watches          uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
+	DiskReserveBytes uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"` // that commits and copies leave free
+	ShortOfSpace     bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`             // less than that is free
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeFigures) Reset() {
@@ -261,6 +263,20 @@ func (x *NodeFigures) GetWatches() uint32 {
 	return 0
 }
 
+func (x *NodeFigures) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetShortOfSpace() bool {
+	if x != nil {
+		return x.ShortOfSpace
+	}
+	return false
+}
+
 type ReplicaFigures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commits       uint64                 `protobuf:"varint,1,opt,name=commits,proto3" json:"commits,omitempty"` // answered as leader
@@ -269,6 +285,8 @@ type ReplicaFigures struct {
 	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                  // the shard refuses commits until it hears from the control group
 	Halted        bool                   `protobuf:"varint,5,opt,name=halted,proto3" json:"halted,omitempty"`                                    // evidence has shown that the shard was rolled back
 	New           bool                   `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`                                         // a move or a split is still making it, so nothing relies on it yet
+	NoRoom        bool                   `protobuf:"varint,120,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                    // it leads, and refuses commits because too many replicas are short of disk space
+	DiskBytes     uint64                 `protobuf:"varint,121,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`           // about what it takes on its node's disk
 	// The control group's:
 	RetiredBelow      uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
 	RotatedMs         int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
@@ -348,6 +366,20 @@ func (x *ReplicaFigures) GetNew() bool {
 		return x.New
 	}
 	return false
+}
+
+func (x *ReplicaFigures) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
+}
+
+func (x *ReplicaFigures) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
 }
 
 func (x *ReplicaFigures) GetRetiredBelow() uint64 {
@@ -444,7 +476,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc4\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x98\x04\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -459,7 +491,9 @@ const file_figures_proto_rawDesc = "" +
 	"\arepeats\x18\n" +
 	" \x01(\x04R\arepeats\x12-\n" +
 	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x18\n" +
-	"\awatches\x18( \x01(\rR\awatches\"\xc9\x02\n" +
+	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
+	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
+	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x81\x03\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +
@@ -467,7 +501,10 @@ const file_figures_proto_rawDesc = "" +
 	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12\x16\n" +
 	"\x06halted\x18\x05 \x01(\bR\x06halted\x12\x10\n" +
 	"\x03new\x18\n" +
-	" \x01(\bR\x03new\x12#\n" +
+	" \x01(\bR\x03new\x12\x17\n" +
+	"\ano_room\x18x \x01(\bR\x06noRoom\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18y \x01(\x04R\tdiskBytes\x12#\n" +
 	"\rretired_below\x18\x06 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\a \x01(\x03R\trotatedMs\x12)\n" +

@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/store"
 )
 
 // checkpointEvery bounds how long an entry keeps its segment of the log, and so the work of a restart.
 const checkpointEvery = 20 * time.Second
+
+// collectEvery is how often a store with a retention looks for what has become due, in election time-outs.
+const collectEvery = 3
 
 // A leader keeps up to so many times its usual log, for so many election time-outs after it has outrun a follower.
 // The first few times don't count, since a long copy is usually followed by shorter ones.
@@ -18,15 +22,20 @@ type checkpointer struct {
 	limit         int           // the weight at which the next begins,
 	deadline      time.Duration // or the time
 	compacted     int           // unstored, when the log was last compacted
-	checkpointing bool
+	checkpointing bool          // or collecting, which takes turns with it
+	nextCollect   time.Duration // when the next step of collection is due
 	outrun        int           // how often a follower has lately been found behind the log's start,
 	outrunAt      time.Duration // and when last
 }
 
-// checkpoint is the outcome of one.
-type checkpoint struct{ err error }
+// checkpoint is the outcome of one, or of a step of collection.
+type checkpoint struct {
+	err  error
+	took time.Duration
+}
 
 // checkpointIfDue moves what has been applied into the store, in the background, and then compacts the log.
+// Between checkpoints it collects, so that neither a backlog nor an idle shard waits for them.
 func (m *member) checkpointIfDue() {
 	now := m.Runtime.Elapsed()
 	if m.unstored == 0 || m.limit == 0 {
@@ -37,23 +46,41 @@ func (m *member) checkpointIfDue() {
 	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
 		m.compact()
 	}
-	if m.checkpointing || m.unstored == 0 || m.unstored < m.limit && now < m.deadline {
-		return
+	switch {
+	case m.checkpointing:
+	case m.unstored > 0 && (m.unstored >= m.limit || now >= m.deadline):
+		m.unstored, m.limit = 0, 0
+		write := m.state.Checkpoint()
+		m.inBackground(write)
+	case now >= m.nextCollect && m.state.Retention() != (store.Retention{}):
+		m.inBackground(m.state.Collect)
 	}
-	m.checkpointing, m.unstored, m.limit = true, 0, 0
-	write := m.state.Checkpoint()
+}
+
+func (m *member) inBackground(write func() error) {
+	m.checkpointing = true
 	m.Runtime.Go(func() {
-		err := write()
-		if err == nil {
-			m.Log.wal.Stored(m.shard, m.state.Stored().Index)
-			err = m.Log.wal.Collect()
-		}
-		m.inbox.Put(event{checkpointed: &checkpoint{err}})
+		began := m.Runtime.Elapsed()
+		err := m.tidy(write)
+		m.inbox.Put(event{checkpointed: &checkpoint{err, m.Runtime.Elapsed() - began}})
 	})
 }
 
+// tidy writes a checkpoint or takes a step of collection, and then deletes the segments that this has freed.
+func (r *Replica) tidy(write func() error) error {
+	// A sweep that meets damaged contents stops there until they are mended. That is no reason to give up the store.
+	if err := write(); err != nil && !r.mendable(err) {
+		return err
+	}
+	r.Log.wal.Stored(r.shard, r.store.Load().Stored().Index)
+	return r.Log.wal.Collect()
+}
+
 func (m *member) checkpointed(c *checkpoint) error {
-	m.checkpointing = false
+	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
+	if m.state.Collecting() { // a backlog gets half of the time, and leaves the disk to commits for the rest
+		m.nextCollect = m.Runtime.Elapsed() + c.took
+	}
 	m.compact()
 	return c.err
 }

@@ -28,7 +28,7 @@ func (s *Store) Checkpoint() (write func() error) {
 			return err
 		}
 		s.retire(t)
-		return s.collect()
+		return s.Collect()
 	}
 }
 

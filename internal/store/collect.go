@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
-// Collection drops three things, at a checkpoint and never on the path of a commit:
+// Collection drops three things, in steps between checkpoints and never on the path of a commit:
 //   - A refusal, once its ID has a later record. No request can hit it.
 //   - With a contents retention, replaced contents (sweep.go).
 //   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
@@ -33,12 +34,25 @@ type Retention struct {
 
 const (
 	retentionName = "retention"
-	// recordsPerStep bounds the work of collecting history after one checkpoint.
+	// recordsPerStep bounds the work of one step in collecting history.
 	recordsPerStep = 1 << 18
 )
 
+// Advice is what a store's node knows that bears on collection. The zero value suits a disk with plenty of space.
+type Advice struct {
+	// Scarce makes a step copy at most Room bytes, and give back at once the space of what it drops.
+	Scarce bool
+	Room   int64
+	// Contents, unless it is nil, is a newer contents retention than the store's own. It lets a replica
+	// make space when it has none for the entries that would bring it that retention.
+	Contents *time.Duration
+}
+
 type collection struct {
 	retention  Retention
+	advice     Advice
+	collecting atomic.Bool
+	littered   bool                   // dropped rows wait for reclaim; guarded by tidying
 	superseded []supersession         // oldest first
 	tidying    sync.Mutex             // held by whoever drops or mends rows; taken before the store's
 	scrubbed   atomic.Pointer[[]byte] // the key at which the scrub goes on; nil until it has begun
@@ -101,24 +115,73 @@ func (s *Store) Supersede(refusal *Found) {
 	}
 }
 
-// collect drops what the store, as of its last checkpoint, no longer needs.
-func (s *Store) collect() error {
+// Advise gives the following steps of collection what they should know about their node.
+func (s *Store) Advise(a Advice) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advice = a
+}
+
+// Collecting reports whether the last step of collection dropped anything, in which case more may be due.
+func (s *Store) Collecting() bool { return s.collecting.Load() }
+
+// Collect takes one bounded step in dropping what the store, as of its last checkpoint, no longer needs.
+// Each checkpoint ends with one. It must not run while a checkpoint is being written.
+func (s *Store) Collect() error {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
+	s.mu.Lock()
+	advice := s.advice
+	s.mu.Unlock()
 	var r Retention
+	var swept, dropped bool
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		r, err = storedRetention(p)
 		return err
 	})
+	if advice.Contents != nil {
+		r.Contents = *advice.Contents
+	}
 	if err == nil {
 		err = s.dropSuperseded()
 	}
 	if err == nil && r != (Retention{}) {
-		err = s.sweep(r)
+		swept, err = s.sweep(r, advice)
 	}
 	s.unpinReleased()
 	if err == nil && r.Horizon > 0 {
-		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error { return dropHistory(p, b, r) })
+		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+			err := dropHistory(p, b, r)
+			dropped = !b.Empty()
+			return err
+		})
+		s.littered = s.littered || dropped && advice.Scarce
+	}
+	s.collecting.Store(err == nil && (swept || dropped))
+	if err == nil && s.littered && (advice.Scarce || !swept && !dropped) {
+		s.littered = false
+		err = s.db.use(func(p *pebble.DB) error { return s.reclaim(p, r) })
+	}
+	return err
+}
+
+// reclaim has Pebble give back the space of dropped rows. By itself it does that only as more rows are written,
+// which may be never on a shard that is idle, or that refuses commits for lack of that very space.
+func (s *Store) reclaim(p *pebble.DB, r Retention) error {
+	if s.db.options.DisableAutomaticCompactions {
+		return nil
+	}
+	swept, sweptErr := getPosition(p, sweptRow)
+	collected, err := getPosition(p, collectedRow)
+	err = errors.Join(err, sweptErr)
+	ends := [][]byte{swept.key(contentsRow)}
+	if collected > 0 {
+		ends = append(ends, collected.key(recordsRow), firstSlotAt(r.Floor).prefix())
+	}
+	for _, end := range ends {
+		if err == nil {
+			err = p.Compact(context.Background(), end[:1], end, true)
+		}
 	}
 	return err
 }
@@ -208,15 +271,17 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 		position
 		version proof.Version
 	}
-	stays, last, fresh := map[position]bool{}, map[string]receipt{}, 0
+	stays, last, old, fresh := map[position]bool{}, map[string]receipt{}, 0, 0
 	err = scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
-		if fresh >= recordsPerStep {
+		if fresh >= max(recordsPerStep, old) { // so that reading the old ones again is at most half of the work
 			to = positionIn(key)
 			return errStop
 		}
 		return eachRecord(key, row, func(r *Found) {
 			if r.position >= from {
 				fresh++
+			} else {
+				old++
 			}
 			if r.ID.Compare(floor) >= 0 {
 				stays[r.position] = true

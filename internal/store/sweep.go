@@ -20,9 +20,10 @@ import (
 // A sweep copies each object's last contents in its range, and the next sweep drops most of them again.
 // So the wider its range, the less is copied for each commit.
 const (
-	marksPerSweep = 128              // bounds the work of one sweep
-	maxGather     = 30 * time.Second // how long a mark that is due may wait for those behind it
-	maxCopyBatch  = 4 << 20
+	maxGather    = 30 * time.Second // how long a mark that is due may wait for those behind it
+	maxCopyBatch = 4 << 20
+	// These bound the work of one sweep, since the next checkpoint waits for it.
+	marksPerSweep, segmentsPerSweep, recordBytesPerSweep = 128, 16, 32 << 20
 )
 
 func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
@@ -35,41 +36,84 @@ func (s *Store) writeMark(b *pebble.Batch, index uint64) {
 	_ = b.Set(firstOf(index+1).key(markRow), age, nil)
 }
 
-// due returns the range for the next sweep, which is empty if it is too early for one.
-// Contents go with their history, so a range is also due once it is behind the horizon.
-func (s *Store) due(p *pebble.DB, r Retention) (from, to position, err error) {
-	if from, err = getPosition(p, sweptRow); err != nil {
-		return 0, 0, err
+// sweepRange is the work of one sweep. It is empty if nothing is due.
+type sweepRange struct {
+	from, to position
+	late     bool // it is part of a backlog
+}
+
+// due returns the range for the next sweep. Contents go with their history, so a mark is also due once it is behind the horizon.
+// The first mark waits for those that follow it closely. Beyond them the range takes in all that are due, up to its bounds.
+func (s *Store) due(p *pebble.DB, r Retention) (due sweepRange, err error) {
+	if due.from, err = getPosition(p, sweptRow); err != nil {
+		return due, err
 	}
-	gather, horizon := maxGather, firstOf(r.Horizon)
+	gather, horizon, now := maxGather, firstOf(r.Horizon), s.age()
 	if r.Contents > 0 {
 		gather = min(gather, r.Contents/2)
 	}
-	var ages []time.Duration
-	err = scan(p, (from + 1).key(markRow), []byte{markRow + 1}, func(key, row []byte) error {
-		age := time.Duration(wal.NewCursor(row).Number())
-		if len(ages) == marksPerSweep || len(ages) > 0 && (age-ages[0] > gather || to <= horizon && horizon < positionIn(key)) {
+	var firstAge time.Duration
+	marks, gathering := 0, true
+	due.to = due.from
+	err = scan(p, (due.from + 1).key(markRow), []byte{markRow + 1}, func(key, row []byte) error {
+		at, age := positionIn(key), time.Duration(wal.NewCursor(row).Number())
+		if marks++; marks == 1 {
+			firstAge, due.late = age, at <= horizon || now-age > 2*gather+r.Contents
+		} else if age-firstAge > gather || due.to <= horizon && horizon < at {
+			gathering = false
+		}
+		isDue := at <= horizon || r.Contents > 0 && now-age >= r.Contents
+		switch {
+		case marks > marksPerSweep, !gathering && (!isDue || s.tooWide(p, due.from, at)):
+			return errStop
+		case !isDue:
+			due.to = due.from
 			return errStop
 		}
-		to, ages = positionIn(key), append(ages, age)
+		due.to = at
 		return nil
 	})
-	if len(ages) == 0 || to > horizon && (r.Contents == 0 || s.age()-slices.Max(ages) < r.Contents) {
-		to = from
-	}
-	return from, to, err
+	return due, err
 }
 
-// sweep drops the contents that were replaced longer ago than the retention.
-func (s *Store) sweep(r Retention) error {
-	var from, to position
-	err := s.db.use(func(p *pebble.DB) (err error) {
-		from, to, err = s.due(p, r)
+// tooWide reports whether sweeping a range would hold up the next checkpoint for long.
+func (s *Store) tooWide(p *pebble.DB, from, to position) bool {
+	if len(s.pins) > segmentsPerSweep && s.pins[segmentsPerSweep].first < to {
+		return true
+	}
+	size, err := p.EstimateDiskUsage(from.key(recordsRow), to.key(recordsRow))
+	return err != nil || size > recordBytesPerSweep
+}
+
+// affordable returns how far a sweep may go toward a position, if all the contents that it may copy are to fit in a size.
+func affordable(p *pebble.DB, to position, size int64) (position, error) {
+	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
+		ps, err := parsePointers(positionIn(key), row)
+		for _, one := range ps.list {
+			size -= int64(one.size)
+		}
+		if err == nil && size < 0 {
+			to, err = positionIn(key), errStop
+		}
 		return err
 	})
-	if err != nil || from == to {
+	return to, err
+}
+
+// sweep drops some of the contents that were replaced longer ago than the retention, and reports whether any were due.
+func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
+	var due sweepRange
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		if due, err = s.due(p, r); err == nil && due.from < due.to && advice.Scarce {
+			due.to, err = affordable(p, due.to, advice.Room)
+		}
 		return err
+	})
+	from, to := due.from, due.to
+	if err != nil || from >= to {
+		return false, err
 	}
+	s.littered = s.littered || due.late || advice.Scarce
 	done := 0
 	for done < len(s.pins) && s.pins[done].last < to {
 		done++
@@ -83,10 +127,10 @@ func (s *Store) sweep(r Retention) error {
 		return s.dropReplaced(p, b, from, to)
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	s.released, s.pins = append(s.released, s.pins[:done]...), slices.Delete(s.pins, 0, done)
-	return nil
+	return true, nil
 }
 
 // dropReplaced drops the contents that the receipts in a range replace. Each object's last contents
