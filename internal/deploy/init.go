@@ -155,7 +155,7 @@ func (t *Topology) clusterMap() *pb.ClusterMap {
 	for _, a := range t.Anchors {
 		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.AnchorSet})
 	}
-	m.Shards = control.Place(m.Nodes, t.Shards, t.Replicas)
+	m.Shards, m.Values = control.Place(m.Nodes, t.Shards, t.Replicas), m.ReachLevel(pb.Level).Values
 	s := m.Settings
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)

@@ -11,11 +11,16 @@ import (
 	"path/filepath"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
 // DiskFormat numbers the layout of everything under a data directory.
 const DiskFormat = 1
+
+// formatsPerLevel is added to the marker's format for each feature level that the cluster uses.
+// The first release knows no levels, and the format is the only thing that makes it refuse a directory.
+const formatsPerLevel = 100
 
 // What a data directory holds, besides its marker.
 const (
@@ -74,13 +79,29 @@ func mark(dir host.Dir, want Marker, log *slog.Logger) error {
 		return err
 	case !intact:
 		log.Warn("the data directory's marker is damaged: taking it for a corrupt disk", "dir", dir.String())
-	case found.Format != want.Format:
+	case found.Format/formatsPerLevel > pb.Level:
+		return fmt.Errorf("the data directory %s uses feature level %d, and this release has level %d", dir, found.Format/formatsPerLevel, pb.Level)
+	case found.Format%formatsPerLevel != want.Format:
 		return fmt.Errorf("the data directory %s has disk format %d, and this release reads format %d", dir, found.Format, want.Format)
 	case found.Cluster != want.Cluster:
 		return fmt.Errorf("the data directory %s is from another cluster: %s, not %s", dir, found.Cluster, want.Cluster)
 	case found.Machine != want.Machine:
 		return fmt.Errorf("the data directory %s is from another machine: %s, not %s", dir, found.Machine, want.Machine)
 	default:
+		return nil
+	}
+	return host.WriteFile(dir, MarkerFile, want.Bytes())
+}
+
+// markLevel raises the feature level in the marker of a data directory that this process has claimed.
+func markLevel(path string, owner *pki.Credentials, level uint32) error {
+	dir, err := host.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	want := Marker{DiskFormat + formatsPerLevel*int(level), owner.CA.Cluster.String(), owner.Identity.Name}
+	data, _ := host.ReadFile(dir, MarkerFile) // one that can't be read is replaced
+	if found, intact := parseMarker(data); intact && found.Format >= want.Format {
 		return nil
 	}
 	return host.WriteFile(dir, MarkerFile, want.Bytes())

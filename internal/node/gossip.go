@@ -27,6 +27,7 @@ type tended struct {
 	news    host.Signal  // there is a newer map
 	tending atomic.Bool  // a task is
 	usable  atomic.Int64 // when the node last said that it can anchor its writes; 0 if never
+	level   atomic.Pointer[levelReport]
 }
 
 func (n *node) gossip() {
@@ -50,6 +51,7 @@ func (p *peer) tend() {
 	n := p.node
 	if p.Id == n.ID {
 		p.noteUsable(n.usable())
+		p.noteLevel(pb.Level)
 		return
 	}
 	if p.tending.Swap(true) {
@@ -99,6 +101,7 @@ func (p *peer) converse(more func() bool) {
 			return
 		}
 		n.learn(theirs.Map)
+		p.noteLevel(theirs.Level)
 		if p.noteUsable(theirs.Usable); theirs.Version >= n.Map().Version && !more() {
 			return
 		}
@@ -107,7 +110,7 @@ func (p *peer) converse(more func() bool) {
 
 func (n *node) newsFor(theirs *pb.MapNews) *pb.MapNews {
 	m := n.Map()
-	news := &pb.MapNews{Version: m.Version, Usable: n.usable()}
+	news := &pb.MapNews{Version: m.Version, Usable: n.usable(), Level: pb.Level}
 	if theirs.Version < m.Version {
 		news.Map = m
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	StoreDir string
 	Logger   *slog.Logger
 	Monitor  Monitor // may be nil
+	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.
+	MarkLevel func(level uint32) error
 
 	Sizes     replica.Sizes         // zero means the defaults
 	TuneStore func(*pebble.Options) // may be nil
@@ -168,6 +170,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	})
 	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
 	n.onMap(n.announceNodes)
+	n.onMap(n.followLevel)
 	n.onMap(func(_, latest *pb.ClusterMap) {
 		_, floor := control.LatestLoss(latest)
 		n.noteEarliest(floor)

@@ -156,7 +156,7 @@ func (p *peer) sendRaft(f raftFrame) {
 	p.mu.Lock()
 	conn := p.raft.conn
 	if conn == nil {
-		if p.connect(&p.raft, pb.Hello_RAFT, p.watchRaft); len(p.early) < maxEarly {
+		if p.connect(&p.raft, p.node.raftPurpose(), p.watchRaft); len(p.early) < maxEarly {
 			p.early = append(p.early, f)
 		}
 	} else {

@@ -34,9 +34,10 @@ func (n *node) accept(stream wire.Stream) {
 	case hello.Purpose == pb.Hello_MAP && who.Role == pki.Node:
 		err = n.serveMap(conn)
 	case who.Role == pki.Node && from == nil, n.peer(n.ID) == nil: // one of the two was removed, or lacks the newest map
+	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // it has been put back to an older release
 	case hello.Purpose == pb.Hello_REQUESTS:
 		err = c.serve()
-	case hello.Purpose == pb.Hello_RAFT && from != nil:
+	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:
 		err = from.receiveRaft(conn)
 	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || who.Role == pki.Admin):
 		err = n.serveTransfer(conn)

@@ -24,7 +24,7 @@ func (n *node) status() *pb.NodeStatus {
 
 // health is the part of the status that says what is wrong. It is cheap however many clients there are.
 func (n *node) health() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID}
+	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level}
 	n.anchors.Describe(status)
 	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
@@ -94,6 +94,7 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	status.Keyring = describeKeyring(state)
 	for i, reply := range nodes {
 		unknown := &pb.NodeStatus{Id: layout.peers[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), errSilent.Error())}
+		flagDowngrade(reply.GetNodeStatus(), layout.ClusterMap)
 		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))
 	}
 	for i, reply := range groups {

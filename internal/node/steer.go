@@ -30,6 +30,7 @@ func (n *node) steer(ctx context.Context) {
 			p.tend()
 			healths = append(healths, p.health(now, since))
 		}
+		n.recordLevel(ctx, l)
 		if now-since < n.election || l.ClusterMap == idle && slices.Equal(healths, was) {
 			continue
 		}

@@ -27,31 +27,34 @@ const (
 type Hello_Purpose int32
 
 const (
-	Hello_REQUESTS Hello_Purpose = 0 // Request and Reply
-	Hello_RAFT     Hello_Purpose = 1
-	Hello_TRANSFER Hello_Purpose = 2
-	Hello_ANCHOR   Hello_Purpose = 3
-	Hello_SEED     Hello_Purpose = 60 // an admin sends a shard's part of a backup
-	Hello_MAP      Hello_Purpose = 50 // MapNews
+	Hello_REQUESTS     Hello_Purpose = 0 // Request and Reply
+	Hello_RAFT         Hello_Purpose = 1
+	Hello_TRANSFER     Hello_Purpose = 2
+	Hello_ANCHOR       Hello_Purpose = 3
+	Hello_SEED         Hello_Purpose = 60  // an admin sends a shard's part of a backup
+	Hello_MAP          Hello_Purpose = 50  // MapNews
+	Hello_LEVELED_RAFT Hello_Purpose = 150 // RAFT in a cluster that uses a feature level, which a node of level 0 must not receive
 )
 
 // Enum value maps for Hello_Purpose.
 var (
 	Hello_Purpose_name = map[int32]string{
-		0:  "REQUESTS",
-		1:  "RAFT",
-		2:  "TRANSFER",
-		3:  "ANCHOR",
-		60: "SEED",
-		50: "MAP",
+		0:   "REQUESTS",
+		1:   "RAFT",
+		2:   "TRANSFER",
+		3:   "ANCHOR",
+		60:  "SEED",
+		50:  "MAP",
+		150: "LEVELED_RAFT",
 	}
 	Hello_Purpose_value = map[string]int32{
-		"REQUESTS": 0,
-		"RAFT":     1,
-		"TRANSFER": 2,
-		"ANCHOR":   3,
-		"SEED":     60,
-		"MAP":      50,
+		"REQUESTS":     0,
+		"RAFT":         1,
+		"TRANSFER":     2,
+		"ANCHOR":       3,
+		"SEED":         60,
+		"MAP":          50,
+		"LEVELED_RAFT": 150,
 	}
 )
 
@@ -160,6 +163,7 @@ type Hello struct {
 	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                // an anchor's boot ID
 	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // why the server is closing this connection
 	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // new IDs must be dated no earlier, whatever the clock says
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                            // the feature level of the sender's build
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +243,13 @@ func (x *Hello) GetRefusal() string {
 func (x *Hello) GetEarliestMs() int64 {
 	if x != nil {
 		return x.EarliestMs
+	}
+	return 0
+}
+
+func (x *Hello) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2031,7 +2042,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xc1\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xeb\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2041,7 +2052,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04boot\x18\x05 \x01(\x04R\x04boot\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
-	"earliestMs\"N\n" +
+	"earliestMs\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"a\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
@@ -2049,7 +2061,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\x06ANCHOR\x10\x03\x12\b\n" +
 	"\x04SEED\x10<\x12\a\n" +
-	"\x03MAP\x102\"B\n" +
+	"\x03MAP\x102\x12\x11\n" +
+	"\fLEVELED_RAFT\x10\x96\x01\"B\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +

@@ -707,6 +707,7 @@ type MapNews struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the newest that the sender has
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`          // if the other side's is older
 	Usable        bool                   `protobuf:"varint,3,opt,name=usable,proto3" json:"usable,omitempty"`   // the sender can anchor its writes
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`   // the feature level of the sender's build
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +761,13 @@ func (x *MapNews) GetUsable() bool {
 		return x.Usable
 	}
 	return false
+}
+
+func (x *MapNews) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type Settings struct {
@@ -1489,6 +1497,7 @@ type NodeStatus struct {
 	ClockMs       int64                  `protobuf:"varint,60,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"` // the feature level of its build
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1614,13 @@ func (x *NodeStatus) GetFigures() *NodeFigures {
 		return x.Figures
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type AnchorStatus struct {
@@ -1952,11 +1968,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
-	"\v_if_version\"e\n" +
+	"\v_if_version\"|\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
-	"\x06usable\x18\x03 \x01(\bR\x06usable\"\x9e\x04\n" +
+	"\x06usable\x18\x03 \x01(\bR\x06usable\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\x9e\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2021,7 +2038,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xc4\x03\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xdb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2036,7 +2053,8 @@ const file_cluster_proto_rawDesc = "" +
 	"mapVersion\x12\x19\n" +
 	"\bclock_ms\x18< \x01(\x03R\aclockMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
-	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\"<\n" +
+	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"<\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xcf\x02\n" +

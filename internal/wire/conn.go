@@ -73,7 +73,7 @@ type Conn struct {
 // NewConn takes over a stream, and sends the Hello.
 func NewConn(rt host.Runtime, stream Stream, hello *pb.Hello) *Conn {
 	c := &Conn{rt: rt, stream: stream, patient: hello.Purpose == pb.Hello_REQUESTS}
-	hello.WireFormat = Format
+	hello.WireFormat, hello.Level = Format, pb.Level
 	c.Send(hello)
 	return c
 }

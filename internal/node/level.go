@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// This file keeps a rolling upgrade safe. The control group's leader records in the map the feature level that all
+// nodes have reached. The first use of a new feature then puts that level in use (see pb.ClusterMap.UseLevel).
+// From then on an older build can't open a node's data directory, and no node serves it or sends it log entries.
+
+// levelReport is the feature level that a node last reported, and when.
+type levelReport struct {
+	level uint32
+	at    time.Duration
+}
+
+func (p *peer) noteLevel(level uint32) {
+	p.level.Store(&levelReport{level, p.node.Runtime.Elapsed()})
+}
+
+// recordLevel brings the map's reached level up to date. Any node's report can lower it,
+// but raising it takes a recent report from every node.
+func (n *node) recordLevel(ctx context.Context, l *layout) {
+	lowest, heardAll := uint32(pb.Level), true
+	for _, p := range l.peers {
+		if report := p.level.Load(); report != nil && n.Runtime.Elapsed()-report.at < 2*n.tendEvery() {
+			lowest = min(lowest, report.level)
+		} else {
+			heardAll = false
+		}
+	}
+	if reached := l.LevelReached(); lowest < reached || lowest > reached && heardAll {
+		answered := n.Runtime.NewSignal()
+		n.changeMap(l.ReachLevel(lowest), func(*pb.Reply) { answered.Notify() })
+		answered.Wait(ctx, host.Forever)
+	}
+}
+
+// followLevel marks the data directory with the level in use, or stops a node that is below it.
+// It waits for the disk, but only once for each level.
+func (n *node) followLevel(old, latest *pb.ClusterMap) {
+	switch level := latest.LevelInUse(); {
+	case level > pb.Level:
+		n.stop(fmt.Errorf("the cluster uses feature level %d, and this release has level %d: upgrade this node", level, pb.Level))
+	case level > old.LevelInUse() && n.MarkLevel != nil:
+		if err := n.MarkLevel(level); err != nil {
+			n.stop(fmt.Errorf("cannot record the feature level: %w", err))
+		}
+	}
+}
+
+// raftPurpose is what this node opens its Raft connections with. A node of level 0 refuses LEVELED_RAFT,
+// so it gets no entry that it would apply differently.
+func (n *node) raftPurpose() pb.Hello_Purpose {
+	if n.Map().LevelInUse() > 0 {
+		return pb.Hello_LEVELED_RAFT
+	}
+	return pb.Hello_RAFT
+}
+
+// flagDowngrade gives a node that is shut out for its level that as its problem. The status may be nil.
+func flagDowngrade(status *pb.NodeStatus, m *pb.ClusterMap) {
+	if status != nil && status.Level < m.LevelInUse() {
+		status.Problem = fmt.Sprintf("upgrade it: its release has feature level %d, and the cluster uses level %d", status.Level, m.LevelInUse())
+	}
+}
