@@ -402,8 +402,10 @@ type AnchorReply struct {
 	Status        AnchorReply_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.AnchorReply_Status" json:"status,omitempty"`
 	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"` // the highest incarnation claimed
 	Suspect       bool                   `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"` // answers a claim; absent if the anchor has none
-	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`   // answers a claim: the latest of what all the node's claims have said
+	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`       // answers a claim; absent if the anchor has none
+	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`         // answers a claim: the latest of what all the node's claims have said
+	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`    // answers a claim: the record was in a copy of the anchor's directory, so it may be old
+	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"` // in a connection's first reply, and whenever they have changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,13 +482,29 @@ func (x *AnchorReply) GetMoved() []*AnchorInfo {
 	return nil
 }
 
+func (x *AnchorReply) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *AnchorReply) GetHoldings() *AnchorHoldings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 // AnchorState is an anchor's disk.
 type AnchorState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Nodes         []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Nodes           []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Witnessed       bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                    // the directory has had a witness file
+	UnconfirmedCopy bool                   `protobuf:"varint,101,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"` // no admin has said that the latest copy was a move
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AnchorState) Reset() {
@@ -533,6 +551,73 @@ func (x *AnchorState) GetNodes() []*AnchorState_Node {
 	return nil
 }
 
+func (x *AnchorState) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
+func (x *AnchorState) GetUnconfirmedCopy() bool {
+	if x != nil {
+		return x.UnconfirmedCopy
+	}
+	return false
+}
+
+// AnchorWitness is the file by which an anchor recognizes the directory that it left.
+type AnchorWitness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []string               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`        // the identities of the two files of records, and of this one
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // of a state that was durable before this file was made
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorWitness) Reset() {
+	*x = AnchorWitness{}
+	mi := &file_anchor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorWitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorWitness) ProtoMessage() {}
+
+func (x *AnchorWitness) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorWitness.ProtoReflect.Descriptor instead.
+func (*AnchorWitness) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AnchorWitness) GetFiles() []string {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *AnchorWitness) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type AnchorState_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -540,13 +625,14 @@ type AnchorState_Node struct {
 	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	Moved         []*AnchorInfo          `protobuf:"bytes,5,rep,name=moved,proto3" json:"moved,omitempty"`
+	Copies        uint32                 `protobuf:"varint,100,opt,name=copies,proto3" json:"copies,omitempty"` // how often the directory has been copied since the node last wrote to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorState_Node) Reset() {
 	*x = AnchorState_Node{}
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +644,7 @@ func (x *AnchorState_Node) String() string {
 func (*AnchorState_Node) ProtoMessage() {}
 
 func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,6 +695,13 @@ func (x *AnchorState_Node) GetMoved() []*AnchorInfo {
 	return nil
 }
 
+func (x *AnchorState_Node) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
 var File_anchor_proto protoreflect.FileDescriptor
 
 const file_anchor_proto_rawDesc = "" +
@@ -643,29 +736,37 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
-	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\x97\x02\n" +
+	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\xe7\x02\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
 	"\aclaimed\x18\x03 \x01(\x04R\aclaimed\x12\x18\n" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
-	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"0\n" +
+	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
+	"\x06copied\x18d \x01(\bR\x06copied\x126\n" +
+	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\"0\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\"\x84\x02\n" +
+	"SUPERSEDED\x10\x02\"\xe5\x02\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x1a\xa4\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
+	"\twitnessed\x18d \x01(\bR\twitnessed\x12)\n" +
+	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x1a\xbc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x04 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
-	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05movedB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
+	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
+	"\x06copies\x18d \x01(\rR\x06copies\"A\n" +
+	"\rAnchorWitness\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequenceB.Z,github.com/ledgerlock/ledgerlock/internal/pbb\x06proto3"
 
 var (
 	file_anchor_proto_rawDescOnce sync.Once
@@ -680,7 +781,7 @@ func file_anchor_proto_rawDescGZIP() []byte {
 }
 
 var file_anchor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_anchor_proto_goTypes = []any{
 	(AnchorReply_Status)(0),  // 0: ledgerlock.AnchorReply.Status
 	(*Stamp)(nil),            // 1: ledgerlock.Stamp
@@ -689,28 +790,31 @@ var file_anchor_proto_goTypes = []any{
 	(*AnchorRequest)(nil),    // 4: ledgerlock.AnchorRequest
 	(*AnchorReply)(nil),      // 5: ledgerlock.AnchorReply
 	(*AnchorState)(nil),      // 6: ledgerlock.AnchorState
-	(*AnchorState_Node)(nil), // 7: ledgerlock.AnchorState.Node
-	(*Member)(nil),           // 8: ledgerlock.Member
-	(*AnchorInfo)(nil),       // 9: ledgerlock.AnchorInfo
+	(*AnchorWitness)(nil),    // 7: ledgerlock.AnchorWitness
+	(*AnchorState_Node)(nil), // 8: ledgerlock.AnchorState.Node
+	(*Member)(nil),           // 9: ledgerlock.Member
+	(*AnchorInfo)(nil),       // 10: ledgerlock.AnchorInfo
+	(*AnchorHoldings)(nil),   // 11: ledgerlock.AnchorHoldings
 }
 var file_anchor_proto_depIdxs = []int32{
-	8,  // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
+	9,  // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
 	1,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
 	1,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
 	2,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
 	3,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
-	9,  // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
+	10, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
 	0,  // 6: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
 	3,  // 7: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
-	9,  // 8: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
-	7,  // 9: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	3,  // 10: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	9,  // 11: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 8: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
+	11, // 9: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
+	8,  // 10: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	3,  // 11: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	10, // 12: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }
@@ -725,7 +829,7 @@ func file_anchor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_anchor_proto_rawDesc), len(file_anchor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

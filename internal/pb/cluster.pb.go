@@ -1626,7 +1626,9 @@ func (x *NodeStatus) GetLevel() uint32 {
 type AnchorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // empty if it stores this node's writes
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`      // empty if it stores this node's writes
+	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"` // of the anchor, as this node knows it
+	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`  // absent unless the node is connected to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,73 @@ func (x *AnchorStatus) GetProblem() string {
 	return ""
 }
 
+func (x *AnchorStatus) GetMoves() uint32 {
+	if x != nil && x.Moves != nil {
+		return *x.Moves
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetHoldings() *AnchorHoldings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+// AnchorHoldings names the nodes whose records an anchor holds. It has lost the record of any other, or has only a copy.
+type AnchorHoldings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Written       []string               `protobuf:"bytes,1,rep,name=written,proto3" json:"written,omitempty"` // by the node, since the anchor started
+	Kept          []string               `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`       // from before it started, on a disk that shows no sign of a restore
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorHoldings) Reset() {
+	*x = AnchorHoldings{}
+	mi := &file_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorHoldings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorHoldings) ProtoMessage() {}
+
+func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorHoldings.ProtoReflect.Descriptor instead.
+func (*AnchorHoldings) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AnchorHoldings) GetWritten() []string {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *AnchorHoldings) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1693,7 +1762,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1774,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1787,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1801,7 +1870,7 @@ type MapChange_Settle struct {
 
 func (x *MapChange_Settle) Reset() {
 	*x = MapChange_Settle{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1882,7 @@ func (x *MapChange_Settle) String() string {
 func (*MapChange_Settle) ProtoMessage() {}
 
 func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1922,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1934,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,10 +2123,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18< \x01(\x03R\aclockMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"<\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\x99\x01\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xcf\x02\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
+	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x126\n" +
+	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdingsB\b\n" +
+	"\x06_moves\">\n" +
+	"\x0eAnchorHoldings\x12\x18\n" +
+	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +
+	"\x04kept\x18\x02 \x03(\tR\x04kept\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -2083,7 +2158,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterMap)(nil),         // 0: ledgerlock.ClusterMap
 	(*Value)(nil),              // 1: ledgerlock.Value
@@ -2105,16 +2180,17 @@ var file_cluster_proto_goTypes = []any{
 	(*ShardStatus)(nil),        // 17: ledgerlock.ShardStatus
 	(*NodeStatus)(nil),         // 18: ledgerlock.NodeStatus
 	(*AnchorStatus)(nil),       // 19: ledgerlock.AnchorStatus
-	(*ReplicaStatus)(nil),      // 20: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 21: ledgerlock.MapChange.Settle
-	(*ControlCall_Rotate)(nil), // 22: ledgerlock.ControlCall.Rotate
-	(*Loss)(nil),               // 23: ledgerlock.Loss
-	(*Release)(nil),            // 24: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 25: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 26: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 27: ledgerlock.NodeFigures
-	(*StoreStatus)(nil),        // 28: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 29: ledgerlock.ReplicaFigures
+	(*AnchorHoldings)(nil),     // 20: ledgerlock.AnchorHoldings
+	(*ReplicaStatus)(nil),      // 21: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 22: ledgerlock.MapChange.Settle
+	(*ControlCall_Rotate)(nil), // 23: ledgerlock.ControlCall.Rotate
+	(*Loss)(nil),               // 24: ledgerlock.Loss
+	(*Release)(nil),            // 25: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 26: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 27: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 28: ledgerlock.NodeFigures
+	(*StoreStatus)(nil),        // 29: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 30: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2125,38 +2201,39 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
 	6,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
 	5,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	23, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	24, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
 	6,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
 	1,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
 	9,  // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
 	2,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
 	3,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
 	4,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	21, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	24, // 16: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	22, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	25, // 16: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
 	0,  // 17: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
 	10, // 18: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
 	0,  // 19: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	22, // 20: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	23, // 20: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
 	7,  // 21: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
 	0,  // 22: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
 	10, // 23: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
 	0,  // 24: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
 	18, // 25: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
 	17, // 26: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	25, // 27: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	26, // 27: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
 	19, // 28: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	20, // 29: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	26, // 30: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	27, // 31: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	28, // 32: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	29, // 33: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 34: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	21, // 29: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	27, // 30: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	28, // 31: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	20, // 32: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	29, // 33: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	30, // 34: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 35: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2168,14 +2245,15 @@ func file_cluster_proto_init() {
 	file_figures_proto_init()
 	file_identity_proto_init()
 	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
