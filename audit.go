@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -60,10 +61,10 @@ func (c *Client) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 
 // audit also writes what it reads to out, unless that is nil.
 func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (AuditCounts, error) {
-	objects := distinct(plan.Objects)
+	objects := fleet.Distinct(plan.Objects)
 	a := &auditor{plan: plan, objects: len(objects), out: out}
-	a.sweep = sweep{rt: c.rt, width: auditCalls, patience: plan.Patience, tick: a.progress}
-	err := a.sweep.run(ctx, len(objects), func(ctx context.Context, i int) error {
+	a.sweep = fleet.Sweep{Runtime: c.rt, Width: auditCalls, Patience: plan.Patience, Tick: a.progress}
+	err := a.sweep.Run(ctx, len(objects), func(ctx context.Context, i int) error {
 		k, err := c.begin(ctx, objects[i])
 		if err == nil {
 			err = a.object(ctx, &k)
@@ -80,7 +81,7 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 type auditor struct {
 	plan    Audit
 	objects int
-	sweep   sweep
+	sweep   fleet.Sweep
 	out     *historyWriter
 
 	mu     sync.Mutex
@@ -116,7 +117,7 @@ func (a *auditor) object(ctx context.Context, k *call) error {
 		if err := a.out.failure(); err != nil {
 			return err
 		}
-		a.sweep.count(0)
+		a.sweep.Answered()
 	}
 	return nil
 }
@@ -167,7 +168,7 @@ func (a *auditor) tally(more AuditCounts, findings []Finding) {
 	}
 }
 
-func (a *auditor) progress() {
+func (a *auditor) progress(int) {
 	a.mu.Lock()
 	counts := a.counts
 	a.mu.Unlock()

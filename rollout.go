@@ -2,17 +2,9 @@ package ledgerlock
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math"
-	"sync"
 	"time"
-)
 
-// A rollout has at most this many calls, and this many bytes of contents, under way.
-const (
-	rolloutCalls = 2048
-	rolloutBytes = 16 << 20
+	"github.com/ledgerlock/ledgerlock/internal/fleet"
 )
 
 // Rollout is one change to many objects, under one ID. See [Client.Rollout].
@@ -30,6 +22,16 @@ type Rollout struct {
 	Progress func(RolloutCounts)
 	// Each, if set, gets every object's verdict, Unknown ones too, one call at a time.
 	Each func(Verdict)
+	// Moved, if set, gets the name of every object that counts as moved, just before Each gets its verdict.
+	Moved func(object string)
+	// Prefix starts the name of every object, of this wave and of later ones. The record covers all objects under it.
+	// The default is the top directory of Objects, such as "site/", or everything if they share none.
+	Prefix string
+	// Match is the pattern of path.Match that chose Objects, if one did. ShowRollout then leaves the other objects out.
+	Match string
+	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
+	// It is also called for the other objects under Prefix that match, and returns an error for those that get none.
+	ContentsOf func(object string) ([]byte, error)
 }
 
 // RolloutCounts are a rollout's objects by outcome. Committed, Closed, Reused and Unknown always add up to Objects.
@@ -41,8 +43,12 @@ type RolloutCounts struct {
 	Unknown   int `json:"unknown"`
 	// Earlier is those of Committed that another run had committed.
 	Earlier int `json:"earlier"`
-	// Unsent is those of Unknown for which this run has sent no commit.
+	// Unsent is those of Unknown for which this run has sent no commit. In a dry run, it is those that would change.
 	Unsent int `json:"unsent"`
+	// Moved is those of Closed that had changed since the rollout began. A dry run adds those that it would close for that.
+	Moved int `json:"moved"`
+	// ContentsChanged means that the ID belongs to a rollout of other contents, so this run committed nowhere.
+	ContentsChanged bool `json:"contents_changed"`
 	// Asked is the objects that have been asked for the ID's verdict. No commit is sent until that is all of them.
 	Asked int `json:"-"`
 }
@@ -50,7 +56,7 @@ type RolloutCounts struct {
 // Outcome sums the counts up, by what needs attention first: Reused, Unknown, Closed. Committed means every object.
 func (c RolloutCounts) Outcome() Outcome {
 	switch {
-	case c.Reused > 0:
+	case c.Reused > 0 || c.ContentsChanged:
 		return Reused
 	case c.Unknown > 0:
 		return Unknown
@@ -60,138 +66,105 @@ func (c RolloutCounts) Outcome() Outcome {
 	return Committed
 }
 
-var errReused = errors.New("the ID belongs to other contents on some object")
-
-// Rollout commits the contents to every object, as Put does. It keeps no record of its own, since each object has
-// one verdict for the ID, for ever. So running it again, from any machine, finishes the job and repeats nothing.
+// Rollout commits the contents to every object that has not changed since the rollout's first run began, and closes the ID
+// on the others. That run stores a record of the heads in the cluster. So running it again, from any machine, finishes
+// the job, repeats nothing and overwrites no later change.
 //
-// It first asks every object for that verdict. If any has the ID for other contents, it commits nowhere,
-// so that one ID doesn't come to mean two changes. Like any write, it returns an error only if it sent no commit.
+// If the ID belongs to a rollout of other contents, it commits nowhere. Like any write, it returns an error only if it
+// sent no commit to any of the objects.
 func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, error) {
-	if plan.Rate < 0 || math.IsNaN(plan.Rate) {
-		return RolloutCounts{}, fmt.Errorf("the rate %v is not a number of commits a second", plan.Rate)
+	if plan.Prefix == "" {
+		plan.Prefix = fleet.DefaultPrefix(plan.Objects)
 	}
-	plan.Objects = distinct(plan.Objects)
-	n := len(plan.Objects)
-	r := &rollout{client: c, plan: plan, counts: RolloutCounts{Objects: n, Unknown: n, Unsent: n}, reported: make([]bool, n)}
-	stopped := (&sweep{rt: c.rt, width: rolloutCalls, patience: plan.Patience, tick: r.progress}).run(ctx, n, r.ask)
-	switch {
-	case stopped != nil:
-		return r.counts, stopped
-	case r.counts.Reused > 0:
-		stopped = errReused
-	case plan.DryRun:
-		stopped = ErrNoVerdict
-	default:
-		if stopped = r.commitRest(ctx); stopped != nil && !r.sent {
-			return r.counts, stopped
-		}
-	}
-	for _, i := range r.rest() {
-		r.report(i, Verdict{Object: plan.Objects[i], ID: plan.ID, Cause: stopped}, false)
-	}
-	return r.counts, nil
-}
-
-type rollout struct {
-	client *Client
-	plan   Rollout
-
-	mu       sync.Mutex
-	counts   RolloutCounts
-	reported []bool // for each object
-	sent     bool   // some commit may have left
-}
-
-// ask looks the ID up on one object. The answer also brings the keys and the head that a commit needs.
-func (r *rollout) ask(ctx context.Context, i int) error {
-	w, err := r.client.newWrite(ctx, r.plan.Objects[i], r.plan.Contents, []WriteOption{WithID(r.plan.ID)})
-	if err != nil {
-		return err
-	}
-	f, err := w.lookup(ctx, w.id)
-	switch {
-	case errors.Is(err, ErrTooOld), errors.Is(err, ErrRolledBack): // these hold for one shard, and the others can go on
-		r.report(i, Verdict{Object: w.object, ID: w.id, Cause: err}, false)
-	case err != nil:
-		return fmt.Errorf("asking %q: %w", w.object, err)
-	case f != nil:
-		v := f.verdictOn(w.identify(f.secret))
-		if v.Earlier = true; !r.plan.DryRun {
-			w.intents.Settle(w.object, w.id) // left by a run that was killed
-			w.report(v)
-		}
-		r.report(i, v, false)
-	default:
-		// Put would send that request again, and commit its contents beside these.
-		if saved, err := w.saved(ctx, w.id); err != nil {
-			return err
-		} else if saved != nil && saved.contents != w.identify(w.view.keys.Secret) {
-			return fmt.Errorf("an earlier run sent other contents to %q under this ID, and has no verdict yet: use those contents, or a new ID", w.object)
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.counts.Asked++
-	return nil
-}
-
-func (r *rollout) commitRest(ctx context.Context) error {
-	s := sweep{rt: r.client.rt, width: min(rolloutCalls, rolloutBytes/max(len(r.plan.Contents), 1)), patience: r.plan.Patience, tick: r.progress}
-	if rate := r.plan.Rate; rate > 0 {
-		// No more than a second's worth can pile up in an outage, and then commit at once.
-		s.width, s.gap = int(min(float64(s.width), math.Ceil(rate))), time.Duration(min(float64(time.Second)/rate, 1<<56))
-	}
-	rest := r.rest()
-	return s.run(ctx, len(rest), func(ctx context.Context, at int) error {
-		v, err := r.client.Put(ctx, r.plan.Objects[rest[at]], r.plan.Contents, WithID(r.plan.ID))
-		if err == nil || errors.Is(err, ErrRolledBack) {
-			r.report(rest[at], v, err == nil)
-		}
-		switch {
-		case v.Outcome == Reused:
-			return errReused
-		case errors.Is(v.Cause, ErrTooOld), errors.Is(v.Cause, ErrRolledBack):
-			return nil
-		}
-		return v.Cause // such as a full disk or a revoked profile: the next object would fare no better
+	counts, err := c.fleet(plan.Patience).Rollout(ctx, fleet.Rollout{
+		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Objects: plan.Objects,
+		Contents: plan.Contents, ContentsOf: plan.ContentsOf, Rate: plan.Rate, DryRun: plan.DryRun,
+		Progress: func(counts fleet.Counts) {
+			if plan.Progress != nil {
+				plan.Progress(RolloutCounts(counts))
+			}
+		},
+		Each: func(object string, a fleet.Answer, moved bool) {
+			if moved && plan.Moved != nil {
+				plan.Moved(object)
+			}
+			if plan.Each != nil {
+				plan.Each(verdictOf(a, object, plan.ID))
+			}
+		},
 	})
+	return RolloutCounts(counts), err
 }
 
-// rest returns the objects that have not been reported. No job may be running.
-func (r *rollout) rest() (rest []int) {
-	for i, reported := range r.reported {
-		if !reported {
-			rest = append(rest, i)
-		}
-	}
-	return rest
+// RolloutQuery names a rollout that has begun, and the part of it that a call is about.
+type RolloutQuery struct {
+	ID     ID
+	Prefix string
+	// Patience ends the call once no object has answered for this long. 0 waits until the context ends.
+	Patience time.Duration
+	// Progress, if set, is called about ten times a second.
+	Progress func(stage string, done, total int)
 }
 
-// report counts an object's last word in this run.
-func (r *rollout) report(i int, v Verdict, sent bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c := &r.counts
-	r.reported[i], r.sent = true, r.sent || sent
-	if sent || v.Outcome != Unknown {
-		c.Unsent--
-	}
-	c.Unknown--
-	*[...]*int{Unknown: &c.Unknown, Committed: &c.Committed, Closed: &c.Closed, Reused: &c.Reused}[v.Outcome]++
-	if v.Outcome == Committed && v.Earlier {
-		c.Earlier++
-	}
-	if r.plan.Each != nil {
-		r.plan.Each(v)
-	}
+type (
+	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted.
+	// One that comes with an error says how far the call came, and may be empty.
+	RolloutReport = fleet.Report
+	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
+	RolloutStatus = fleet.Status
+	// RolloutState is what has become of a rollout, or of its revert, on one object.
+	RolloutState = fleet.State
+)
+
+// The states of an object.
+const (
+	// RolloutCommitted means that the rollout has committed there.
+	RolloutCommitted = fleet.Committed
+	// RolloutPending means that a run would commit there.
+	RolloutPending = fleet.Pending
+	// RolloutMoved means that another change came first, so the ID is closed there, or will be.
+	RolloutMoved = fleet.Moved
+	// RolloutClosed means that the ID is closed there for another reason, such as an abort.
+	RolloutClosed = fleet.Closed
+	// RolloutReused means that the ID belongs to other contents there.
+	RolloutReused = fleet.Reused
+	// RolloutTooOld means that the ID can't commit there, and is older than the history that would say whether it did.
+	RolloutTooOld = fleet.TooOld
+	// RolloutUnknown means that the object gave no answer.
+	RolloutUnknown = fleet.Unknown
+	// RolloutReverted means that a revert has put the earlier contents back.
+	RolloutReverted = fleet.Reverted
+	// RolloutCreated means that a revert left the object alone, since the rollout made its first version.
+	RolloutCreated = fleet.Created
+	// RolloutDropped means that a revert left the object alone, since a retention has dropped the earlier contents.
+	RolloutDropped = fleet.Dropped
+)
+
+// Errors of the calls about a rollout.
+var (
+	// ErrNoRollout means that nothing under the prefix shows that a rollout with the ID ever began.
+	ErrNoRollout = fleet.ErrNoRollout
+	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
+	ErrIDInUse = fleet.ErrIDInUse
+)
+
+// ShowRollout reports the state of each object that a rollout is meant for. It changes nothing.
+func (c *Client) ShowRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
+	return c.fleet(q.Patience).Show(ctx, q.query())
 }
 
-func (r *rollout) progress() {
-	r.mu.Lock()
-	counts := r.counts
-	r.mu.Unlock()
-	if r.plan.Progress != nil {
-		r.plan.Progress(counts)
-	}
+// AbortRollout closes the ID on every object under the prefix where it has not committed, so that no run ever commits there.
+func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
+	return c.fleet(q.Patience).Abort(ctx, q.query())
+}
+
+// RevertRollout aborts a rollout, and then puts back each object's own earlier contents wherever the rollout's version is
+// still the head. It starts at most rate commits a second, unless that is 0, and reports on the objects where the rollout
+// had committed. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
+func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate float64) (RolloutReport, error) {
+	return c.fleet(q.Patience).Revert(ctx, q.query(), id, rate)
+}
+
+func (q RolloutQuery) query() fleet.Query {
+	return fleet.Query{ID: q.ID, Prefix: q.Prefix, Progress: q.Progress}
 }

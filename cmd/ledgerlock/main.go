@@ -86,7 +86,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand())
 	group("Objects:", idCommand(), commitCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	group("Following objects:", listCommand(), watchCommand(), agentCommand())
-	group("Many objects:", rolloutCommand(), auditCommand())
+	group("Many objects:", rolloutCommand(), rolloutsCommand(), auditCommand())
 	root.AddCommand(benchCommand(), versionCommand())
 	return root
 }

@@ -19,7 +19,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = [][]string{{"host", "pb", "pki"}, {"meter", "proof", "wire"}, {"seal"}}
 	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
-	client = [][]string{{"intent", "link", "profile"}, {"setup", adminLibrary}, {library}}
+	client = [][]string{{"intent", "link", "profile"}, {"fleet", "setup", adminLibrary}, {library}}
 )
 
 // The public packages, from internal/.

@@ -1,0 +1,114 @@
+package ledgerlock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/fleet"
+)
+
+// fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
+type fleetClient struct{ client *Client }
+
+func (c *Client) fleet(patience time.Duration) fleet.Fleet {
+	return fleet.Fleet{Client: fleetClient{c}, Runtime: c.rt, Identity: c.identity, Patience: patience}
+}
+
+func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
+	return func(yield func(fleet.Head, error) bool) {
+		for entry, err := range f.client.list(ctx, prefix, "", true) {
+			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {
+	value, err := f.client.GetVersion(ctx, object, version)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		err = fleet.ErrNotFound
+	case errors.Is(err, ErrDropped):
+		err = fleet.ErrDropped
+	}
+	return value.Contents, err
+}
+
+func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.Answer, error) {
+	return answerOf(f.client.Lookup(ctx, object, id))
+}
+
+func (f fleetClient) Check(ctx context.Context, object string, id ID, contents []byte, settle bool) (fleet.Answer, error) {
+	w, err := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
+	if err != nil {
+		return answerOf(w.failed(err))
+	}
+	found, err := w.lookup(ctx, id)
+	if err != nil {
+		return answerOf(w.failed(fmt.Errorf("asking %q: %w", object, err)))
+	}
+	if found != nil {
+		v := found.verdictOn(w.identify(found.secret))
+		if v.Earlier = true; settle {
+			w.intents.Settle(object, id) // left by a run that was killed
+			w.report(v)
+		}
+		return answerOf(v, nil)
+	}
+	// PutAt would send that request again, and commit its contents beside these.
+	saved, err := w.saved(ctx, id)
+	if saved != nil && saved.contents != w.identify(w.view.keys.Secret) {
+		err = fmt.Errorf("an earlier run sent other contents to %q under this ID, and has no verdict yet: use those contents, or a new ID", object)
+	}
+	return answerOf(w.failed(err))
+}
+
+func (f fleetClient) Create(ctx context.Context, object string, contents []byte) (fleet.Answer, error) {
+	return answerOf(f.client.Commit(ctx, object, Head{}, contents))
+}
+
+// PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
+func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte) (fleet.Answer, error) {
+	w, err := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
+	if err != nil {
+		return answerOf(w.failed(err))
+	}
+	return answerOf(w.run(ctx, func(attempt uint32) (*Request, error) {
+		if err := w.ready(ctx); err != nil {
+			return nil, err
+		}
+		if w.view.head.Version > expected {
+			w.single, attempt = true, 0 // the closure of a plain commit is the ID's verdict, and says that the head moved
+		}
+		return w.seal(draft{attempt: attempt, expected: Head{Version: expected}}, contents), nil
+	}))
+}
+
+func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
+	v, err := f.client.Resolve(ctx, object, id)
+	v.Earlier = v.Outcome == Committed
+	return answerOf(v, err)
+}
+
+func answerOf(v Verdict, err error) (fleet.Answer, error) {
+	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Earlier: v.Earlier, Verdict: v}
+	if v.Closure != nil {
+		a.Version = v.Closure.Head.Version
+	}
+	if !errors.Is(v.Cause, ErrNoVerdict) {
+		a.Cause = v.Cause
+	}
+	return a, err
+}
+
+func verdictOf(a fleet.Answer, object string, id ID) Verdict {
+	if v, ok := a.Verdict.(Verdict); ok {
+		return v
+	}
+	return Verdict{Object: object, ID: id, Cause: cmp.Or(a.Cause, ErrNoVerdict)}
+}
