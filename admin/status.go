@@ -50,7 +50,7 @@ type LatencyBucket struct {
 	Count uint64        `json:"count"`
 }
 
-// AnchorStatus is one anchor, as the nodes that use it see it.
+// AnchorStatus is one anchor, as the nodes that use it see it. It has a Problem until all of them have written to it since it started.
 type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
@@ -167,23 +167,20 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 }
 
 func anchorProblem(m *pb.ClusterStatus, name string) string {
+	const counts = ", so it counts against anchor_budget until that node returns or is removed"
 	var problem string
-	var users []string
-	reported := false
-	for _, node := range m.Nodes {
-		for _, a := range node.Anchors {
-			if reported = reported || a.Name == name; a.Name == name && a.Problem != "" {
-				problem, users = a.Problem, append(users, pb.ByID(m.Map.Nodes, node.Id).GetName())
-			}
-		}
+	switch review := m.ReviewAnchor(m.Map, name); {
+	case review.OK():
+	case !review.Reported:
+		problem = "no node that uses it answers"
+	case review.Problem != "":
+		problem = fmt.Sprintf("for %s: %s", strings.Join(review.Troubled, ", "), review.Problem)
+	case len(review.Lost) > 0:
+		problem = "it lacks the record of " + strings.Join(review.Lost, ", ") + counts
+	default:
+		problem = "it has had no write from " + strings.Join(review.Unwritten, ", ") + " since it started" + counts
 	}
-	switch {
-	case !reported:
-		return "no node that uses it answers"
-	case problem == "":
-		return ""
-	}
-	return link.Printable(fmt.Sprintf("for %s: %s", strings.Join(users, ", "), problem))
+	return link.Printable(problem)
 }
 
 func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {

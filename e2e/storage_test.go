@@ -209,6 +209,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	must(idle.Head(patient(t), "other")) // so that it holds keys which the cluster is about to forget
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
+	check(t, c.ConfirmMoves())
 	c.each(c.Machines(), c.restart)
 	admin.run(failed, "get", "config").says("rolled back")
 

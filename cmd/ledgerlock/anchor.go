@@ -6,12 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
 func anchorCommand() *cobra.Command {
-	return parentCommand("anchor", "Replace an anchor, or add or remove a set of them", anchorReplaceCommand(), anchorAddCommand(), anchorRemoveCommand())
+	return parentCommand("anchor", "Replace or move an anchor, or add or remove a set of them",
+		anchorReplaceCommand(), anchorConfirmMoveCommand(), anchorAddCommand(), anchorRemoveCommand())
 }
 
 func anchorReplaceCommand() *cobra.Command {
@@ -19,38 +21,56 @@ func anchorReplaceCommand() *cobra.Command {
 		Use:   "replace NAME --dir D",
 		Short: "Write the folder of an empty anchor in place of a dead one",
 		Long: `Write in D the folder of an empty anchor in place of a dead one, and tell the nodes its address.
-Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wait until status shows it as ok.`,
+Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wait until status shows it as ok.
+That takes a write from every node of the set, so the command refuses the next while one of them is down.`,
 		Args: arguments("NAME"),
 	}
-	var anchor deploy.Machine
-	addPlaceFlags(cmd, &anchor, "the old one")
-	intact := cmd.Flags().Bool("others-intact", false, "no other anchor of its set was emptied or restored: replace it at its old address, though the cluster waits for it")
+	var machine deploy.Machine
+	var wish anchor.Replacement
+	addPlaceFlags(cmd, &machine, "the old one")
+	cmd.Flags().BoolVar(&wish.OthersIntact, "others-intact", false, "no other anchor of its set was emptied or restored: replace it at its old address, though the cluster waits for it")
+	cmd.Flags().BoolVar(&wish.ExceedBudget, "exceed-budget", false, "the nodes that are down will never return: replace it though other anchors lack their records")
 	cmd.MarkFlagsMutuallyExclusive("others-intact", "address")
-	return resizeCommand(cmd, func(r *resizing, args []string) (err error) {
-		if anchor.Name = args[0]; *intact {
-			err = r.resizer.ReplaceAnchorInPlace(r.ctx, r.dir, &anchor)
-		} else {
-			err = r.replaceAnchor(&anchor)
-		}
-		if err != nil {
+	return resizeCommand(cmd, func(r *resizing, args []string) error {
+		machine.Name, wish.Name, wish.Address = args[0], args[0], machine.Address
+		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, wish); err != nil {
 			return err
 		}
-		return r.printFolders([]deploy.Machine{anchor}, "The nodes then fill it by themselves.")
+		return r.printFolders([]deploy.Machine{machine}, "The nodes then fill it by themselves. It counts against anchor_budget until every node of its set has.")
 	})
 }
 
-func (r *resizing) replaceAnchor(anchor *deploy.Machine) error {
-	status, err := r.Admin().Status(r.ctx)
-	if err != nil {
-		return err
+func anchorConfirmMoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm-move FOLDER...",
+		Short: "State that a stopped anchor's copied data is its newest",
+		Long: `An anchor notices when its data is a copy. With more such anchors than anchor_budget, their nodes wait.
+Run this on the anchor's host, as its user and while it is stopped, if the copy was made after the anchor last ran:
+as when it was moved to another disk. It holds for this copy only. Destroy the original.
+
+Never run it on data from an earlier time. The cluster could then report a committed change as closed.`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			return arguments("FOLDER")(cmd, args[:min(len(args), 1)])
+		},
 	}
-	var usable []string
-	for _, a := range status.Anchors {
-		if a.Problem == "" {
-			usable = append(usable, a.Name)
+	earlier := cmd.Flags().Bool("earlier-copies", false, "the data was copied more than once, and each time was a move")
+	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
+		for _, folder := range folders {
+			marked, err := deploy.ConfirmMove(folder, *earlier)
+			if err != nil {
+				return err
+			}
+			text := quote(folder) + " counts as moved. Start it with: " + commandLine("serve", []string{folder}, nil)
+			if len(marked) > 0 {
+				text += "\nIt was a copy before that, and still counts as one for " + strings.Join(marked, ", ") + ". If that was a move too, add --earlier-copies."
+			}
+			if err := printLine(cmd, "%s", text); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return r.resizer.ReplaceAnchor(r.ctx, r.dir, anchor, usable)
+	return cmd
 }
 
 func anchorAddCommand() *cobra.Command {

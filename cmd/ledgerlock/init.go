@@ -131,5 +131,9 @@ func (f *layoutFlags) report(cmd *cobra.Command, t *deploy.Topology) error {
 	if f.topology != "" {
 		next = "Copy each folder to its host, and start it there with: ledgerlock serve FOLDER"
 	}
+	if t.HasSetOfThree() {
+		note(cmd, "a set of three anchors can't survive a power cut, or another anchor's restart, while one of them is dead: "+
+			"its nodes then wait until an admin replaces the dead one. A set of five survives that, so use five in production")
+	}
 	return printLine(cmd, "%s\n%s\nThe admin's profile is %s. It holds the CA's key.", &table, next, quote(f.adminProfile()))
 }

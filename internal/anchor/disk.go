@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -24,7 +25,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type disk struct {
 	slots [2]host.File
 	state *pb.AnchorState
+	// durable is the sequence number of the newest state that this process has synced. Any task may read it.
+	durable atomic.Uint64
 }
+
+func slotName(i int) string { return fmt.Sprintf("promises-%d", i) }
 
 func openDisk(dir host.Dir) (*disk, error) {
 	d := &disk{state: new(pb.AnchorState)}
@@ -38,7 +43,7 @@ func openDisk(dir host.Dir) (*disk, error) {
 }
 
 func (d *disk) openSlot(dir host.Dir, i int) error {
-	name := fmt.Sprintf("promises-%d", i)
+	name := slotName(i)
 	data, err := host.ReadFile(dir, name)
 	open := dir.Open
 	if errors.Is(err, fs.ErrNotExist) {
@@ -86,7 +91,11 @@ func (d *disk) save() error {
 	if _, err := slot.WriteAt(data, 0); err != nil {
 		return err
 	}
-	return slot.Sync()
+	if err := slot.Sync(); err != nil {
+		return err
+	}
+	d.durable.Store(d.state.Sequence)
+	return nil
 }
 
 func (d *disk) close() {

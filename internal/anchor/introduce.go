@@ -21,7 +21,7 @@ func Introduce(ctx context.Context, c SetConfig) error {
 	first := &pb.Record{Version: &pb.Stamp{Counter: 1}}
 	var asked []func(*pb.Record) (*pb.AnchorReply, error)
 	var failures error
-	suspects := 0
+	var round tally
 	for _, a := range c.Anchors {
 		ask, release := visit(ctx, c, a)
 		defer release()
@@ -31,12 +31,11 @@ func Introduce(ctx context.Context, c SetConfig) error {
 		case reply.Status == pb.AnchorReply_SUPERSEDED || reply.Record != nil && !reply.Record.EqualVT(first):
 			return fmt.Errorf("%s %w", a.Name, ErrKnown)
 		default:
-			if asked = append(asked, ask); reply.Suspect {
-				suspects++
-			}
+			asked = append(asked, ask)
+			round.add(reply)
 		}
 	}
-	if !sufficient(len(c.Anchors), len(asked), suspects, c.Budget) {
+	if !round.sufficient(len(c.Anchors), c.Budget) {
 		return fmt.Errorf("only %d of the node's %d anchors answer, which can't prove that it is new: %w", len(asked), len(c.Anchors), failures)
 	}
 	for _, ask := range asked {

@@ -31,6 +31,9 @@ type link struct {
 	roster    uint64          // the last boot that answered a sufficient round
 	sent      uint64          // the highest counter sent on conn
 	stored    uint64          // the highest counter acknowledged
+
+	written  bool               // it has acknowledged a record on conn
+	holdings *pb.AnchorHoldings // the latest that came on conn
 }
 
 func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }
@@ -40,6 +43,7 @@ func (l *link) disconnect(problem string) {
 		l.conn.Close()
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
+	l.written, l.holdings = false, nil
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {

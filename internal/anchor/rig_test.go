@@ -25,6 +25,8 @@ type rig struct {
 	cluster *pb.ClusterMap
 	anchors []*server
 	budget  int
+	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
+	witnessed []*machine.Disk
 }
 
 type server struct {
@@ -62,7 +64,9 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 	}
 	s.disk, s.err = disk, nil
 	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.Name}, func(p *machine.Process) {
-		s.err = anchor.Serve(p.Context(), anchor.Config{Runtime: p, Listener: p.Listen(s.Name), Dir: p.Dir(disk), Logger: slog.New(slog.DiscardHandler)})
+		s.err = anchor.Serve(p.Context(), anchor.Config{
+			Runtime: p, Listener: p.Listen(s.Name), Dir: p.Dir(disk), Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
+		})
 	})
 	r.RunFor(10 * time.Millisecond)
 }

@@ -2,7 +2,8 @@
 // It has both sides: Serve is the anchor process, and Set is a node's view of its anchors.
 //
 // Anchors never talk to each other. An anchor's disk can be restored too, so after every start
-// it is suspect for a node until that node has written its record to it again.
+// it is suspect for a node until that node has written its record to it again. A restore that copies files
+// leaves traces, by which the anchor knows that it was one: see witness.go.
 package anchor
 
 import (
@@ -26,6 +27,7 @@ type Config struct {
 	Dir      host.Dir
 	Logger   *slog.Logger
 	Figures  *Figures // may be nil
+	Identify Identify // of Dir's files; if it is nil, the anchor keeps no witness
 }
 
 // Register writes, into a new anchor's directory, the first record of each node that uses it.
@@ -63,8 +65,15 @@ type voucher struct {
 }
 
 type request struct {
-	from *wire.Conn
+	from *caller
 	*pb.AnchorRequest
+}
+
+// caller is a node's connection.
+type caller struct {
+	*wire.Conn
+	// told is the edition of the holdings that it was last sent, or 0. It belongs to the task that answers.
+	told int
 }
 
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
@@ -75,6 +84,13 @@ func Serve(ctx context.Context, c Config) error {
 		return err
 	}
 	defer d.close()
+	if c.Identify != nil {
+		stop, err := witness{c.Dir, c.Identify, d}.start(ctx, c.Runtime, c.Logger)
+		if err != nil {
+			return fmt.Errorf("cannot check whether %s is a copy: %w", c.Dir, err)
+		}
+		defer stop()
+	}
 	c.Figures = cmp.Or(c.Figures, new(Figures))
 	c.Figures.Serving.Store(true)
 	s := &server{c, d, host.Random() | 1, map[voucher]bool{}, host.NewMailbox[request](c.Runtime)}
@@ -99,9 +115,10 @@ func (s *server) receive(ctx context.Context, conns *wire.Conns, stream wire.Str
 	}
 	conn := wire.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot})
 	defer conns.Add(conn, nil)()
+	from := &caller{Conn: conn}
 	hello, err := conn.ReceiveHello()
 	for err == nil && hello.Purpose == pb.Hello_ANCHOR {
-		r := request{conn, new(pb.AnchorRequest)}
+		r := request{from, new(pb.AnchorRequest)}
 		if err = conn.Receive(r.AnchorRequest, wire.MaxFrame); err == nil {
 			s.inbox.Put(r)
 		}
@@ -124,9 +141,26 @@ func (s *server) answer(requests []request) error {
 		return err
 	}
 	for i, r := range requests {
+		// The holdings change only when a node writes for the first time.
+		if edition := len(s.vouched) + 1; r.from.told != edition {
+			r.from.told, replies[i].Holdings = edition, s.holdings(r.Moves)
+		}
 		r.from.Send(replies[i])
 	}
 	return nil
+}
+
+// holdings lets the running nodes tell an admin which of the others have written to this anchor.
+func (s *server) holdings(moves uint32) *pb.AnchorHoldings {
+	h := new(pb.AnchorHoldings)
+	for _, node := range s.disk.state.Nodes {
+		if s.vouched[voucher{node.Name, moves}] {
+			h.Written = append(h.Written, node.Name)
+		} else if node.Record != nil && node.Copies == 0 {
+			h.Kept = append(h.Kept, node.Name)
+		}
+	}
+	return h
 }
 
 func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
@@ -140,10 +174,11 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	node.Claimed, node.Nonce = r.Incarnation, r.Nonce
 	if r.Record == nil {
 		node.Moved = latest(node.Moved, r.Moved)
-		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Record: node.Record, Moved: node.Moved}
+		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Copied: node.Copies > 0, Record: node.Record, Moved: node.Moved}
 	}
 	if r.Record.Version.Compare(node.Record.GetVersion()) >= 0 {
 		node.Record, s.vouched[voucher{name, r.Moves}] = r.Record, true
+		node.Copies = 0
 	}
 	return &pb.AnchorReply{Tag: r.Tag}
 }

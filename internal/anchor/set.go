@@ -1,9 +1,9 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -50,7 +50,7 @@ type Set struct {
 	record             *pb.Record // the newest; nil before the first sufficient round
 	anchored           uint64     // the highest counter that a majority has stored; 0 until the node has joined
 	hurried            bool       // the node has stopped waiting for the last anchors, which may know of a higher claim
-	unknown            bool       // a sufficient round found no record
+	unknown            bool       // every anchor has answered, and none has a record
 }
 
 // Claims have tags with this bit. A write's tag is its record's counter.
@@ -142,6 +142,7 @@ func (s *Set) write(l *link) {
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	l.owed--
 	l.heard = s.Runtime.Elapsed()
+	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	switch {
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
 		l.conn.Close()
@@ -154,7 +155,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		l.claim, l.claimBoot = reply, l.boot
 		s.closeRound()
 	case reply.Tag&claimTag == 0:
-		l.stored = max(l.stored, reply.Tag)
+		l.stored, l.written = max(l.stored, reply.Tag), true
 		s.count()
 	}
 	s.write(l)
@@ -172,29 +173,18 @@ func (s *Set) raiseIncarnation(above uint64) {
 
 // closeRound admits the boots that have answered, if they are enough.
 func (s *Set) closeRound() {
-	var replies, suspects int
-	var highest *pb.Record
-	for _, l := range s.links {
-		if l.claim == nil {
-			continue
-		}
-		if replies++; l.claim.Suspect {
-			suspects++
-		}
-		if l.claim.Record.GetVersion().Compare(highest.GetVersion()) > 0 {
-			highest = l.claim.Record
-		}
+	round, highest := s.tally()
+	if s.record == nil && round.replies < len(s.links) && !s.hurried {
+		return
 	}
-	if !sufficient(len(s.links), replies, suspects, s.Budget) {
+	// No record never means a new node.
+	if s.unknown = s.record == nil && highest == nil && round.replies == len(s.links); s.unknown {
+		return
+	}
+	if !round.sufficient(len(s.links), s.Budget) {
 		return
 	}
 	if s.record == nil {
-		if replies < len(s.links) && !s.hurried {
-			return
-		}
-		if s.unknown = highest == nil; s.unknown {
-			return // no record never means a new node
-		}
 		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
 	}
 	for _, l := range s.links {
@@ -205,10 +195,21 @@ func (s *Set) closeRound() {
 	s.writeAll()
 }
 
-// sufficient reports whether some replies must include one from an anchor that has all that a majority has stored.
-func sufficient(anchors, replies, suspects, budget int) bool {
-	spare := anchors - (anchors/2 + 1)
-	return replies-spare > min(suspects, budget)
+// tally counts the current round's replies, and returns the highest record among them.
+func (s *Set) tally() (t tally, highest *pb.Record) {
+	for _, l := range s.links {
+		if l.claim == nil {
+			continue
+		}
+		t.add(l.claim)
+		if l.claim.Record == nil && s.record == nil {
+			t.empty++
+		}
+		if l.claim.Record.GetVersion().Compare(highest.GetVersion()) > 0 {
+			highest = l.claim.Record
+		}
+	}
+	return t, highest
 }
 
 // count reports the highest counter that a majority has stored.
@@ -227,29 +228,4 @@ func (s *Set) count() {
 	}
 	s.anchored = counter
 	s.Anchored(counter)
-}
-
-// Describe fills in the incarnation, the anchors, and why the node can't anchor its writes, if so.
-func (s *Set) Describe(status *pb.NodeStatus) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	usable := 0
-	for _, l := range s.links {
-		a := &pb.AnchorStatus{Name: l.Name}
-		switch {
-		case l.conn == nil:
-			a.Problem = l.problem
-		case !l.listed():
-			a.Problem = "it has started, and is not trusted until enough other anchors answer"
-		default:
-			usable++
-		}
-		status.Anchors = append(status.Anchors, a)
-	}
-	status.Incarnation = s.incarnation
-	if s.unknown {
-		status.Problem = "no anchor has a record of this node: their disks are empty, or it was never registered"
-	} else if usable < s.majority() || s.anchored == 0 {
-		status.Problem = fmt.Sprintf("waiting for its anchors: %d of %d are usable", usable, len(s.links))
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -62,51 +63,38 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	return anchors, nil
 }
 
-// ReplaceAnchor writes in dir the folder of an empty anchor in place of the one with that name, and tells the nodes its address,
-// which is the old one unless another is given. Usable are the anchors that store every node's writes now.
-func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, usable []string) error {
+// ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
+// With OthersIntact it tells them nothing, since a cluster that waits for the anchor can't hear of a change.
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, wish anchor.Replacement) error {
 	status, err := r.pool.ClusterStatus(ctx) // if too few anchors work, the control group can't answer
 	if err != nil {
 		return err
 	}
-	if err := checkSpare(topologyOf(status.Map), a.Name, usable); err != nil {
+	if _, err := wish.Plan(status, status.Map); err != nil {
 		return err
+	}
+	if wish.OthersIntact {
+		return r.writeAnchor(dir, status.Map, a)
 	}
 	m, err := r.Change(ctx, nil)
 	if err != nil {
 		return err
 	}
-	if err := r.writeAnchor(dir, m, a); err != nil {
-		return err
+	for written := false; ; written = true {
+		change, err := wish.Plan(status, m)
+		if err == nil && !written {
+			err = r.writeAnchor(dir, m, a)
+		}
+		if err != nil {
+			return err
+		}
+		change.Anchors = []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}
+		planned := m.Version
+		if m, err = r.Change(ctx, change); err == nil || m.GetVersion() <= planned {
+			return err
+		}
+		// The map has changed meanwhile, perhaps by another admin's replacement.
 	}
-	_, err = r.Change(ctx, &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}})
-	return err
-}
-
-// ReplaceAnchorInPlace is ReplaceAnchor for a cluster that waits for the anchor, and so can't hear of a new address.
-// The caller vouches that no other anchor of the set has lost data: the nodes can't tell that from a restart.
-func (r *Resizer) ReplaceAnchorInPlace(ctx context.Context, dir string, a *Machine) error {
-	status, err := r.pool.ClusterStatus(ctx)
-	if err != nil {
-		return err
-	}
-	return r.writeAnchor(dir, status.Map, a)
-}
-
-// checkSpare makes sure that an anchor's set works without it.
-func checkSpare(t *Topology, name string, usable []string) error {
-	i := slices.IndexFunc(t.Anchors, func(a Machine) bool { return a.Name == name })
-	if i < 0 || !slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.AnchorSet == t.Anchors[i].AnchorSet }) {
-		return nil
-	}
-	set := t.anchorSet(t.Anchors[i].AnchorSet)
-	others := slices.DeleteFunc(slices.Clone(set), func(other string) bool { return other == name || !slices.Contains(usable, other) })
-	if len(others) > len(set)/2 {
-		return nil
-	}
-	return fmt.Errorf("only %d of the %d anchors of its set would be left working, so %s may hold what no other does: mend those first.\n"+
-		"One that has restarted is not trusted until %[3]s answers. If they all run on their own disks, neither emptied nor restored, "+
-		"add --others-intact, and start %[3]s at its old address, %s", len(others), len(set), name, t.Anchors[i].Address)
 }
 
 // writeAnchor puts an anchor's folder aside, and writes one with no records.
@@ -134,6 +122,11 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
 		return err
 	}
 	return c.install(dir, pki.Anchor, a)
+}
+
+// HasSetOfThree reports whether some set has three anchors, and so needs all of them after a power cut.
+func (t *Topology) HasSetOfThree() bool {
+	return slices.ContainsFunc(t.Anchors, func(a Machine) bool { return len(t.anchorSet(a.AnchorSet)) == 3 })
 }
 
 // NoAnchor is the error for a name that no anchor has.

@@ -139,8 +139,8 @@ func (c chaos) revive() {
 	}
 }
 
-// awaitRepair waits for a healthy cluster, after some nodes have lost data. If a reckless run has
-// hurt several, the cluster may refuse service instead, and then the run checks safety alone.
+// awaitRepair waits for a healthy cluster whose anchors are filled, after some machines have lost data. If a reckless run has
+// hurt several nodes, the cluster may refuse service instead, and then the run checks safety alone.
 func (c chaos) awaitRepair(lost []string) {
 	hurt := maps.Clone(c.damaged)
 	for _, node := range lost {
@@ -150,7 +150,7 @@ func (c chaos) awaitRepair(lost []string) {
 	defer cancel()
 	for {
 		c.revive()
-		err := c.cluster.WaitHealthy(ctx)
+		err := c.cluster.WaitAnchored(ctx)
 		switch {
 		case err == nil:
 		case sleep(ctx, 100*time.Millisecond):

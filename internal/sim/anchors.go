@@ -17,6 +17,9 @@ type anchorSet struct {
 type forgetting struct {
 	newest *program  // once it has been replaced
 	owed   []*member // the nodes that have not written to it since it was restored or replaced
+	// unfilled are the nodes that have sent it no record since an admin replaced it.
+	unfilled []*member
+	planned  bool // that replacement went through the command's checks, so the next must know of it
 	// lapsed is set once a process whose place another has taken has forgotten something. No node writes to that again,
 	// and one with an old map still asks it. So it counts for ever.
 	lapsed bool

@@ -167,7 +167,7 @@ func (s *sim) settle(c *caller) bool {
 	return err == nil
 }
 
-// rollBackEverything restores every node and every anchor at once, which no anchor can tell.
+// rollBackEverything restores every node and every anchor at once, in a way that no anchor can tell or that an admin overrules.
 // A client with a newer proof must expose it, and the shard must then stay halted for everyone.
 func (s *sim) rollBackEverything(c *caller) {
 	s.note("fault: restore of every node and anchor")
@@ -186,6 +186,7 @@ func (s *sim) rollBackEverything(c *caller) {
 	restart(func(i int, p *program) { p.data = snapshots[i] })
 
 	stranger := s.newCaller(c.process, s.appliances[0].credentials, s.NewDisk("empty"))
+	s.refuseCopies(stranger, object)
 	if s.Chance(0.5) { // the chain forks, and is as long as before
 		stranger.within(progressBound, func(ctx context.Context) { s.mustCommit(ctx, stranger, object) })
 	}

@@ -29,6 +29,7 @@ type member struct {
 	damaged             bool            // it has run on something other than its own intact disk
 	folder              *pb.ClusterMap  // of a node that was added later
 	newestIncarnation   uint64          // of a node, among those that have anchored anything
+	heldDown            bool            // it stays down through an admin's change
 	forgetting
 }
 
@@ -77,7 +78,7 @@ func (s *sim) startAfter(p *program, d time.Duration) { s.After(d, func() { s.st
 
 // start starts a program unless it runs.
 func (s *sim) start(p *program) {
-	if p.alive() || p.removed {
+	if p.alive() || p.removed || p.heldDown {
 		return
 	}
 	s.log.Info("starting", "on", p)
@@ -136,6 +137,7 @@ func (s *sim) runAnchor(p *program) error {
 	process := p.process
 	return anchor.Serve(process.Context(), anchor.Config{
 		Runtime: process, Listener: process.Listen(p.listensAt()), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
+		Identify: s.identify(p.data),
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
@@ -44,14 +45,40 @@ func (s *sim) startReshaper() {
 		return
 	}
 	s.moments = append(s.moments, swarm(s, 0.6, []moment{membersSent, membersSent, rosterSent, mapSent, splitAsked, bequestOffered})...)
-	acts := swarm(s, 0.6, []func(reshaper){reshaper.addNode, reshaper.removeNode, reshaper.removeNode, reshaper.split, reshaper.split, reshaper.replaceAnchor, reshaper.replaceAnchor, reshaper.addAnchors})
+	acts := swarm(s, 0.6, []func(reshaper){
+		reshaper.addNode, reshaper.removeNode, reshaper.removeNode, reshaper.split, reshaper.split,
+		reshaper.replaceAnchor, reshaper.replaceAnchorsInTurn, reshaper.addAnchors,
+	})
+	nodeDown := pick(s, 0, 0.3, 1) // the share of the changes through which a node stays down
 	s.reshaper = s.administer(func(a reshaper) {
 		for left := pick(s, 1, 2, 4, 6); left > 0; left-- {
 			if host.Sleep(context.Background(), a.process, s.elections(0.1, pick(s, 2.0, 12))); !s.calm {
+				release := func() {}
+				if s.Chance(nodeDown) {
+					release = s.holdDown(pick(s, s.nodes...))
+				}
 				pick(s, acts...)(a)
+				release()
 			}
 		}
 	})
+}
+
+// holdDown kills a node, and keeps it from starting until it is released or the storm ends.
+func (s *sim) holdDown(node *member) (release func()) {
+	s.note("reshape: a node stays down")
+	node.heldDown = true
+	for _, p := range node.programs {
+		s.kill(p)
+	}
+	release = sync.OnceFunc(func() {
+		node.heldDown = false
+		for _, p := range node.programs {
+			s.startAfter(p, s.elections(0.01, 2))
+		}
+	})
+	s.undo = append(s.undo, release)
+	return release
 }
 
 // followMap keeps asking for the map. Nodes that learn it from their own replicas never send it.
@@ -188,31 +215,6 @@ func (a reshaper) addAnchors() {
 	if s.note("reshape: anchor set added"); s.Chance(0.8) {
 		a.addNodeTo(set)
 	}
-}
-
-// replaceAnchor starts an empty one at another address. The old process lives on, answers whoever dials it, and may forget.
-func (a reshaper) replaceAnchor() {
-	s := a.sim
-	m := pick(s, s.anchors...)
-	if !s.mayForget(m) || len(m.programs) > 2 {
-		return
-	}
-	m.lapsed = m.lapsed || len(m.owed) > 0 // it has forgotten something, and no node will ever tell it again
-	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
-	p.address = p.machine.Name
-	if s.Chance(0.2) { // back to a process that has been running all along
-		if old := m.programs[0]; len(m.programs) == 3 {
-			s.remove(p)
-			p = old
-		}
-	}
-	m.newest = p
-	s.forgets(p)
-	s.start(p)
-	if !a.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
-		s.failf("%s was not replaced", m.Name)
-	}
-	s.note("reshape: anchor replaced")
 }
 
 // reshaped reports whether every change has been made in full, and the cluster is balanced.

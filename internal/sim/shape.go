@@ -52,6 +52,7 @@ func (s *sim) drawShape() {
 	}
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
+	s.copiesFiles = s.Chance(0.5)
 }
 
 // elections draws a time between two multiples of the election time-out.

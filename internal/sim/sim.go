@@ -50,6 +50,7 @@ type sim struct {
 	aim
 	officer *machine.Process // nil if the seed has none
 	reshaping
+	copies
 	disaster
 	watchers
 }

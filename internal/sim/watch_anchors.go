@@ -14,12 +14,11 @@ import (
 // anchorWatcher works out which records are anchored, and checks that:
 //   - a node uses only its own set;
 //   - a promise leaves for an anchor only after the node's own fsync;
-//   - an anchor acknowledges a new record only after an fsync of its own, and never goes back on it;
+//   - an anchor acknowledges a record only once that is durable on its disk, and never goes back on it;
 //   - a node writes to an anchor only after a sufficient round of claims that began after that anchor did;
 //   - a node's incarnations form one history: each starts from all that the earlier ones ever anchor.
 type anchorWatcher struct {
 	incarnations [][]*incarnation // of each node
-	newest       map[[2]*member]*pb.Stamp
 }
 
 // incarnation is one node's, from the time that it sends its first record.
@@ -50,13 +49,10 @@ type claim struct {
 type recordWrite struct {
 	*incarnation
 	record *pb.Record
-	// needsSyncs is the number of fsyncs that the anchor must have finished when it answers.
-	needsSyncs int
 }
 
 func (s *sim) startAnchorWatcher() {
 	s.incarnations = make([][]*incarnation, s.nodeCount)
-	s.newest = map[[2]*member]*pb.Stamp{}
 }
 
 func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
@@ -82,8 +78,8 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		}
 	}
 	w := recordWrite{incarnation: node.incarnation, record: record}
-	if pair := [2]*member{node.member, at.other.member}; record.Version.Compare(s.newest[pair]) > 0 {
-		s.newest[pair], w.needsSyncs = record.Version, at.other.syncsBegun+1
+	if !at.other.replaced() {
+		at.other.unfilled = slices.DeleteFunc(at.other.unfilled, func(m *member) bool { return m == node.member })
 	}
 	if l.writes == nil {
 		l.writes = map[uint64]recordWrite{}
@@ -151,6 +147,26 @@ func (p *program) hasOnDisk(stamp *pb.Stamp) bool {
 	return false
 }
 
+// holdsDurably looks in the durable bytes of an anchor's files for a node's record, or a later one.
+func (p *program) holdsDurably(node string, version *pb.Stamp) bool {
+	const header = 12 // a checksum, the length and the format
+	for _, name := range []string{"promises-0", "promises-1"} {
+		file, state := p.data.disk.Durable(name), new(pb.AnchorState)
+		if len(file) < header {
+			continue
+		}
+		if end := header + int(binary.BigEndian.Uint32(file[4:])); end > len(file) || state.UnmarshalVT(file[header:end]) != nil {
+			continue
+		}
+		if slices.ContainsFunc(state.Nodes, func(n *pb.AnchorState_Node) bool {
+			return n.Name == node && n.Record.GetVersion().Compare(version) >= 0
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	anchor, node := at.actor, at.other
 	w, isWrite := l.writes[reply.Tag]
@@ -175,7 +191,7 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 		}
 		return
 	}
-	if anchor.syncsDone < w.needsSyncs {
+	if !anchor.holdsDurably(node.Name, w.record.Version) {
 		s.failf("%s acknowledged record {%v} of %s without an fsync", anchor, w.record.Version, node)
 	}
 	if anchor.data.acknowledged == nil {

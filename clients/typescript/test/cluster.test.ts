@@ -371,6 +371,7 @@ for (const sign of ["DIVERGED", "an older state"]) {
     await rolled.stop();
     rmSync(rolled.directory, { recursive: true });
     cpSync(snapshot, rolled.directory, { recursive: true });
+    await rolled.run(["anchor", "confirm-move", `${rolled.directory}/anchor-1`]); // so that only the client can tell
     await rolled.start();
 
     const bystander = await openClient(t, rolled.profile);

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTheBudgetHoldsWhileANodeStaysDown(t *testing.T) {
+	for _, budget := range []int{1, 2} {
+		t.Run(fmt.Sprint("budget-", budget), func(t *testing.T) {
+			s := newSim(t, 1, nil)
+			s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes = 3, 3, 1, budget, false
+			s.begin()
+			s.RunFor(10 * s.election)
+			s.holdDown(s.nodes[2])
+			s.RunFor(10 * s.election)
+			s.does(reshaper.replaceAnchorsInTurn)
+			if replaced := s.counts["reshape: anchor replaced"]; replaced != budget || s.counts["reshape: replacement refused for the budget"] == 0 {
+				t.Errorf("%d anchors were replaced, with a budget of %d", replaced, budget)
+			}
+			s.finish()
+		})
+	}
+}
