@@ -192,6 +192,16 @@ func (s *Session) Missed(ctx context.Context) error {
 	return s.client.learnAll(s.object, s.library.Missed(ctx), nil)
 }
 
+// MissedSince records all that the library's yields, and shows it to visit.
+func (s *Session) MissedSince(ctx context.Context, applied ledgerlock.Head, visit func(ledgerlock.Verdict, error)) error {
+	return s.client.learnAll(s.object, func(yield func(ledgerlock.Verdict, error) bool) {
+		s.library.MissedSince(ctx, applied)(func(v ledgerlock.Verdict, err error) bool {
+			visit(v, err)
+			return yield(v, err)
+		})
+	}, nil)
+}
+
 func (s *Session) offer(expected ledgerlock.Head, change Change) Event {
 	return s.client.offer(change, Statement{Version: uint64(expected.Version) + 1, Writer: uint64(s.library.Generation())})
 }

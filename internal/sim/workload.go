@@ -24,6 +24,7 @@ type workload struct {
 	outbox  []prepared
 	writes  map[ledgerlock.ID]int      // calls so far
 	heads   map[string]ledgerlock.Head // the last that anyone heard of
+	applied map[application]ledgerlock.Head
 	callers uint32
 }
 
@@ -42,6 +43,7 @@ type change struct {
 
 func (s *sim) drawWorkload() {
 	s.heads, s.writes = map[string]ledgerlock.Head{}, map[ledgerlock.ID]int{}
+	s.applied = map[application]ledgerlock.Head{}
 	for i := range s.objects {
 		s.names = append(s.names, fmt.Sprint(objectPrefix, i))
 	}
@@ -157,7 +159,7 @@ func (s *sim) open(ctx context.Context, c *caller) {
 	session, err := c.Open(ctx, object)
 	if err == nil {
 		if c.sessions[object] = session; s.Chance(0.3) {
-			err = session.Missed(ctx)
+			err = errors.Join(session.Missed(ctx), s.catchUp(ctx, c, session, object))
 		}
 	}
 	s.judge(c, err)
