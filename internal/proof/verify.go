@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -18,7 +19,10 @@ import (
 // Verifier checks the proofs of one cluster. It reads no clock, and is safe for concurrent use.
 type Verifier struct {
 	ca      *pki.CA
-	signers sync.Map // by SignerID
+	signers sync.Map // by SignerID; only what Learn was given
+	// visitors remembers the last few certificates that came inside exported proofs. Anyone can make
+	// those, and can spell one good certificate in endless ways, so they never join the signers.
+	visitors [16]atomic.Pointer[signer]
 	// recent remembers good signatures, since many statements share one. A slot is locked while
 	// its signature is checked, so that the others wait for the answer.
 	recent [256]struct {
@@ -43,25 +47,33 @@ type signature struct {
 func NewVerifier(ca *pki.CA) *Verifier { return &Verifier{ca: ca} }
 
 // Learn accepts a signing certificate, in DER, if the CA issued it for that purpose.
+// It keeps the certificate for good, so it is only for those that a node has sent.
 func (v *Verifier) Learn(certificate []byte) error {
 	id := SignerID(certificate)
 	if bytes.Equal(v.Certificate(id), certificate) {
 		return nil
 	}
+	s, err := v.parseSigner(certificate)
+	if err == nil {
+		v.signers.Store(id, s)
+	}
+	return err
+}
+
+func (v *Verifier) parseSigner(certificate []byte) (*signer, error) {
 	cert, err := x509.ParseCertificate(bytes.Clone(certificate))
 	if err != nil {
-		return fmt.Errorf("the signing certificate: %w", err)
+		return nil, fmt.Errorf("the signing certificate: %w", err)
 	}
 	holder, err := v.ca.Check(cert)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	key, ok := cert.PublicKey.(ed25519.PublicKey)
 	if !ok || holder.Role != pki.Signer {
-		return fmt.Errorf("%s may not sign statements", holder)
+		return nil, fmt.Errorf("%s may not sign statements", holder)
 	}
-	v.signers.Store(id, &signer{cert.Raw, key})
-	return nil
+	return &signer{cert.Raw, key}, nil
 }
 
 // Certificate returns a certificate that was learned, or nil.
@@ -78,6 +90,10 @@ func (v *Verifier) Verify(p *pb.Proof) (Statement, error) {
 	if !ok {
 		return Statement{}, errors.New("the proof's signer is unknown")
 	}
+	return v.verify(p, known.(*signer))
+}
+
+func (v *Verifier) verify(p *pb.Proof, by *signer) (Statement, error) {
 	if len(p.Root) != tlog.HashSize || len(p.Signature) != ed25519.SignatureSize || len(p.Path)%tlog.HashSize != 0 {
 		return Statement{}, errors.New("malformed proof")
 	}
@@ -88,7 +104,7 @@ func (v *Verifier) Verify(p *pb.Proof) (Statement, error) {
 	if tlog.CheckRecord(path, int64(p.Leaves), tlog.Hash(p.Root), int64(p.Leaf), leafHash(p.Statement)) != nil {
 		return Statement{}, errors.New("the statement is not under the proof's root")
 	}
-	if !v.check(signature{known.(*signer), p.Leaves, tlog.Hash(p.Root), [ed25519.SignatureSize]byte(p.Signature)}) {
+	if !v.check(signature{by, p.Leaves, tlog.Hash(p.Root), [ed25519.SignatureSize]byte(p.Signature)}) {
 		return Statement{}, errors.New("the proof's signature is wrong")
 	}
 	return Parse(p.Statement, v.ca.Cluster)
@@ -108,7 +124,10 @@ func (v *Verifier) check(s signature) bool {
 // Export returns a verified proof in the form that stands alone. The salt may be nil.
 func (v *Verifier) Export(p *pb.Proof, salt []byte) *pb.Proof {
 	exported := p.CloneVT()
-	exported.Certificate, exported.Salt, exported.Format = v.Certificate(p.Signer), salt, Format
+	if learned := v.Certificate(p.Signer); learned != nil { // otherwise it was verified by its own
+		exported.Certificate = learned
+	}
+	exported.Salt, exported.Format = salt, Format
 	return exported
 }
 
@@ -120,8 +139,14 @@ func (v *Verifier) VerifyExported(p *pb.Proof) (Statement, error) {
 	if len(p.Certificate) == 0 || SignerID(p.Certificate) != p.Signer {
 		return Statement{}, errors.New("the proof lacks its signer's certificate")
 	}
-	if err := v.Learn(p.Certificate); err != nil {
-		return Statement{}, err
+	slot := &v.visitors[p.Signer%uint64(len(v.visitors))]
+	by := slot.Load()
+	if by == nil || !bytes.Equal(by.certificate, p.Certificate) {
+		var err error
+		if by, err = v.parseSigner(p.Certificate); err != nil {
+			return Statement{}, err
+		}
+		slot.Store(by)
 	}
-	return v.Verify(p)
+	return v.verify(p, by)
 }
