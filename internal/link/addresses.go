@@ -95,6 +95,6 @@ func (p *Pool) seek() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lacksMain() {
-		p.awaitMain(context.Background(), &Call{signal: p.rt.NewSignal()}, p.timing.dial())
+		p.awaitMain(context.Background(), &Call{signal: p.rt.NewSignal()}, p.timing.dial(p.search.dials))
 	}
 }

@@ -53,9 +53,10 @@ func Reached(ctx context.Context) bool {
 func (p *Pool) startDial(address string, delay time.Duration) {
 	s := &p.search
 	ctx, cancel := context.WithCancel(context.Background())
-	a := &attempt{round: s.dials, reachBy: p.rt.Elapsed() + delay + p.timing.reach(s.dials, s.inOutage()), cancel: cancel}
+	start := p.rt.Elapsed() + delay
+	a := &attempt{round: s.dials, reachBy: start + max(p.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook), cancel: cancel}
 	s.attempts = append(s.attempts, a)
-	timeout := p.timing.dial()
+	timeout := p.timing.dial(s.dials)
 	p.rt.Go(func() {
 		if delay > 0 && !host.Sleep(ctx, p.rt, delay) {
 			return
@@ -74,6 +75,9 @@ func (p *Pool) startDial(address string, delay time.Duration) {
 		case err == nil:
 			c.wire.Close()
 		case wanted:
+			if took := p.rt.Elapsed() - start; !a.reached && took < timeout {
+				s.refusalTook = took
+			}
 			_ = p.dialFailed(address, (a.reached || a.round == s.dials) && s.handshakes() == 0, err)
 		}
 	})
@@ -117,6 +121,16 @@ func (p *Pool) dialDue() time.Duration {
 		due = max(due, p.main.greetBy)
 	}
 	return due
+}
+
+// thinPatientDials makes room for another patient round, so that longer time-outs leave no more dials open.
+// The oldest round stays, for a link that needs all of its time, and so does the newest.
+func (s *search) thinPatientDials() {
+	waits := func(a *attempt) bool { return patient(a.round) && !a.reached }
+	if oldest := slices.IndexFunc(s.attempts, waits); oldest >= 0 {
+		first := s.attempts[oldest].round
+		s.abandon(func(a *attempt) bool { return waits(a) && a.round != first && a.round < s.dials-patientEvery })
+	}
 }
 
 func (s *search) inOutage() bool { return s.dials-s.reachedIn > outage }

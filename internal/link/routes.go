@@ -114,7 +114,7 @@ func (p *Pool) forwarded(m *pb.Route, now time.Duration) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	l.cancel = cancel
-	timeout := p.timing.dial()
+	timeout := p.timing.dial(l.failures)
 	p.rt.Go(func() { p.keep(ctx, l, timeout) })
 }
 

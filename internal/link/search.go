@@ -28,8 +28,9 @@ type search struct {
 	dials, reachedIn  int // rounds of them, and the last in which one reached a machine
 	failures, strayed int // of dials to stable addresses, and to learned ones
 	nextDial          time.Duration
-	failure           error // the latest
-	refused           error // the latest that would only be repeated
+	refusalTook       time.Duration // the last dial that failed before its time-out, as after a slow name lookup
+	failure           error         // the latest
+	refused           error         // the latest that would only be repeated
 
 	// Since a node last served it:
 	moves    int
@@ -101,6 +102,9 @@ func (p *Pool) startRound(first bool) {
 	}
 	now := p.rt.Elapsed()
 	s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
+	if patient(s.dials) {
+		s.thinPatientDials()
+	}
 	s.nextDial = now + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
 	address := s.stable[s.next%len(s.stable)]
 	p.startDial(address, 0)
@@ -161,6 +165,7 @@ func (s *search) triedLearned() bool {
 
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
+	s.refusalTook = 0
 }
 
 // stop ends the dials under way.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 const (
@@ -125,14 +126,19 @@ func (t *timing) queue() time.Duration { return host.Jitter(8*time.Second) + 4*t
 func (t *timing) reach(dials int, inOutage bool) time.Duration {
 	switch {
 	case patient(dials):
-		return t.dial()
+		return t.dial(dials)
 	case inOutage:
 		return 700*time.Millisecond + 4*t.roundTrip
 	}
 	return 2500*time.Millisecond + 10*t.roundTrip
 }
 
-func patient(dials int) bool { return dials%8 == 1 }
+const patientEvery = 8
+
+func patient(dials int) bool { return dials%patientEvery == 1 }
 
 // dial is a whole dial's time-out, with its wait in a busy node's queue of handshakes.
-func (t *timing) dial() time.Duration { return 20*time.Second + 10*t.roundTrip }
+// It grows with the number of dials that have brought no connection.
+func (t *timing) dial(failed int) time.Duration {
+	return min(20*time.Second+time.Duration(failed)*time.Second, wire.MaxDial) + 10*t.roundTrip
+}

@@ -33,13 +33,16 @@ type Config struct {
 // Admin speaks to one cluster.
 type Admin struct {
 	Config
+	dialer   *wire.Patient
 	pool     *link.Pool
 	election time.Duration // known after the first status
 }
 
 // New returns an admin, which must be closed.
 func New(c Config) *Admin {
-	return &Admin{Config: c, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
+	dialer := wire.NewPatient(c.Runtime, c.Network)
+	c.Network = dialer // so the pool's first dial tells the others how long to wait
+	return &Admin{Config: c, dialer: dialer, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
 }
 
 // Close ends its connections.
@@ -50,7 +53,7 @@ type view struct{ *pb.ClusterStatus }
 
 // look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
 func (a *Admin) look(ctx context.Context) (view, error) {
-	for {
+	for try := 1; ; try++ {
 		status, err := a.pool.ClusterStatus(ctx)
 		if err != nil {
 			return view{}, err
@@ -66,6 +69,7 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 		if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
 			return v, err
 		}
+		host.Sleep(ctx, a.Runtime, link.Backoff(try))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 // Accepting a loss, once there is a plan (plan.go), takes these steps. The map records each, so it can stop anywhere and be run again.
@@ -158,7 +159,6 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	}
 	_, earliest := control.LatestLoss(m)
 	var clock int64
-	asked := 0
 	for _, node := range m.Nodes {
 		if !v.answers(node.Id) {
 			continue
@@ -168,9 +168,9 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 			return err
 		}
 		p.close()
-		clock, earliest, asked = max(clock, p.hello.TimeMs), max(earliest, p.hello.EarliestMs), asked+1
+		clock, earliest = max(clock, p.hello.TimeMs), max(earliest, p.hello.EarliestMs)
 	}
-	if asked == 0 {
+	if clock == 0 {
 		return errors.New("no node tells its time")
 	}
 	settings := m.Settings.CloneVT()
@@ -193,16 +193,17 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 	if err != nil {
 		return fmt.Errorf("%s does not answer, and its replica can't be deleted in its name: %w", node.Name, err)
 	}
+	slowness := a.dialer.Allowance()
 	ctx, stop := context.WithCancelCause(ctx)
 	tasks, stored := host.NewGroup(a.Runtime), a.Runtime.NewSignal()
 	defer tasks.Wait()
 	defer stop(nil)
 	tasks.Go(func() {
-		host.Sleep(ctx, a.Runtime, framePatience*a.election)
+		host.Sleep(ctx, a.Runtime, framePatience*a.election+4*slowness)
 		stop(fmt.Errorf("the anchors of %s do not answer", node.Name))
 	})
 	set := anchor.NewSet(ctx, tasks, anchor.SetConfig{
-		Runtime: a.Runtime, Network: network, Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialPatience * a.election,
+		Runtime: a.Runtime, Network: wire.NewPatient(a.Runtime, network), Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialPatience * a.election,
 		Superseded: stop, Anchored: func(counter uint64) {
 			if counter > 1 {
 				stored.Notify()

@@ -59,11 +59,11 @@ func TestAnEmergencyGivesAShardThatWasDownNoTimeWithItsOldKey(t *testing.T) {
 	c := newClusterWithControlApart(t, time.Hour)
 	old := c.ends(c.newClient().put("v1"), "v1").Receipt.KeyGeneration
 	each(c.nodes[:3], (*server).kill)
-	admin := c.newClientOn(adminID, c.NewDisk("state"))
+	admin := c.newClientOf([]string{"d"}, adminID, c.NewDisk("state"))
 	begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
 		return admin.Admin().RotateKeys(ctx, true)
 	})
-	c.RunFor(time.Second)
+	c.RunFor(3 * time.Second) // for the control group to rotate while the shard is down
 	each(c.nodes[:3], (*server).start)
 	c.awaitLeader(c.nodes[:3]...)
 	c.RunFor(4 * moment)

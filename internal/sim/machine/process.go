@@ -17,6 +17,8 @@ type Machine struct {
 	Skew time.Duration
 	// Rate is how fast its clocks run; 1 is right. Set it before anything starts.
 	Rate float64
+	// DialTime is added to each of its dials, as by a slow name lookup.
+	DialTime time.Duration
 
 	world  *World
 	number uint32
