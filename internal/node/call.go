@@ -15,6 +15,7 @@ type call struct {
 	// deadline is when the router stops looking for a leader. It is 0 for a call that another node
 	// has forwarded: that node does the looking.
 	deadline time.Duration
+	listing  bool // it counts against the listings of its caller's name
 
 	logged *pb.Request // its form in the log, once admitted; nil for a read
 	size   int         // of logged

@@ -15,6 +15,8 @@ import (
 const (
 	maxInterests = 1024 // in one Follow
 	maxFetching  = 256  // reads under way for one feed
+	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
+	followPause = retryAfterMillis * time.Millisecond
 )
 
 // feed follows one shard for this node's cohorts. It has a task for as long as it has any.
@@ -29,6 +31,9 @@ type feed struct {
 
 	unread   []*cohort // have moved
 	fetching int
+
+	resting   []*cohort     // were reported as moved, but had not
+	restUntil time.Duration // when they are followed again
 
 	asked     list.List     // when each call under way was made, oldest first
 	confirmed time.Duration // last
@@ -59,7 +64,10 @@ func (n *node) follow(k *cohort) {
 		f.confirmed, f.trouble = n.Runtime.Elapsed(), nil
 	}
 	w.lastID++
-	k.feed, k.id, k.moved = f, w.lastID, false
+	k.feed, k.id, k.sent, k.moved = f, w.lastID, false, false
+	if s := f.subscription; sparse(len(f.cohorts), len(s.add)) { // watches come and go faster than the leader is told
+		s.add = slices.DeleteFunc(s.add, func(id uint64) bool { return f.cohorts[id] == nil })
+	}
 	f.cohorts[k.id], f.subscription.add = k, append(f.subscription.add, k.id)
 	f.wake.Notify()
 }
@@ -67,7 +75,7 @@ func (n *node) follow(k *cohort) {
 // forget takes a cohort out. The leader hears of that with the next change or confirmation.
 func (f *feed) forget(k *cohort) {
 	delete(f.cohorts, k.id)
-	if k.feed = nil; !k.moved {
+	if k.feed = nil; k.sent && !k.moved {
 		f.subscription.remove = append(f.subscription.remove, k.id)
 	}
 }
@@ -89,6 +97,9 @@ func (f *feed) run() {
 		if now < f.notYet {
 			end = f.notYet
 		}
+		if len(f.resting) > 0 {
+			end = min(end, f.restUntil)
+		}
 		outbox := f.outbox
 		f.outbox = nil
 		w.mu.Unlock()
@@ -107,6 +118,15 @@ func (f *feed) advance(now time.Duration) {
 		if k := f.unread[0]; k.feed == f {
 			f.fetch(k)
 		}
+	}
+	if now >= f.restUntil {
+		for _, k := range f.resting {
+			if k.feed == f {
+				f.forget(k)
+				f.node.follow(k)
+			}
+		}
+		f.resting = nil
 	}
 	s := f.subscription
 	if now < f.notYet {
@@ -146,8 +166,9 @@ func (f *feed) askLeader(s *subscription, follow *pb.Follow, done func(*pb.Follo
 			done(reply.Followed)
 		default:
 			if reply.Status != pb.Reply_OK {
-				f.trouble, f.notYet = reply, f.node.Runtime.Elapsed()+retryAfterMillis*time.Millisecond
+				f.trouble = reply
 			}
+			f.notYet = f.node.Runtime.Elapsed() + followPause
 			f.subscription = &subscription{add: slices.Sorted(maps.Keys(f.cohorts))}
 		}
 	})
@@ -160,6 +181,7 @@ func (f *feed) change(s *subscription) {
 	for s.remove = s.remove[removed:]; len(s.add) > 0 && len(follow.Add) < maxInterests; s.add = s.add[1:] {
 		if k := f.cohorts[s.add[0]]; k != nil && !k.moved {
 			head := k.head.Message()
+			k.sent = true
 			follow.Add = append(follow.Add, &pb.Follow_Interest{Id: k.id, Object: k.object, Version: head.Version, Hash: head.Hash})
 		}
 	}
@@ -193,9 +215,11 @@ func (f *feed) fetch(k *cohort) {
 		}
 		if news := k.news(reply); news != nil {
 			f.tell(n.watches.end(k), news)
-		} else { // it was reported by a shard that doesn't own it, or by a replica that was behind
-			f.forget(k)
-			n.follow(k)
+			return
+		}
+		// It was reported by a shard that doesn't own it, or by a replica that was behind.
+		if f.resting = append(f.resting, k); len(f.resting) == 1 {
+			f.restUntil = n.Runtime.Elapsed() + followPause
 		}
 	})
 }

@@ -27,6 +27,7 @@ func (n *node) accept(stream wire.Stream) {
 	c := &client{node: n, conn: conn, who: who}
 	c.edition.Store(nodes.Edition)
 	defer n.conns.Add(conn, c)()
+	defer n.enter(c)()
 	hello, err := conn.ReceiveHello()
 	from := n.peerWho(who)
 	switch {
@@ -62,9 +63,12 @@ type client struct {
 	edition atomic.Uint64 // of the last list of nodes that it was sent
 	serving atomic.Bool   // its Hello has asked for that
 	heldUp  atomic.Pointer[holdUp]
+	heard   atomic.Int64 // when its last request came
+	quota   *quota       // of its name
 
-	watches map[uint64]*watcher // by tag; guarded by the node's watches
-	checked uint64              // what its requests are vouched for with
+	watches     map[uint64]*watcher // by tag; guarded by the node's watches
+	mostWatches int                 // that the map has had
+	checked     uint64              // what its requests are vouched for with
 
 	mu      sync.Mutex // keeps a certificate ahead of the replies that need it
 	signers []uint64   // whose certificates it has been sent
@@ -83,13 +87,15 @@ func (c *client) serve() error {
 		}
 		call, request := next.call, next.request
 		if call.from = c; c.who.Role != pki.Node {
-			call.deadline = n.Runtime.Elapsed() + n.patience()
+			now := n.Runtime.Elapsed()
+			c.heard.Store(int64(now))
+			call.deadline = now + n.patience()
 		}
 		if status, err := permit(c.who, request); err != nil {
 			call.fail(status, "%v", err)
 		} else if err := checkSize(request, c.conn.Received()); err != nil {
 			call.fail(pb.Reply_INVALID, "%v", err)
-		} else if c.vouch(call) {
+		} else if c.vouch(call) && c.admitList(call) {
 			n.dispatch(call)
 		}
 		if c.conn.Backlog() > maxUnread {
@@ -105,7 +111,9 @@ func (c *client) backlog() int { return c.conn.Backlog() }
 func (c *client) answer(call *call, reply *pb.Reply) {
 	n := c.node
 	reply.Tag = call.request.Tag
-	n.answered(call, reply)
+	if n.answered(call, reply); call.listing {
+		c.quota.lists.Add(-1)
+	}
 	if generation := reply.KeyGeneration; generation != 0 && call.deadline != 0 {
 		c.told.Store(generation)
 		n.noteGeneration(generation)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -19,8 +20,9 @@ import (
 // for the whole cohort, so nothing reaches a watcher that a reader could not see.
 
 const (
-	maxWatchesOfOne = 1 << 16 // on one connection
-	maxWatches      = 1 << 20 // on one node
+	maxWatchesOfOne  = 1 << 16        // on one connection
+	maxWatches       = 1 << 20        // on one node
+	maxWatchesOfName = maxWatches / 8 // on all the connections of one name
 )
 
 // watches are those that this node holds. The zero value is ready.
@@ -30,6 +32,7 @@ type watches struct {
 	feeds   map[*group]*feed
 	count   int
 	lastID  uint64
+	quotas  quotas // has a lock of its own
 }
 
 // vantage is what a watch has seen, and what it wants next.
@@ -45,6 +48,7 @@ type cohort struct {
 	watchers []*watcher
 	feed     *feed  // nil once the cohort has ended
 	id       uint64 // in that feed
+	sent     bool   // the leader has been told of it
 	moved    bool   // its read is under way, or waits for its turn
 }
 
@@ -64,8 +68,14 @@ func (n *node) watch(c *call, m *pb.Watch) {
 	defer w.mu.Unlock()
 	w.withdraw(from.watches[tag])
 	switch {
+	case v.head.Version == 0 && !v.head.Hash.IsZero():
+		c.fail(pb.Reply_INVALID, "version 0 has no hash")
+		return
 	case len(from.watches) >= maxWatchesOfOne:
 		c.fail(pb.Reply_INVALID, "one connection may have %d watches", maxWatchesOfOne)
+		return
+	case from.quota.watches >= maxWatchesOfName && !n.reclaimWatches(from):
+		c.busy(fmt.Sprintf("%s has its limit of %d watches on this node", from.who, maxWatchesOfName))
 		return
 	case w.count >= maxWatches:
 		c.fail(pb.Reply_UNAVAILABLE, "this node has its limit of %d watches", maxWatches)
@@ -85,8 +95,36 @@ func (n *node) watch(c *call, m *pb.Watch) {
 	}
 	joined := &watcher{from, tag, k, len(k.watchers)}
 	from.watches[tag], k.watchers = joined, append(k.watchers, joined)
+	from.mostWatches = max(from.mostWatches, len(from.watches))
+	from.quota.watches++
 	w.count++
 }
+
+// reclaimWatches closes another connection of a client's name, which holds watches and seems to be dead.
+// It reports whether there was one. The caller holds the lock.
+func (n *node) reclaimWatches(from *client) bool {
+	dead := n.watches.quotas.deadWatcher(from, n.Runtime.Elapsed())
+	if dead != nil {
+		dead.conn.Close()
+		n.watches.withdrawAll(dead)
+	}
+	return dead != nil
+}
+
+// release takes a watcher from its connection, and from the counts.
+func (w *watches) release(leaving *watcher) {
+	c := leaving.client
+	delete(c.watches, leaving.tag)
+	c.quota.watches--
+	w.count--
+	if sparse(len(c.watches), c.mostWatches) {
+		c.watches, c.mostWatches = maps.Collect(maps.All(c.watches)), len(c.watches)
+	}
+}
+
+// sparse reports whether a map or slice is worth copying to a smaller one. Go never shrinks either,
+// so a client could otherwise leave one watch in each of many that had been full.
+func sparse(used, room int) bool { return room > 4*used+16 }
 
 func (w *watches) held() uint32 {
 	w.mu.Lock()
@@ -105,6 +143,10 @@ func (w *watches) unwatch(from *client, tag uint64) {
 func (w *watches) unwatchAll(from *client) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.withdrawAll(from)
+}
+
+func (w *watches) withdrawAll(from *client) {
 	for _, tag := range slices.Sorted(maps.Keys(from.watches)) {
 		w.withdraw(from.watches[tag])
 	}
@@ -119,8 +161,10 @@ func (w *watches) withdraw(leaving *watcher) {
 	last := len(k.watchers) - 1
 	k.watchers[leaving.at], k.watchers[last].at = k.watchers[last], leaving.at
 	k.watchers = slices.Delete(k.watchers, last, last+1)
-	delete(leaving.client.watches, leaving.tag)
-	if w.count--; last == 0 {
+	if sparse(last, cap(k.watchers)) {
+		k.watchers = slices.Clone(k.watchers)
+	}
+	if w.release(leaving); last == 0 {
 		w.end(k)
 	}
 }
@@ -128,9 +172,8 @@ func (w *watches) withdraw(leaving *watcher) {
 // end forgets a cohort, and returns the watchers that are to be answered.
 func (w *watches) end(k *cohort) []*watcher {
 	for _, answered := range k.watchers {
-		delete(answered.client.watches, answered.tag)
+		w.release(answered)
 	}
-	w.count -= len(k.watchers)
 	delete(w.cohorts, k.vantage)
 	k.feed.forget(k)
 	return k.watchers

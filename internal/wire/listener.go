@@ -60,8 +60,6 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil // keeps the listener's configuration
 }
 
-const handshakeTimeout = 20 * time.Second
-
 type tlsListener struct {
 	net.Listener
 	config  *tls.Config
@@ -70,6 +68,8 @@ type tlsListener struct {
 	gate    *gate
 	line    line
 }
+
+func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 
 func (l *tlsListener) Serve(handle func(Stream)) error {
 	for {
@@ -102,7 +102,7 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	s := &tlsStream{raw: &corked{Conn: raw}}
 	s.Conn = tls.Server(s.raw, l.config)
-	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := raw.SetDeadline(time.Now().Add(MaxDial)); err != nil {
 		return nil, err
 	}
 	err := s.Handshake()

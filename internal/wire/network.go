@@ -40,5 +40,7 @@ func Answered(ctx context.Context) {
 type Listener interface {
 	// Serve calls handle, in a task of its own, for each stream. It returns once the listener is closed.
 	Serve(handle func(Stream)) error
+	// ClientSlots is the number of clients that may be connected at once.
+	ClientSlots() int
 	Close() error
 }

@@ -40,6 +40,8 @@ func newSockets() (*sockets, error) {
 	return &sockets{limit: limit - min(limit/2, maxReserve)}, err
 }
 
+func (s *sockets) clientSlots() int { return s.limit / 8 * 7 }
+
 // add counts a new connection. At the limit, the oldest that has not shown a certificate makes way.
 func (s *sockets) add(conn net.Conn) *socket {
 	c := &socket{Conn: conn, owner: s}
@@ -62,7 +64,7 @@ func (c *socket) admit(role pki.Role, log *slog.Logger) bool {
 	if c.closed {
 		return false
 	}
-	if role == pki.Client && s.clients >= s.limit/8*7 {
+	if role == pki.Client && s.clients >= s.clientSlots() {
 		if time.Since(s.warned) > time.Minute {
 			s.warned = time.Now()
 			log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)

@@ -62,6 +62,9 @@ func (l *listener) Serve(handle func(wire.Stream)) error {
 	return nil
 }
 
+// ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
+func (l *listener) ClientSlots() int { return 1024 }
+
 func (l *listener) Close() error {
 	w := l.process.world
 	w.listeners = slices.DeleteFunc(w.listeners, func(other *listener) bool { return other == l })
@@ -75,7 +78,7 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 	w := p.world
 	end := w.now + p.Machine.truly(timeout)
 	// A handshake that gets no answer is sent again after a second.
-	for delay := w.around(2 * w.Latency); ; delay = time.Second {
+	for delay := p.Machine.DialTime + w.around(2*w.Latency); ; delay = time.Second {
 		if ctx.Err() == nil {
 			w.wait(ctx, max(0, min(delay, end-w.now)))
 		}
