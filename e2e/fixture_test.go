@@ -121,6 +121,10 @@ func openFixture(t *testing.T, archive string) {
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "renew", dir)
 	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
+	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
+	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "records", "witness"))) {
+		newShell(t, "").run(ok, "anchor", "confirm-move", filepath.Join(witness, "..", "..", ".."))
+	}
 	c := launch(t, dir)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {

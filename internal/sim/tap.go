@@ -22,9 +22,8 @@ type watchers struct {
 
 // seen is what the watchers keep about one process.
 type seen struct {
-	since                 time.Duration
-	syncsBegun, syncsDone int
-	damagedLive           bool // its files were damaged under it
+	since       time.Duration
+	damagedLive bool // its files were damaged under it
 	nodeSeen
 	applianceSeen
 }
@@ -123,11 +122,6 @@ func decode[T any, P interface {
 // synced follows every program's disk.
 func (s *sim) synced(process *machine.Process, durable bool) {
 	p := s.running[process]
-	if durable {
-		p.syncsDone++
-	} else {
-		p.syncsBegun++
-	}
 	switch at := (scene{actor: p}); {
 	case p.Role == pki.Node && durable:
 		s.reach(logSynced, at)
