@@ -45,6 +45,10 @@ func (r *Resizer) Close() { r.pool.Close() }
 
 // Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
 func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // who gets the map only with a status
+		status, err := r.pool.ClusterStatus(ctx)
+		return status.GetMap(), err
+	}
 	return r.pool.ChangeMap(ctx, change)
 }
 
