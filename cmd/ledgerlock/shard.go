@@ -14,7 +14,8 @@ import (
 )
 
 func shardCommand() *cobra.Command {
-	return parentCommand("shard", "Show where the shards live, or split them", shardListCommand(), shardSplitCommand())
+	return parentCommand("shard", "Show where the shards live or why one has halted, or split them",
+		shardListCommand(), shardSplitCommand(), shardEvidenceCommand())
 }
 
 func shardListCommand() *cobra.Command {

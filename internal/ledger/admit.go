@@ -58,9 +58,12 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 		if err == nil && s.Object != request.Object {
 			err = errors.New("the evidence is about another object")
 		}
+		if err != nil {
+			return nil, err
+		}
 		logged.SeenEpoch = s.Epoch
-		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: &pb.Proof{Statement: s.AppendBody(nil)}}
-		return logged, err
+		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: loggedEvidence(call.Evidence, &s)}
+		return logged, nil
 	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split:
 		return logged, nil
 	case *pb.Request_Lookup:

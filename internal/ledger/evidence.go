@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
@@ -64,6 +65,9 @@ func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
 	return inDoubt, nil // it was read after the cut, but may have been committed before
 }
 
+// AlarmPrefix starts every alarm. The rest names an object, and is for admins only.
+const AlarmPrefix = "it has halted, because "
+
 // diverged answers a client that has seen a head which the chain lacks, or may. Nothing is decided for it.
 // If Admit has verified its proof of that head, the shard was rolled back beyond what its anchors
 // could tell, and it halts. This is judged in the log, so a lagging replica can't raise a false alarm.
@@ -81,7 +85,42 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 		return d.lost(proof.HeadOf(request.Seen), request.SeenEpoch, seen)
 	}
 	shard := d.shard.CloneVT()
-	shard.Alarm = "it has halted, because " + detail
+	shard.Alarm = AlarmPrefix + detail
 	d.Status, d.Detail = pb.Reply_HALTED, shard.Alarm
 	return d.ledger.save(shard)
+}
+
+// loggedEvidence is a verified proof as it enters the log. Only its statement is judged. The rest is for an admin to inspect.
+func loggedEvidence(p *pb.Proof, s *proof.Statement) *pb.Proof {
+	return &pb.Proof{
+		Statement: s.AppendBody(nil), Leaf: p.Leaf, Leaves: p.Leaves, Path: p.Path, Root: p.Root,
+		Signature: p.Signature, Signer: p.Signer, Certificate: p.Certificate, Format: p.Format,
+	}
+}
+
+// Halt describes the logged evidence that has just halted the shard.
+func (l *Ledger) Halt(cluster pki.ClusterID, request *pb.Request, at Position) (*pb.Halt, error) {
+	exported := request.GetEvidence().CloneVT()
+	s, err := proof.ParseBody(exported.Statement)
+	if err != nil {
+		return nil, err
+	}
+	s.Object = request.Object
+	exported.Statement = s.Encode(cluster)
+	object, err := l.store.Object(request.Object)
+	if err != nil {
+		return nil, err
+	}
+	halt := &pb.Halt{Index: at.Index, TimeMs: at.TimeMillis, HeadVersion: uint64(object.Head.Version)}
+	if s.Head.Version <= object.Head.Version {
+		own, err := l.store.ByVersion(request.Object, s.Head.Version)
+		if err != nil {
+			return nil, err
+		}
+		if own.Kind != 0 {
+			halt.OwnHash = own.Head.Hash[:]
+		}
+	}
+	halt.Proof, err = exported.MarshalVT()
+	return halt, err
 }

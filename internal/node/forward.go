@@ -24,6 +24,7 @@ func (p *peer) forward(c *call) bool {
 	p.tag++
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
+		ForAdmin: c.forAdmin(),
 	}
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)
@@ -117,6 +118,7 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 			g.served.Store(p.Id)
 			info := g.Info()
 			reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: p.Address}, nil
+			c.hideAlarm(reply)
 			n.timed(c, reply, now)
 			c.answer(reply)
 		}

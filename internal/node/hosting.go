@@ -24,6 +24,8 @@ type hosting struct {
 	joined atomic.Bool  // its anchors
 	shares atomic.Int64 // among which its memory is divided
 
+	failures failures
+
 	// These belong to the task that runs host:
 	disk     *wal.Log
 	stores   store.Config
@@ -31,10 +33,12 @@ type hosting struct {
 }
 
 type hosted struct {
-	*replica.Replica
-	first *pb.Promise // names it
-	stop  context.CancelFunc
-	task  *host.Group
+	*replica.Replica             // nil until its store has opened
+	first            *pb.Promise // names it
+	group            *group
+	log              *wal.Record // what the node's log held for it at the start, until it has opened
+	stop             context.CancelFunc
+	task             *host.Group
 }
 
 // host claims an incarnation, starts the replicas, and then follows the map.
@@ -52,9 +56,7 @@ func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Con
 		}
 	}
 	n.start(func() error { return n.log.Run(n.ctx, n.anchors, record) })
-	if err := n.startReplicas(record.Promises, logs); err != nil {
-		return err
-	}
+	n.startReplicas(record.Promises, logs)
 	clear(logs)
 	n.joined.Store(true)
 
@@ -93,8 +95,9 @@ func (n *node) reshape(m *pb.ClusterMap) error {
 	for _, h := range n.replicas {
 		if goes(h) {
 			h.stop()
-			h.task.Wait()
-			h.Discard()
+			if h.task.Wait(); h.Replica != nil {
+				h.Discard()
+			}
 		}
 	}
 	if !n.log.Reshape(n.ctx, m.Version, wanted) {
@@ -111,33 +114,40 @@ func (n *node) reshape(m *pb.ClusterMap) error {
 	if m.Node(n.ID) == nil {
 		n.Logger.Warn("this node has been removed from the cluster, and can be switched off")
 	}
-	if err := n.startReplicas(wanted, nil); err != nil {
-		return err
-	}
+	n.startReplicas(wanted, nil)
 	return n.disk.Collect()
 }
 
 // startReplicas starts those that don't run yet, and discards the stores of all others.
-func (n *node) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record) error {
-	if err := n.discardStores(promises); err != nil {
-		return fmt.Errorf("cannot delete a replica's store: %w", err)
+func (n *node) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record) {
+	if err := n.discardStores(promises); err != nil { // no replica will ever use it, and the next change of the map tries again
+		n.Logger.Error("cannot delete the store of a replica that is gone", "error", err)
 	}
 	// The control group needs next to nothing.
 	n.shares.Store(int64(max(len(slices.DeleteFunc(slices.Clone(promises), func(p *pb.Promise) bool { return p.Shard == control.Group })), 1)))
+	n.failures.expect(len(promises))
 	running := len(n.replicas)
+	var errs []error
 	for _, promise := range promises {
-		if g := n.groupFor(promise); g.replica.Load() == nil {
-			r, err := n.open(g, promise, logs[promise.Shard])
-			if err != nil {
-				return err
-			}
-			n.replicas = append(n.replicas, &hosted{Replica: r, first: promise, task: host.NewGroup(n.Runtime)})
-			g.replica.Store(r)
+		if !slices.ContainsFunc(n.replicas, func(h *hosted) bool { return h.first.Shard == promise.Shard }) {
+			h := &hosted{first: promise, group: n.groupFor(promise), log: logs[promise.Shard], task: host.NewGroup(n.Runtime)}
+			n.replicas, errs = append(n.replicas, h), append(errs, n.openHosted(h))
 		}
 	}
-	for _, h := range n.replicas[running:] { // only now, since every store must have pinned its segments first
-		n.run(h)
+	for i, h := range n.replicas[running:] { // only now, since every store must have pinned its segments first
+		n.run(h, errs[i])
 	}
+}
+
+// openHosted opens a replica. A store that does not open may point into any segment, so they all stay until the next start.
+func (n *node) openHosted(h *hosted) error {
+	r, err := n.open(h.group, h.first, h.log)
+	if err != nil {
+		n.disk.Pins(h.first.Shard).PinAll()
+		return err
+	}
+	h.Replica, h.log = r, nil
+	h.group.replica.Store(r)
 	return nil
 }
 
@@ -152,14 +162,10 @@ func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Re
 	}, promise, log)
 }
 
-func (n *node) run(h *hosted) {
+func (n *node) run(h *hosted, opening error) {
 	ctx, stop := context.WithCancel(n.ctx)
 	h.stop = stop
-	h.task.Go(func() {
-		if err := h.Run(ctx); err != nil {
-			n.stop(err)
-		}
-	})
+	h.task.Go(func() { n.supervise(ctx, h, opening) })
 	if h.first.Shard == control.Group {
 		h.task.Go(func() { n.scheduler.Run(ctx) })
 		h.task.Go(func() { n.steer(ctx) })
@@ -203,6 +209,8 @@ func (n *node) awaitReplicas() {
 
 func (n *node) closeReplicas() {
 	for _, h := range n.replicas {
-		h.Close()
+		if h.Replica != nil {
+			h.Close()
+		}
 	}
 }

@@ -124,9 +124,12 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	if request.GetRetain() != nil {
 		m.retained.Store(int64(n.Runtime.Elapsed()))
 	}
-	before := m.ledger.Generation()
+	before, mayHalt := m.ledger.Generation(), request.GetEvidence() != nil && m.ledger.Alarm() == ""
 	if err := m.ledger.Apply(request, encoded, at, &m.result); err != nil {
 		return err
+	}
+	if mayHalt && m.ledger.Alarm() != "" {
+		m.saveHalt(request, at)
 	}
 	if m.result.Committed {
 		m.board.committed(request.Object)
@@ -167,6 +170,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 	})
 	reply := &all.reply
 	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
+	c.hideAlarm(reply)
 	if request.GetInstallKeys() != nil {
 		_, reply.LastOwned = l.Range()
 		noteRevision(l, reply)

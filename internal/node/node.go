@@ -45,6 +45,9 @@ type Config struct {
 	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.
 	MarkLevel func(level uint32) error
 
+	// ReplicaFailed is told of each error that the node outlives by going on without a replica. It may be nil.
+	ReplicaFailed func(error)
+
 	Sizes     replica.Sizes         // zero means the defaults
 	TuneStore func(*pebble.Options) // may be nil
 }

@@ -50,7 +50,7 @@ func (n *node) dispatch(c *call) {
 	case *pb.Request_NodeStatus:
 		c.answer(&pb.Reply{NodeStatus: n.status()})
 	case *pb.Request_ClusterStatus:
-		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: n.clusterStatus()}) })
+		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: c.hideAlarms(n.clusterStatus())}) })
 	case *pb.Request_Watch:
 		n.watch(c, request.Watch)
 	case *pb.Request_Unwatch:

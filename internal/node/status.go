@@ -36,9 +36,11 @@ func (n *node) health() *pb.NodeStatus {
 		if r := g.replica.Load(); r != nil {
 			replica := r.Status()
 			replica.Figures, replica.Store = g.describeFigures(), g.describeStore()
+			replica.Problem = cmp.Or(n.failures.problem(g.Id), replica.Problem)
 			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
-			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: "it waits for its node's anchors", Figures: &pb.ReplicaFigures{New: g.isNew()}})
+			problem := cmp.Or(n.failures.problem(g.Id), "it waits for its node's anchors")
+			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: problem, Figures: &pb.ReplicaFigures{New: g.isNew()}})
 		}
 	}
 	return status
@@ -52,7 +54,7 @@ func (n *node) usage() (cpuMicros int64, memory uint64) {
 	return cpu.Microseconds(), memory
 }
 
-// clusterStatus asks every node about itself, and has every group commit an entry.
+// clusterStatus asks every node about itself, and has every group commit an entry. The answer is fit for admins only.
 func (n *node) clusterStatus() *pb.ClusterStatus {
 	patience, layout := 3*n.timeout(), n.layout.Load()
 	nodes, groups := make([]*pb.Reply, len(layout.peers)), make([]*pb.Reply, len(layout.groups))
@@ -77,7 +79,7 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	}
 	for i, g := range layout.groups {
 		pace(i)
-		n.askWithin(patience, &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
+		n.askWithin(patience, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
 	}
 	for i, p := range layout.peers {
 		pace(i)
@@ -123,6 +125,7 @@ func (g *group) describeStore() *pb.StoreStatus {
 	status := new(pb.StoreStatus)
 	if l := g.ledger.Load(); l != nil {
 		l.Describe(status)
+		g.describeHalt(l, status)
 	}
 	if r := g.replica.Load(); r != nil {
 		r.DescribeStore(status)

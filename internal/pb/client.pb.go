@@ -436,6 +436,8 @@ type Request struct {
 	KeyGeneration uint64 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	// Set by the node that a client speaks to: one above the version of the map whose revocations it has checked.
 	Checked uint64 `protobuf:"varint,70,opt,name=checked,proto3" json:"checked,omitempty"`
+	// Set by a node that asks for an admin, who alone is told what has halted a shard. Nobody else's word counts.
+	ForAdmin bool `protobuf:"varint,160,opt,name=for_admin,json=forAdmin,proto3" json:"for_admin,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -543,6 +545,13 @@ func (x *Request) GetChecked() uint64 {
 		return x.Checked
 	}
 	return 0
+}
+
+func (x *Request) GetForAdmin() bool {
+	if x != nil {
+		return x.ForAdmin
+	}
+	return false
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -2072,7 +2081,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc8\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe6\n" +
 	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
@@ -2082,7 +2091,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"seen_epoch\x18> \x01(\rR\tseenEpoch\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
-	"\achecked\x18F \x01(\x04R\achecked\x12&\n" +
+	"\achecked\x18F \x01(\x04R\achecked\x12\x1c\n" +
+	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +

@@ -121,6 +121,7 @@ func (m *Request) CloneVT() *Request {
 	r.SeenEpoch = m.SeenEpoch
 	r.KeyGeneration = m.KeyGeneration
 	r.Checked = m.Checked
+	r.ForAdmin = m.ForAdmin
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isRequest_Call }).CloneVT()
 	}
@@ -914,6 +915,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Checked != that.Checked {
+		return false
+	}
+	if this.ForAdmin != that.ForAdmin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2268,6 +2272,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ForAdmin {
+		i--
+		if m.ForAdmin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Checked != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checked))
@@ -4100,6 +4116,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Checked != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checked))
+	}
+	if m.ForAdmin {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6517,6 +6536,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_UseRoot{UseRoot: v}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForAdmin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForAdmin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10990,6 +11029,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_UseRoot{UseRoot: v}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForAdmin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForAdmin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

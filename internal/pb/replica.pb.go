@@ -37,7 +37,6 @@ type ShardState struct {
 	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
 	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`    // its epoch is new, and has not been released
 	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each accepted loss in its past
-	Halt          *Halt                  `protobuf:"bytes,160,opt,name=halt,proto3" json:"halt,omitempty"`    // comes with the alarm, if the evidence was logged whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,13 +144,6 @@ func (x *ShardState) GetHeld() bool {
 func (x *ShardState) GetCuts() []*Cut {
 	if x != nil {
 		return x.Cuts
-	}
-	return nil
-}
-
-func (x *ShardState) GetHalt() *Halt {
-	if x != nil {
-		return x.Halt
 	}
 	return nil
 }
@@ -866,7 +858,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xfc\x02\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xd5\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -879,8 +871,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
 	"\x04held\x18= \x01(\bR\x04held\x12#\n" +
-	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\x12%\n" +
-	"\x04halt\x18\xa0\x01 \x01(\v2\x10.ledgerlock.HaltR\x04halt\"_\n" +
+	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\"_\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -973,33 +964,31 @@ var file_replica_proto_goTypes = []any{
 	(*Keyring)(nil),         // 9: ledgerlock.Keyring
 	(*Retention)(nil),       // 10: ledgerlock.Retention
 	(*Rewrap)(nil),          // 11: ledgerlock.Rewrap
-	(*Halt)(nil),            // 12: ledgerlock.Halt
-	(*Value)(nil),           // 13: ledgerlock.Value
-	(*Promise)(nil),         // 14: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 15: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 16: ledgerlock.Progress
+	(*Value)(nil),           // 12: ledgerlock.Value
+	(*Promise)(nil),         // 13: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 14: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 15: ledgerlock.Progress
 }
 var file_replica_proto_depIdxs = []int32{
 	9,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
 	10, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
 	11, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
 	1,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	12, // 4: ledgerlock.ShardState.halt:type_name -> ledgerlock.Halt
-	13, // 5: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	14, // 6: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	15, // 7: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	16, // 8: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	14, // 9: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	5,  // 10: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	7,  // 11: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	8,  // 12: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	16, // 13: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	8,  // 14: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	13, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	14, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	15, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	13, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	5,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	7,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	8,  // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	15, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	8,  // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

@@ -35,7 +35,6 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Retention = m.Retention.CloneVT()
 	r.Rewrap = m.Rewrap.CloneVT()
 	r.Held = m.Held
-	r.Halt = m.Halt.CloneVT()
 	if rhs := m.Floor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -333,9 +332,6 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		}
 	}
 	if !this.Rewrap.EqualVT(that.Rewrap) {
-		return false
-	}
-	if !this.Halt.EqualVT(that.Halt) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,18 +722,6 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Halt != nil {
-		size, err := m.Halt.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x82
 	}
 	if m.Rewrap != nil {
 		size, err := m.Rewrap.MarshalToSizedBufferVT(dAtA[:i])
@@ -1592,10 +1576,6 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.Rewrap.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Halt != nil {
-		l = m.Halt.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2175,42 +2155,6 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				m.Rewrap = &Rewrap{}
 			}
 			if err := m.Rewrap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 160:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Halt", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Halt == nil {
-				m.Halt = &Halt{}
-			}
-			if err := m.Halt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4262,42 +4206,6 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Rewrap = &Rewrap{}
 			}
 			if err := m.Rewrap.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 160:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Halt", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Halt == nil {
-				m.Halt = &Halt{}
-			}
-			if err := m.Halt.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,6 +51,8 @@ type server struct {
 	roots    seal.RootKeys
 	onTable  func() // if set, a node calls it as a store begins to write a table
 	onOpen   func() // the same, as it begins to open a store
+	// tableErr, if set, is why a node can't write a table for shard 1.
+	tableErr atomic.Pointer[error]
 	main     func(*server, *machine.Process) error
 	process  *machine.Process
 	err      error // with which it ended
@@ -136,6 +139,9 @@ type watchedFS struct {
 func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if onTable := fs.server.onTable; onTable != nil && strings.HasSuffix(name, ".sst") {
 		onTable()
+	}
+	if err := fs.server.tableErr.Load(); err != nil && strings.Contains(name, "shard-1") && strings.HasSuffix(name, ".sst") {
+		return nil, *err
 	}
 	return fs.FS.Create(name, category)
 }

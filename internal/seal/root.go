@@ -64,11 +64,18 @@ func (roots RootKeys) Named(id string) RootKeys {
 	return nil
 }
 
+// MissingRootError names a root key that a node lacks.
+type MissingRootError struct{ ID string }
+
+func (e MissingRootError) Error() string {
+	return fmt.Sprintf("it needs the root key %s: add that to the file root-keys in its folder, or empty a data directory from before that key was given up", e.ID)
+}
+
 // Require fails unless there is a key for each ID.
 func (roots RootKeys) Require(ids ...string) error {
 	for _, id := range ids {
 		if roots.Named(id) == nil {
-			return fmt.Errorf("it needs the root key %s: add that to the file root-keys in its folder, or empty a data directory from before that key was given up", id)
+			return MissingRootError{id}
 		}
 	}
 	return nil
