@@ -80,7 +80,6 @@ func (k *call) await(ctx context.Context, c *link.Call) (*pb.Reply, []fact, erro
 			if facts, err := k.accept(reply); !errors.Is(err, errLate) {
 				return reply, facts, err
 			}
-			host.Sleep(ctx, k.rt, link.Backoff(try)) // if ctx ends, the next try says so
 			c = k.newCall(c.Request())
 			continue
 		}

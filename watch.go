@@ -97,14 +97,8 @@ func (w *watch) run(ctx context.Context) error {
 			w.troubled = false
 			w.report(nil)
 		}
-		for late := 0; err == nil; {
-			if err = w.next(ctx); !errors.Is(err, errLate) {
-				late = 0
-			} else if late++; host.Sleep(ctx, w.rt, link.Backoff(late)) {
-				err = nil
-			} else {
-				return context.Cause(ctx)
-			}
+		for err == nil || errors.Is(err, errLate) {
+			err = w.next(ctx)
 		}
 		passing, ok := errors.AsType[outage](err)
 		if !ok {
