@@ -155,8 +155,11 @@ func (s *Scheduler) ask(group uint32, request func() *pb.Request) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.asking[group] = false; reply.Status == pb.Reply_OK {
+			// An answer like the last waits for the next recheck, or a shard that can't finish would be asked without pause.
+			if last := s.installed[group]; group == Group || last == nil || reply.KeyGeneration != last.KeyGeneration || reply.Revision != last.Revision {
+				s.Wake.Notify()
+			}
 			s.installed[group] = reply
-			s.Wake.Notify()
 		}
 	})
 }

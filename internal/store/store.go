@@ -113,7 +113,7 @@ func (s *Store) object(name string, create bool) (*cached, error) {
 			return nil, err
 		}
 	}
-	if value != nil || create {
+	if create || value != nil && len(s.objects) < 2*maxCached { // reads alone bring no checkpoint to empty it
 		s.objects[o.name] = o
 	}
 	return o, nil
