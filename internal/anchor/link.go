@@ -11,7 +11,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-const redialAfter = 50 * time.Millisecond
+const (
+	redialAfter  = 50 * time.Millisecond
+	maxDoublings = 5
+)
 
 var errSilent = errors.New("it does not answer")
 
@@ -25,6 +28,9 @@ type link struct {
 
 	owed  int           // answers
 	heard time.Duration // when the wait for the next one began
+	// timeouts counts the connections that were closed for silence since the anchor last stored a record promptly.
+	// Each doubles the time that it is given, since it may only be slow.
+	timeouts int
 
 	claim     *pb.AnchorReply // its answer in the current round,
 	claimBoot uint64          // and the boot that gave it
@@ -109,11 +115,13 @@ func (s *Set) watch(ctx context.Context) {
 	for host.Sleep(ctx, s.Runtime, s.Timeout/2) {
 		s.mu.Lock()
 		for _, l := range s.links {
-			switch silent := s.Runtime.Elapsed()-l.heard > s.Timeout; {
+			switch silent := s.Runtime.Elapsed()-l.heard > s.Timeout<<min(l.timeouts, maxDoublings); {
 			case !silent:
 			case l.greeting != nil:
+				l.timeouts++
 				l.greeting.CloseWith(errSilent)
 			case l.owed > 0:
+				l.timeouts++
 				l.conn.CloseWith(errSilent)
 			case l.conn != nil:
 				s.send(l, claimTag, nil) // a claim of no round

@@ -141,6 +141,9 @@ func (s *Set) write(l *link) {
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	l.owed--
+	if reply.Tag&claimTag == 0 && s.Runtime.Elapsed()-l.heard < s.Timeout/2 {
+		l.timeouts = 0
+	}
 	l.heard = s.Runtime.Elapsed()
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	switch {

@@ -1,15 +1,16 @@
 package rescue
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -84,18 +85,26 @@ func errOldName(name string) error {
 // Survivors returns the names of the nodes that still run, at a backup's addresses or at the admin's, which may be newer.
 // They must be stopped for good before it is restored: with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
 func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
-	a.election = cmp.Or(a.election, time.Duration(b.Map.Settings.ElectionTimeoutMs)*time.Millisecond)
 	addresses := slices.Clone(a.Addresses)
 	for _, node := range b.Map.Nodes {
 		addresses = append(addresses, node.Address)
 	}
 	slices.Sort(addresses)
+	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
+	const patience = 20 * time.Second
+	var mu sync.Mutex
+	dials := host.NewGroup(a.Runtime)
 	for _, address := range slices.Compact(addresses) {
-		if stream, err := a.Network.Dial(ctx, address, pki.Node, dialPatience*a.election); err == nil {
-			names = append(names, stream.Peer().Name)
-			_ = stream.Close() // nothing was sent
-		}
+		dials.Go(func() {
+			if stream, err := a.Network.Dial(ctx, address, pki.Node, patience); err == nil {
+				_ = stream.Close() // nothing was sent
+				mu.Lock()
+				defer mu.Unlock()
+				names = append(names, stream.Peer().Name)
+			}
+		})
 	}
+	dials.Wait()
 	slices.Sort(names)
 	return slices.Compact(names)
 }
