@@ -113,7 +113,7 @@ func (s *server) receive(ctx context.Context, conns *wire.Conns, stream wire.Str
 		wire.Refuse(ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes, and you are %s", peer))
 		return
 	}
-	conn := wire.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot})
+	conn := wire.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot, TimeMs: s.Runtime.Now().UnixMilli()})
 	defer conns.Add(conn, nil)()
 	from := &caller{Conn: conn}
 	hello, err := conn.ReceiveHello()

@@ -1495,6 +1495,7 @@ type NodeStatus struct {
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
 	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`   // the newest that it has anchored
 	ClockMs       int64                  `protobuf:"varint,60,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockSkewMs   int64                  `protobuf:"varint,170,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"` // how far that clock is ahead of the cluster's time; 0 while they agree
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
 	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"` // the feature level of its build
@@ -1598,6 +1599,13 @@ func (x *NodeStatus) GetMapVersion() uint64 {
 func (x *NodeStatus) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
 	}
 	return 0
 }
@@ -2107,7 +2115,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xdb\x03\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x80\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2120,7 +2128,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
 	"\vmap_version\x182 \x01(\x04R\n" +
 	"mapVersion\x12\x19\n" +
-	"\bclock_ms\x18< \x01(\x03R\aclockMs\x124\n" +
+	"\bclock_ms\x18< \x01(\x03R\aclockMs\x12#\n" +
+	"\rclock_skew_ms\x18\xaa\x01 \x01(\x03R\vclockSkewMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\x99\x01\n" +

@@ -561,6 +561,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.MemoryBytes = m.MemoryBytes
 	r.MapVersion = m.MapVersion
 	r.ClockMs = m.ClockMs
+	r.ClockSkewMs = m.ClockSkewMs
 	r.Identity = m.Identity.CloneVT()
 	r.Figures = m.Figures.CloneVT()
 	r.Level = m.Level
@@ -1556,6 +1557,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Level != that.Level {
+		return false
+	}
+	if this.ClockSkewMs != that.ClockSkewMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3212,6 +3216,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockSkewMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSkewMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
 		i--
@@ -4184,6 +4195,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.ClockSkewMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSkewMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8351,6 +8365,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSkewMs", wireType)
+			}
+			m.ClockSkewMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSkewMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13066,6 +13099,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSkewMs", wireType)
+			}
+			m.ClockSkewMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSkewMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
