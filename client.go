@@ -25,6 +25,7 @@ type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
 	identity pki.Identity
+	restore  string // the tag in the certificate of a restored cluster's admin
 	verifier *proof.Verifier
 	pool     *link.Pool
 	state    *intent.Directory
@@ -46,6 +47,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	}
 	ca := p.Credentials.CA
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}
+	c.restore = p.Credentials.Restore()
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
 	if s.OnState != nil {
@@ -64,7 +66,7 @@ func (c *Client) stateOpener(s *setup.Client) func() (host.Dir, error) {
 	case dir != nil:
 		return func() (host.Dir, error) { return dir, nil }
 	case path != "":
-		return func() (host.Dir, error) { return host.OpenDir(path) }
+		return func() (host.Dir, error) { return host.OpenDir(c.verifier.CA().StateDir(path)) }
 	case s.Intents != nil:
 		return nil
 	}
@@ -80,6 +82,7 @@ func (c *Client) openDefaultState() (host.Dir, error) {
 }
 
 // DefaultStateDir is the state directory that the client uses if none is named.
+// A restored cluster's admins, and all clients of a rehearsal, have directories of their own.
 func (c *Client) DefaultStateDir() (string, error) {
 	base := os.Getenv("XDG_STATE_HOME")
 	if base == "" {
@@ -90,7 +93,11 @@ func (c *Client) DefaultStateDir() (string, error) {
 		base = filepath.Join(home, ".local", "state")
 	}
 	name := url.PathEscape(string(c.identity.Role) + "-" + c.identity.Name)
-	return filepath.Join(base, "ledgerlock", c.cluster.String(), name), nil
+	base = c.verifier.CA().StateDir(filepath.Join(base, "ledgerlock", c.cluster.String()))
+	if c.restore != "" {
+		base = filepath.Join(base, "restore-"+c.restore)
+	}
+	return filepath.Join(base, name), nil
 }
 
 // Admin returns the calls that look after the cluster. They need an admin's profile.

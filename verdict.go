@@ -71,6 +71,8 @@ type Verdict struct {
 	// the verdict of the other contents, and both are nil while those have only been attempted.
 	Receipt *Receipt `json:"receipt,omitempty"`
 	Closure *Closure `json:"closure,omitempty"`
+	// Rehearsal is the tag of the rehearsed restore that gave the verdict. It is empty for a real cluster.
+	Rehearsal string `json:"rehearsal,omitempty"`
 	// Cause is why the outcome is Unknown, or the error for which an Update was closed.
 	Cause error `json:"-"`
 	// Earlier reports that a write's verdict was made for another request with its ID: one that was sealed
@@ -121,7 +123,7 @@ type Decision struct {
 
 // verdict is the fact as the verdict of its own contents. A refusal is none.
 func (f *fact) verdict() Verdict {
-	v := Verdict{Object: f.Object, ID: f.ID, fact: f}
+	v := Verdict{Object: f.Object, ID: f.ID, Rehearsal: f.verifier.CA().Rehearsal(), fact: f}
 	d := Decision{
 		KeyGeneration: f.KeyGeneration, WriterGeneration: WriterGeneration(f.Fence.Number), Attempt: f.Attempt,
 		Binding: f.Binding, Digest: f.Digest, Shard: f.Shard, Epoch: f.Epoch, Index: f.Index, Time: time.UnixMilli(f.TimeMillis).UTC(),
@@ -209,6 +211,9 @@ func (v Verdict) MarshalJSON() ([]byte, error) {
 
 func (v Verdict) String() string {
 	text := fmt.Sprintf("%s: %q, ID %s", v.Outcome, v.Object, v.ID)
+	if v.Rehearsal != "" {
+		text = fmt.Sprintf("REHEARSAL %s: %s", v.Rehearsal, text)
+	}
 	if v.Outcome == Reused {
 		text += ", which belongs to other contents"
 	}

@@ -54,7 +54,7 @@ func (c *conversation) runAgent(config agent.Config) error {
 	if who := profile.Credentials.Identity; !who.CanRead(config.Object) {
 		return fmt.Errorf("%w: %s may not read %q", ledgerlock.ErrDenied, who, config.Object)
 	}
-	if config.StateDir = c.state; c.state == "" {
+	if config.StateDir = profile.Credentials.CA.StateDir(c.state); c.state == "" {
 		if config.StateDir, err = c.DefaultStateDir(); err != nil {
 			return fmt.Errorf("the state directory: %w", err)
 		}

@@ -77,6 +77,9 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	if err != nil {
 		return err
 	}
+	if tag := profile.Credentials.CA.Rehearsal(); tag != "" {
+		note(cmd, "this is rehearsal %s, and not the real cluster", tag)
+	}
 	var directory *intent.Directory
 	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
 		s.OnState = func(d *intent.Directory) {

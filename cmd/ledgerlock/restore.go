@@ -14,6 +14,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
+const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
+and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore --from DIR --dir D --root-keys FILE",
@@ -21,6 +24,8 @@ func restoreCommand() *cobra.Command {
 		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
 same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. Stop the old ones for good
 first, and those of any earlier restore that clients have written to. The profile is the old cluster's admin.toml.
+
+To practise, add --rehearsal. That cluster gets a CA of its own, so it may run beside the real one and take any writes.
 
 ` + lossConsequences,
 		Args: arguments(),
@@ -32,6 +37,7 @@ first, and those of any earlier restore that clients have written to. The profil
 	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the one in use at the backup)")
 	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup)")
 	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup)")
+	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -58,15 +64,20 @@ first, and those of any earlier restore that clients have written to. The profil
 			if err != nil {
 				return err
 			}
-			if names := rescuer.Survivors(c.ctx, r.Backup); len(names) > 0 {
-				return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good", strings.Join(names, ", "))
+			consequences := rehearsalConsequences
+			if !options.Rehearsal {
+				if names := rescuer.Survivors(c.ctx, r.Backup); len(names) > 0 {
+					return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
+						strings.Join(names, ", "))
+				}
+				consequences = lossConsequences + "\nThe old cluster must never serve again. If this is only practice, add --rehearsal."
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation, and change of settings or root key.",
 					date(taken), time.Since(taken).Round(time.Second))
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "confirm": token},
-					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+lossConsequences)
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token},
+					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
 				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
 			}
 			if err := r.Write(layout.dir, t); err != nil {

@@ -105,11 +105,14 @@ type Restore struct {
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	from          host.Dir
+	tag           string
 	newCluster
 }
 
 // RestoreOptions are an admin's choices for a restore.
 type RestoreOptions struct {
+	// Rehearsal gives the new cluster a CA of its own, so that it can neither pass for the real one nor harm it.
+	Rehearsal bool
 	// RootKeysPath is a file with all the root keys that the backup needs.
 	RootKeysPath string
 	// UseRootKey is the ID of the key to go on under. If it is empty, that is the one that was in use when the backup ended.
@@ -121,8 +124,8 @@ type RestoreOptions struct {
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
 func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
-	r = &Restore{from: from}
-	if r.issuer, err = admin.Issuer(); err != nil {
+	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:tagLength])}
+	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
 	if r.rootKeys, err = parseFile("", o.RootKeysPath, parseRootKeys); err != nil {
@@ -133,6 +136,9 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r 
 	}
 	if !bytes.Equal(r.Backup.Parts[0].Cluster, r.issuer.CA.Cluster[:]) {
 		return nil, errors.New("the backup and the profile are of different clusters")
+	}
+	if r.Backup.Rehearsal && !o.Rehearsal {
+		return nil, errors.New("the backup is of a rehearsal, so it can only be restored with --rehearsal")
 	}
 	if err := rescue.CheckWhole(r.Backup); err != nil {
 		return nil, err
@@ -152,6 +158,22 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r 
 		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
 	return r, r.chooseRootKey(o)
+}
+
+// restoreIssuer returns the new cluster's CA. A rehearsal does without the key of the real one.
+func restoreIssuer(admin *profile.Profile, tag string, rehearsal bool) (*pki.Issuer, error) {
+	ca := admin.Credentials.CA
+	if rehearsal {
+		return pki.NewRehearsalIssuer(ca.Cluster, tag, time.Now())
+	}
+	if ca.Rehearsal() != "" {
+		return nil, errors.New("the profile is a rehearsal's: use the real cluster's admin.toml, or add --rehearsal")
+	}
+	issuer, err := admin.Issuer()
+	if err == nil {
+		issuer.Restore = tag
+	}
+	return issuer, err
 }
 
 // chooseRootKey settles which key the new cluster uses, and checks that the file has all that are needed.
@@ -218,9 +240,8 @@ func CheckRenamed(m *pb.ClusterMap, name string) error {
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 func (r *Restore) Write(dir string, t *Topology) error {
-	tag := strings.ToLower(rand.Text()[:tagLength])
 	for at, m := range t.machines {
-		m.Name = addTag(cmp.Or(m.Name, defaultName(at.table, at.index)), tag)
+		m.Name = addTag(cmp.Or(m.Name, defaultName(at.table, at.index)), r.tag)
 	}
 	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster

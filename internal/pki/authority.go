@@ -40,6 +40,11 @@ func ParseCA(der []byte) (*CA, error) {
 // Check returns the identity in a certificate that this CA issued. It reads no clock.
 func (ca *CA) Check(cert *x509.Certificate) (Identity, error) {
 	if err := cert.CheckSignatureFrom(ca.Certificate); err != nil {
+		if tag := tagIn(&cert.Issuer, rehearsalMark); tag != ca.Rehearsal() && tag != "" {
+			return Identity{}, fmt.Errorf("the certificate of %q is from rehearsal %s, which counts for no other cluster", cert.Subject.CommonName, tag)
+		} else if tag != ca.Rehearsal() {
+			return Identity{}, fmt.Errorf("the certificate of %q was not issued by rehearsal %s", cert.Subject.CommonName, ca.Rehearsal())
+		}
 		return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s", cert.Subject.CommonName, ca.Cluster)
 	}
 	return IdentityOf(cert)
@@ -88,6 +93,8 @@ func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, e
 type Issuer struct {
 	CA  *CA
 	Key ed25519.PrivateKey
+	// Restore is the tag of the restored cluster that it issues for, if any. Admins' certificates get it.
+	Restore string
 }
 
 const (
@@ -100,14 +107,18 @@ const (
 
 // NewIssuer makes the CA of a new cluster.
 func NewIssuer(now time.Time) (*Issuer, error) {
+	var cluster ClusterID
+	rand.Read(cluster[:])
+	return newIssuer(cluster, "", now)
+}
+
+func newIssuer(cluster ClusterID, rehearsal string, now time.Time) (*Issuer, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	var cluster ClusterID
-	rand.Read(cluster[:])
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "Ledgerlock CA", SerialNumber: cluster.String()},
+		Subject:   marked(pkix.Name{CommonName: "Ledgerlock CA", SerialNumber: cluster.String()}, rehearsalMark, rehearsal),
 		NotBefore: now.Add(-backdate), NotAfter: now.Add(caLifetime),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
@@ -116,7 +127,7 @@ func NewIssuer(now time.Time) (*Issuer, error) {
 		return nil, err
 	}
 	ca, err := ParseCA(der)
-	return &Issuer{ca, key}, err
+	return &Issuer{CA: ca, Key: key}, err
 }
 
 // Issue makes a key and a certificate for an identity. One with no expiry gets the default.
@@ -134,8 +145,12 @@ func (i *Issuer) Issue(id Identity, now time.Time) (*Credentials, error) {
 
 // Certify is Issue for a key that stays with its holder.
 func (i *Issuer) Certify(id Identity, public ed25519.PublicKey, now time.Time) (*Credentials, error) {
+	subject := pkix.Name{CommonName: id.Name}
+	if id.Role == Admin {
+		subject = marked(subject, restoreMark, i.Restore)
+	}
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.uri()},
+		Subject: subject, URIs: []*url.URL{id.uri()},
 		NotBefore: now.Add(-backdate), NotAfter: cmp.Or(id.Expires, now.Add(Lifetime)), KeyUsage: x509.KeyUsageDigitalSignature,
 	}, i.CA.Certificate, public, i.Key)
 	if err != nil {
@@ -156,5 +171,6 @@ func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, 
 		return nil, err
 	}
 	id.Expires = expires
-	return i.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
+	same := Issuer{CA: i.CA, Key: i.Key, Restore: old.Restore()}
+	return same.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
 }

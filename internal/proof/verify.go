@@ -150,3 +150,6 @@ func (v *Verifier) VerifyExported(p *pb.Proof) (Statement, error) {
 	}
 	return v.verify(p, by)
 }
+
+// CA is the one whose signers it accepts.
+func (v *Verifier) CA() *pki.CA { return v.ca }

@@ -52,7 +52,7 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Ba
 var errReshaped = errors.New("the shard was split or replaced while it was copied")
 
 func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Backup, err error) {
-	b = &pb.Backup{TakenMs: a.Runtime.Now().UnixMilli()}
+	b = &pb.Backup{TakenMs: a.Runtime.Now().UnixMilli(), Rehearsal: a.CA.Rehearsal() != ""}
 	v, shards, err := a.ready(ctx, scope)
 	if err != nil {
 		return nil, err

@@ -111,7 +111,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 // partFor returns the part that covers a shard's range: its own, or that of a shard that it came from.
 func (a *Admin) partFor(b *pb.Backup, m *pb.ClusterMap, shard *pb.ShardInfo) (*pb.Part, error) {
 	for _, part := range b.Parts {
-		if !bytes.Equal(part.Cluster, a.CA.Cluster[:]) || part.FirstEpoch != m.Settings.FirstEpoch {
+		if !bytes.Equal(part.Cluster, a.CA.Cluster[:]) || part.FirstEpoch != m.Settings.FirstEpoch || b.Rehearsal != (a.CA.Rehearsal() != "") {
 			return nil, errors.New("the backup is of another cluster, or of this one before it was restored")
 		}
 		if part.Shard.GetFirst() <= shard.First && shard.Last <= part.Shard.GetLast() {

@@ -113,6 +113,17 @@ func (s *sim) exited(p *program, err error) {
 	}
 }
 
+// replicaFailed checks that a replica had a reason to fail, although its node goes on.
+func (s *sim) replicaFailed(p *program, process *machine.Process, err error) {
+	switch {
+	case !process.Alive():
+	case errors.Is(err, syscall.EIO), p.damagedLive && errors.Is(err, fs.ErrNotExist):
+		s.note("replicas that failed alone", "on", p, "error", err)
+	default:
+		s.failf("a replica on %s failed without a fault to blame: %v", p, err)
+	}
+}
+
 // kill ends the process at once. What it wrote stays, synced or not.
 func (s *sim) kill(p *program) {
 	if p.alive() {
@@ -148,5 +159,6 @@ func (s *sim) runNode(p *program) error {
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
 		LogDir: watchedLog{process.Dir(p.data.disk), s, p}, StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
 		Logger: s.log.With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
+		ReplicaFailed: func(err error) { s.replicaFailed(p, process, err) },
 	})
 }

@@ -44,7 +44,7 @@ export class Client {
   static async open(profilePath: string, stateDirectory: string): Promise<Client> {
     const profile = await readProfile(profilePath);
     const { trust } = profile;
-    const directory = resolvePath(stateDirectory, hex(trust.cluster));
+    const directory = resolvePath(stateDirectory, hex(trust.cluster), trust.rehearsal ? `rehearsal-${trust.rehearsal}` : "");
     const intents = await Intents.open(resolvePath(directory, "intents"));
     return new Client({ nodes: new Nodes(profile), trust, heads: new Heads(resolvePath(directory, "heads"), trust) }, intents);
   }

@@ -17,6 +17,8 @@ export function certificateId(der: Bytes): bigint {
 
 export class Trust {
   readonly cluster: Bytes;
+  /** The tag of the rehearsed restore that this CA was made for, or undefined for a real cluster. */
+  readonly rehearsal: string | undefined;
   readonly #ca: X509Certificate;
 
   constructor(caPem: string) {
@@ -24,6 +26,7 @@ export class Trust {
     const cluster = /^serialNumber=([\da-f]{32})$/im.exec(this.#ca.subject)?.[1];
     check(cluster && this.#ca.ca, "the certificate is not a Ledgerlock cluster's CA");
     this.cluster = Buffer.from(cluster, "hex");
+    this.rehearsal = /^OU=rehearsal ([a-z\d]{1,16})$/m.exec(this.#ca.subject)?.[1];
   }
 
   /** Ignores dates and host names, as the protocol requires. */
