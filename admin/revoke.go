@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
 // Revocations maps the names that have ever been revoked to the number of their last revocation.
@@ -28,10 +29,46 @@ func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 	return all, nil
 }
 
-// Revoke shuts out every certificate that has been enrolled under these clients' names. Once it has returned,
+// Revoke shuts out every certificate that has been enrolled under these names: clients, named admins and operators. Once it has returned,
 // no shard takes a new request from them, through any node. It decides nothing about the requests that they
 // have made already. After an error it may be in force in part, and can be repeated.
+//
+// It refuses the first admin's name and those of machines, whose certificates no revocation ends, and then revokes nothing.
 func (c *Client) Revoke(ctx context.Context, names ...string) error {
+	if err := c.CheckRevocable(ctx, names...); err != nil {
+		return err
+	}
+	return c.RevokeNamesakes(ctx, names...)
+}
+
+// CheckRevocable returns the error with which Revoke would refuse some names.
+func (c *Client) CheckRevocable(ctx context.Context, names ...string) error {
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return err
+	}
+	reasons := map[string]string{
+		pki.FirstAdminName: "it holds the CA's key, and could make itself a new certificate. Only admins who were enrolled by name can be revoked",
+	}
+	for _, node := range slices.Concat(m.Nodes, m.FormerNodes) {
+		reasons[node.Name] = "it is a node, which node remove shuts out"
+	}
+	for _, anchor := range m.Anchors {
+		reasons[anchor.Name] = "it is an anchor"
+	}
+	for _, name := range names {
+		if reason, refused := reasons[name]; refused {
+			return fmt.Errorf("%q %w: %s", name, ErrNotRevocable, reason)
+		}
+	}
+	return nil
+}
+
+// ErrNotRevocable means that a name belongs to the first admin, or to a machine.
+var ErrNotRevocable = errors.New("can't be revoked")
+
+// RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
+func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	for len(names) > 0 && err == nil {
 		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.

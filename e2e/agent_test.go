@@ -229,8 +229,8 @@ func TestARevokedAgentTakesUpItsNewProfile(t *testing.T) {
 	c := start(t, local.Options{})
 	a, admin := c.appliance("a1/config"), c.admin()
 	a.profile = filepath.Join(t.TempDir(), "a1.toml")
-	enroll := func() { admin.run(ok, "enroll", "a1", "--read", "a1/", "--out", a.profile) }
-	enroll()
+	enroll := []string{"enroll", "a1", "--read", "a1/", "--out", a.profile}
+	admin.run(ok, enroll...)
 	a.commit("one")
 	agent := a.agent("")
 	a.ran("1=one")
@@ -239,7 +239,7 @@ func TestARevokedAgentTakesUpItsNewProfile(t *testing.T) {
 	a.commit("two")
 	agent.willSay("has been revoked")
 	a.ran("1=one")
-	enroll()
+	admin.run(ok, append(enroll, "--readmit")...)
 	a.ran("1=one 2=two")
 	if time.Since(revoked) >= time.Minute {
 		t.Error("it waited for the node to close its connection")

@@ -159,7 +159,7 @@ func TestWrongCertificate(t *testing.T) {
 	everything := pki.Identity{Role: pki.Client, Name: "appliance", Write: []string{""}}
 	stranger := must(must(pki.NewIssuer(time.Now())).Issue(everything, time.Now()))
 	try(stranger, "was not issued by cluster")
-	issuer := pki.Issuer{CA: admin.Credentials.CA, Key: admin.CAKey}
+	issuer := must(admin.Issuer())
 	try(must(issuer.Issue(everything, time.Now().AddDate(-20, 0, 0))), "certificate")
 
 	// A stranger who accepts the node's certificate is still refused by the node.

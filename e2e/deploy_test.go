@@ -53,7 +53,7 @@ func TestFoldersStandAlone(t *testing.T) {
 	client := filepath.Join(dir, "client.toml")
 	sh.run(ok, "enroll", "client", "--write", "a", "--out", client)
 
-	caKey := profile.KeyPEM(must(ledgerlock.LoadProfile(sh.profile)).CAKey)
+	caKey := profile.KeyPEM(must(must(ledgerlock.LoadProfile(sh.profile)).Issuer()).Key)
 	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || entry.Name() == "ca.pem" {
 			return err
@@ -61,7 +61,7 @@ func TestFoldersStandAlone(t *testing.T) {
 		if mode := must(entry.Info()).Mode(); mode != 0o600 {
 			t.Errorf("%s has mode %v", path, mode)
 		}
-		if has := bytes.Contains(must(os.ReadFile(path)), caKey); has != (path == sh.profile) {
+		if has := bytes.Contains(must(os.ReadFile(path)), caKey); has != (path == filepath.Join(dir, profile.CAKeyFile)) {
 			t.Errorf("%s holds the CA's key: %v", path, has)
 		}
 		return nil

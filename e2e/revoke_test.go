@@ -15,8 +15,8 @@ func TestRevokeUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin, load, sh := c.admin(), c.startLoad(), newShell(t, filepath.Join(t.TempDir(), "a1.toml"))
-	enroll := func() { admin.run(ok, "enroll", "a1", "--write", "a1/", "--out", sh.profile) }
-	enroll()
+	enroll := []string{"enroll", "a1", "--write", "a1/", "--out", sh.profile}
+	admin.run(ok, enroll...)
 	stolen := must(ledgerlock.ParseProfile(read(sh.profile)))
 	var open []*ledgerlock.Client
 	for _, address := range stolen.Addresses {
@@ -50,7 +50,7 @@ func TestRevokeUnderLoad(t *testing.T) {
 
 	admin.renew("90d", sh.profile)
 	sh.run(failed, "get", "a1/config").says("has been revoked")
-	enroll()
+	admin.run(ok, append(enroll, "--readmit")...)
 	sh.with("x").run(ok, "commit", "a1/config", "-", "--expect", "3")
 	shutOut()
 	admin.run(ok, "revoke", "a1")
@@ -69,4 +69,5 @@ func TestOldRequestDoesNotUndoARevocation(t *testing.T) {
 	admin.run(ok, append(enroll, "--offline")...)
 	newShell(t, filepath.Join(dir, "a1.toml")).run(failed, "get", "a1/config").says("has been revoked")
 	c.requested("a1", "--readmit").with("x").run(ok, "commit", "a1/config", "-")
+	admin.cannotEnroll("a1", "--request", request, "--write", "a1/").says("for a new key") // even now that the name is back
 }

@@ -10,23 +10,28 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
 func enrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "enroll {NAME | --list FILE} [--write PREFIX]... [--read PREFIX]... --out PATH",
-		Short: "Write a client's profile, or a whole fleet's",
-		Long: `Write the profile of a new client. It needs the admin's profile.
-It needs a running cluster only for a name that has been revoked.
+		Use:   "enroll {NAME | --list FILE} {[--write PREFIX]... [--read PREFIX]... | --role ROLE} --out PATH",
+		Short: "Write the profile of a client, an admin or an operator, or a whole fleet's",
+		Long: `Write the profile of a new client. It needs admin.toml and ca.key, and a running cluster only for --readmit.
 With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
 A prefix is plain text: fleet/a1 also covers fleet/a10, so end it with a separator.
 The empty prefix covers every object. In prefixes and paths, {name} stands for the client's name.
 
+With --role admin the holder may do all but issue certificates. With --role operator it may only run
+status, page, keys status and shard list. Either can be revoked.
+
+To narrow a name's rights, revoke it, and then enroll it with --readmit.
+
 With --request the private key stays on the client's machine. See: ledgerlock request --help`,
 		Example: `  ledgerlock enroll a17 --write fleet/a17/ --read shared/ --out a17.toml
+  ledgerlock enroll alice --role admin --out alice.toml
   ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --out profiles
   ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --request 'requests/{name}.csr' --out profiles`,
 	}
@@ -36,15 +41,20 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().StringArrayVar(&e.Read, "read", nil, "it may read the objects under this `prefix`")
 	cmd.Flags().StringVar(&e.Request, "request", "", "certify the key in the certificate request in this `file`")
 	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
-	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "with --request: a revoked client's request is for a new key")
+	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "let a revoked name back in; its old certificates stay revoked, and a request must be for a new key")
+	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin or operator")
 	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
-	cmd.MarkFlagsOneRequired("write", "read")
+	cmd.MarkFlagsOneRequired("write", "read", "role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch given := cmd.Flags().Changed; {
 		case *out == "" || e.KeyFile == "" || given("request") && e.Request == "":
 			return usageErrorf("a path is empty")
+		case !slices.Contains([]pki.Role{pki.Client, pki.Admin, pki.Operator}, e.Role):
+			return usageErrorf("--role is client, admin or operator")
+		case (e.Role == pki.Client) != (len(e.Write)+len(e.Read) > 0):
+			return usageErrorf("a client needs --write or --read, and an admin or an operator takes neither")
 		case slices.ContainsFunc(slices.Concat(e.Write, e.Read), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
 			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		case given("key-file") && e.Request == "":
@@ -62,15 +72,19 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 		if _, err := e.Admin.Issuer(); err != nil {
 			return err
 		}
+		if e.Registrar, err = openRegistrar(cmd, e.Admin); err != nil {
+			return err
+		}
+		defer e.Registrar.Close()
 		if !*offline {
-			if e.Revocations, err = f.revocations(cmd, e.Admin.Addresses); err != nil {
+			if err := f.connect(cmd, &e); err != nil {
 				return fmt.Errorf("cannot learn which names have been revoked (--offline does without): %w", err)
 			}
 		}
 		e.Expires = lifetime.end()
 		secrecy := map[bool]string{true: "a private key", false: "no private key"}[e.Request == ""]
 		if list.path == "" {
-			if err := e.Save(names[0], *out); err != nil {
+			if err := e.Save(cmd.Context(), names[0], *out); err != nil {
 				return err
 			}
 			return f.print(cmd, map[string]any{"name": names[0], "profile": *out},
@@ -87,17 +101,13 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	return cmd
 }
 
-// revocations returns none if no node is running, as before a cluster's first start.
-func (f *clientFlags) revocations(cmd *cobra.Command, addresses []string) (all admin.Revocations, err error) {
-	if !anyListens(cmd.Context(), addresses) {
-		note(cmd, "no node answers, so a name that has ever been revoked stays shut out")
-		return nil, nil
+// connect does without the cluster if no node is running, as before its first start.
+func (f *clientFlags) connect(cmd *cobra.Command, e *deploy.Enrolment) error {
+	if !anyListens(cmd.Context(), e.Admin.Addresses) {
+		note(cmd, "no node answers, so a name that has been revoked stays shut out")
+		return nil
 	}
-	err = f.converse(cmd, func(c *conversation) error {
-		all, err = c.Admin().Revocations(c.ctx)
-		return err
-	})
-	return all, err
+	return e.Registrar.Connect(cmd.Context(), f.timeout)
 }
 
 func anyListens(ctx context.Context, addresses []string) bool {

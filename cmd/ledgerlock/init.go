@@ -104,8 +104,9 @@ func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init --dir D",
 		Short: "Make a cluster's files",
-		Long: `Make a folder for each node and anchor, the CA's certificate ca.pem, and the profile admin.toml.
-That profile alone holds the CA's key, so keep it safe, and off the nodes.
+		Long: `Make a folder for each node and anchor, the CA's certificate ca.pem and key ca.key, and the profile admin.toml.
+Neither that key nor that profile can be revoked, so keep both safe, and off the nodes.
+Give people profiles of their own, with enroll --role.
 
 Without --topology it is a development cluster on loopback.`,
 		Args: arguments(),
@@ -135,5 +136,5 @@ func (f *layoutFlags) report(cmd *cobra.Command, t *deploy.Topology) error {
 		note(cmd, "a set of three anchors can't survive a power cut, or another anchor's restart, while one of them is dead: "+
 			"its nodes then wait until an admin replaces the dead one. A set of five survives that, so use five in production")
 	}
-	return printLine(cmd, "%s\n%s\nThe admin's profile is %s. It holds the CA's key.", &table, next, quote(f.adminProfile()))
+	return printLine(cmd, "%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, next, quote(f.adminProfile()))
 }

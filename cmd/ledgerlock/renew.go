@@ -14,7 +14,7 @@ func renewCommand() *cobra.Command {
 		Use:   "renew PATH...",
 		Short: "Renew certificates, expired or not",
 		Long: `Renew certificates in place. A PATH is a profile, a machine's folder, a copy of its certificate.pem or
-signer-certificate.pem, or a directory of profiles and folders. It needs the admin's profile, and no running cluster.
+signer-certificate.pem, or a directory of profiles and folders. It needs admin.toml and ca.key, and no running cluster.
 
 The key, the name and the prefixes stay, and so does a revocation. Put each file back where it came from:
 running machines and clients take it with no restart.`,
@@ -30,8 +30,12 @@ running machines and clients take it with no restart.`,
 		if err != nil {
 			return err
 		}
+		registrar, err := openRegistrar(cmd, admin)
+		if err != nil {
+			return err
+		}
 		expires := lifetime.end()
-		renewed, took, err := showProgress(cmd, func(p *deploy.Progress) error { return deploy.Renew(cmd.Context(), admin, files, expires, p) })
+		renewed, took, err := showProgress(cmd, func(p *deploy.Progress) error { return registrar.Renew(cmd.Context(), files, expires, p) })
 		if err != nil {
 			return err
 		}

@@ -1,49 +1,102 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke {NAME | --list FILE}",
-		Short: "Shut a client out",
-		Long: `Revoke every certificate that has been enrolled under a client's name. It returns once no shard takes
-a new request from the client, through any node. The name can be enrolled again afterwards.
+		Short: "Shut out a client, a named admin or an operator",
+		Long: `Revoke every certificate that has been enrolled under a name. It returns once no shard takes
+a new request from its holder, through any node. To let the name back in, enroll it with --readmit.
 
-A request that the client has made already may still commit: reconcile its objects to fence it.
-To shut out a node, use node remove.`,
+A request that a client has made already may still commit: reconcile its objects to fence it.
+The first admin holds the CA's key, and can't be revoked. To shut out a node, use node remove.`,
 	}
 	f, list := addClientFlags(cmd), addListFlags(cmd)
+	namesake := cmd.Flags().Bool("namesake", false, "revoke a client that has the name of the first admin or of a machine, and only that client")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.converse(cmd, func(c *conversation) error {
 			names, err := list.names(cmd, args)
 			if err != nil {
 				return err
 			}
+			if err := c.checkRevocable(names, *namesake); err != nil {
+				return err
+			}
 			start, done := time.Now(), 0
 			for some := range slices.Chunk(names, 10_000) {
 				c.timer.Reset(c.timeout)
-				if err := c.Admin().Revoke(c.ctx, some...); err != nil {
+				if err := c.Admin().RevokeNamesakes(c.ctx, some...); err != nil {
 					return fmt.Errorf("%w (%d of %d are in force)", err, done, len(names))
 				}
 				if done += len(some); done < len(names) {
 					note(cmd, "of %d: %d revoked", len(names), done)
 				}
 			}
-			took, text := time.Since(start).Round(time.Millisecond), fmt.Sprintf("Revoked the client %s.", quote(names[0]))
+			took := time.Since(start).Round(time.Millisecond)
+			roles, unknown := c.rolesOf(names)
+			text := fmt.Sprintf("Revoked the %s %s.", cmp.Or(roles[names[0]], "client"), quote(names[0]))
 			if list.path != "" {
 				text = fmt.Sprintf("Revoked %d clients in %s.", done, took)
 			}
-			return f.print(cmd, map[string]any{"revoked": done, "seconds": took.Seconds()}, text)
+			if len(unknown) > 0 {
+				note(cmd, "the cluster has never heard of %s. Check the spelling, unless it was enrolled offline or by the first release", someOf(unknown))
+			}
+			return f.print(cmd, map[string]any{"revoked": done, "seconds": took.Seconds(), "unknown": len(unknown)}, text)
 		})
 	}
 	return cmd
+}
+
+// checkRevocable looks at all names before any is revoked.
+func (c *conversation) checkRevocable(names []string, namesake bool) error {
+	p, err := c.loadProfile()
+	if err != nil {
+		return err
+	}
+	if self := p.Credentials.Identity; self.Named && slices.Contains(names, self.Name) {
+		return fmt.Errorf("another admin must revoke %s, who would be shut out before seeing it take effect", quote(self.Name))
+	}
+	if namesake {
+		return nil
+	}
+	if err = c.Admin().CheckRevocable(c.ctx, names...); errors.Is(err, admin.ErrNotRevocable) {
+		return fmt.Errorf("%w. Nothing has changed. If a client has that name too, --namesake revokes it alone", err)
+	}
+	return err
+}
+
+// rolesOf returns the roles that the register has, and those of the names that it lacks. Both are empty if the cluster does not answer.
+func (c *conversation) rolesOf(names []string) (roles map[string]string, unknown []string) {
+	c.timer.Reset(c.timeout)
+	c.syncRegister()
+	holders, err := c.Admin().Clients(c.ctx, "")
+	if err != nil {
+		return nil, nil
+	}
+	roles = map[string]string{}
+	for _, h := range holders {
+		roles[h.Name] = h.Role
+	}
+	return roles, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return roles[name] != "" })
+}
+
+func someOf(names []string) string {
+	if len(names) == 1 {
+		return quote(names[0])
+	}
+	return fmt.Sprintf("%d of the names, such as %s", len(names), quote(names[0]))
 }
 
 func revocationsCommand() *cobra.Command {

@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -35,11 +37,12 @@ func Enroll(admin *profile.Profile, name string, read, write []string) (*profile
 // Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
 type Enrolment struct {
 	Admin       *profile.Profile
+	Role        pki.Role // empty means a client
 	Read, Write []string
 	Expires     time.Time // zero means the default
-	// Revocations are the cluster's. Without them, a name that was ever revoked stays shut out.
-	Revocations map[string]uint64
-	// Readmit vouches that the request of a revoked client is for a new key.
+	// Registrar knows the earlier certificates, and records the new ones. Save and SaveAll need it.
+	Registrar *Registrar
+	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
 	Readmit bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
@@ -55,15 +58,17 @@ func checkName(name string) error {
 
 func fill(pattern, name string) string { return strings.ReplaceAll(pattern, NamePlace, name) }
 
+func (e *Enrolment) role() pki.Role { return cmp.Or(e.Role, pki.Client) }
+
 func (e *Enrolment) identity(name string) (pki.Identity, error) {
-	id := pki.Identity{Role: pki.Client, Name: name, Enrolled: e.Revocations[name], Expires: e.Expires}
+	id := pki.Identity{Role: e.role(), Name: name, Enrolled: e.enrolled(name), Expires: e.Expires, Named: e.Role == pki.Admin, Recorded: e.Registrar != nil}
 	for _, prefix := range e.Read {
 		id.Read = append(id.Read, fill(prefix, name))
 	}
 	for _, prefix := range e.Write {
 		id.Write = append(id.Write, fill(prefix, name))
 	}
-	if len(id.Read)+len(id.Write) == 0 {
+	if id.Role == pki.Client && len(id.Read)+len(id.Write) == 0 {
 		return id, errors.New("a client needs at least one prefix to read or write")
 	}
 	for _, prefix := range slices.Concat(id.Read, id.Write) {
@@ -106,26 +111,22 @@ func (e *Enrolment) profile(name string) (*profile.Profile, error) {
 }
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
-func (e *Enrolment) Save(name, path string) error {
+func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	p, err := e.profile(name)
 	if err != nil {
 		return err
 	}
-	if _, err := earlierProfile(path, p); err != nil {
+	old, err := earlierProfile(path, p)
+	if err != nil {
 		return err
 	}
-	if err := e.checkReadmission(name); err != nil {
+	if err := e.checkEarlier(p, old); err != nil {
+		return err
+	}
+	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
 		return err
 	}
 	return (&newFile{path: path, data: p.Marshal()}).write()
-}
-
-// checkReadmission keeps an old request, for a key that may be stolen, from undoing a revocation.
-func (e *Enrolment) checkReadmission(name string) error {
-	if e.Revocations[name] != 0 && e.Request != "" && !e.Readmit {
-		return fmt.Errorf("%q has been revoked: make sure that its request is for a new key, and then add --readmit", name)
-	}
-	return nil
 }
 
 // earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.
@@ -141,9 +142,9 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 	switch old, err := profile.Inspect(path); {
 	case err != nil:
 		return nil, fmt.Errorf("%s exists and is not a profile, so it is not replaced", path)
-	case old.CAKey != nil:
-		return nil, fmt.Errorf("%s holds a CA's key, and is not replaced", path)
-	case !old.Credentials.SameHolder(p.Credentials):
+	case old.Credentials.Identity.FirstAdmin():
+		return nil, fmt.Errorf("%s is the profile that goes with a CA's key, and is not replaced", path)
+	case !old.Credentials.CA.Certificate.Equal(p.Credentials.CA.Certificate) || old.Credentials.Identity.Name != p.Credentials.Identity.Name:
 		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, and is not replaced", path, old.Credentials.Identity, old.Credentials.CA.Cluster)
 	default:
 		return old, nil

@@ -8,39 +8,43 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 const profileSuffix = ".toml"
 
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
-// It keeps the profiles that an earlier run wrote on the same terms, unless they are revoked,
-// so running it again finishes the job.
+// It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
 	if err := e.checkApart(names); err != nil {
 		return err
 	}
+	certificates := make([]pki.Identity, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		p, err := e.profile(names[i])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
 		}
 		path := filepath.Join(dir, names[i]+profileSuffix)
-		switch old, err := earlierProfile(path, p); {
+		old, err := earlierProfile(path, p)
+		switch {
 		case err != nil:
 			return nil, err
-		case old == nil, old.Credentials.Identity.Enrolled < e.Revocations[names[i]]:
-			return &newFile{path: path, data: p.Marshal()}, e.checkReadmission(names[i])
+		case old == nil, e.online() && e.revoked(old.Credentials.Identity):
+			certificates[i] = p.Credentials.Identity
+			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}
+		certificates[i] = old.Credentials.Identity
 		return nil, nil
-	})
+	}, func() error { return e.record(ctx, certificates) })
 }
 
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
-	return slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
+	return a.Identity.Role == b.Identity.Role && slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
 		(p.KeyFile == "" || b.Certificate.PublicKey.(ed25519.PublicKey).Equal(a.Certificate.PublicKey))
 }
 

@@ -43,7 +43,8 @@ func (f *newFile) write() error {
 }
 
 // writeAll prepares each item's file, which may be none, and writes them only if none has failed.
-func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i int) (*newFile, error)) error {
+// In between it calls ready, whose error also keeps all from being written.
+func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i int) (*newFile, error), ready func() error) error {
 	progress.Total.Store(int64(items))
 	files := make([]*newFile, items)
 	err := inParallel(ctx, items, func(i int) (err error) {
@@ -51,6 +52,9 @@ func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i
 		progress.Checked.Add(1)
 		return err
 	})
+	if err == nil {
+		err = ready()
+	}
 	if err != nil {
 		return err
 	}

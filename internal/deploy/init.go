@@ -22,8 +22,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
-// Init makes a new cluster in dir: a folder for each machine, the CA's certificate and the admin's profile,
-// which alone holds the CA's key. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
+// Init makes a new cluster in dir: a folder for each machine, the CA's certificate and key,
+// and the first admin's profile. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
 func Init(dir string, t *Topology) (*profile.Profile, error) {
 	return create(dir, t, func(string) (newCluster, error) {
 		issuer, err := pki.NewIssuer(time.Now())
@@ -48,7 +48,7 @@ func create(dir string, t *Topology, begin func(scratch string) (newCluster, err
 		return nil, err
 	}
 	defer lock.Close()
-	names := []string{CAFile}
+	names := []string{CAFile, profile.CAKeyFile}
 	for _, m := range t.machines {
 		names = append(names, m.Name)
 	}
@@ -73,6 +73,7 @@ func create(dir string, t *Topology, begin func(scratch string) (newCluster, err
 		}
 		return nil, err
 	}
+	admin.Path = filepath.Join(dir, AdminProfile)
 	return admin, nil
 }
 
@@ -99,8 +100,11 @@ func writeCluster(dir string, t *Topology, begin func(string) (newCluster, error
 	if err := os.Chmod(filepath.Join(dir, CAFile), 0o644); err != nil {
 		return nil, err
 	}
-	admin := &profile.Profile{Addresses: t.Addresses, CAKey: c.issuer.Key}
-	if admin.Credentials, err = c.issue(pki.Admin, "admin"); err != nil {
+	if err := host.WriteFile(top, profile.CAKeyFile, profile.KeyPEM(c.issuer.Key)); err != nil {
+		return nil, err
+	}
+	admin := &profile.Profile{Addresses: t.Addresses}
+	if admin.Credentials, err = c.issue(pki.Admin, pki.FirstAdminName); err != nil {
 		return nil, err
 	}
 	return admin, host.WriteFile(top, AdminProfile, admin.Marshal())

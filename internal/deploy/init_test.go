@@ -28,6 +28,6 @@ func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 
 	must.Get(Init(killed, topology()))
 	must.Equal(t, fmt.Sprint(Folders(killed)), "[node-1] [anchor-1] <nil>")
-	must.Equal(t, len(must.Get(os.ReadDir(killed))), 4)
+	must.Equal(t, len(must.Get(os.ReadDir(killed))), 5)
 	must.Do(MustBeFree(filepath.Join(killed, "node-1", "leftover")))
 }

@@ -67,11 +67,12 @@ func machineCertificates(folder string) []string {
 
 // Renew replaces the certificate in each file with one that expires later. A file is a profile, or a machine's
 // certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
-func Renew(ctx context.Context, admin *profile.Profile, files []string, expires time.Time, progress *Progress) error {
-	issuer, err := admin.Issuer()
+func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time, progress *Progress) error {
+	issuer, err := r.admin.Issuer()
 	if err != nil {
 		return err
 	}
+	renewed := make([]pki.Identity, len(files))
 	return writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
 			if filepath.Ext(files[i]) != filepath.Ext(certificateFile) {
@@ -84,6 +85,8 @@ func Renew(ctx context.Context, admin *profile.Profile, files []string, expires 
 				if err != nil {
 					return nil, err
 				}
+				renewed[i] = old.Identity
+				renewed[i].Expires = expires
 				return issuer.Renew(old, time.Now(), expires)
 			})
 		})
@@ -92,5 +95,5 @@ func Renew(ctx context.Context, admin *profile.Profile, files []string, expires 
 		}
 		info, err := os.Stat(files[i])
 		return &newFile{files[i], data, info}, err
-	})
+	}, func() error { return r.renewed(ctx, renewed) })
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 // minInterval is the shortest rotation period, election time-out or retention.
@@ -55,7 +56,7 @@ func (t *Topology) machines(yield func(entry, *Machine) bool) {
 }
 
 func (t *Topology) completeMachines() error {
-	names := map[string]bool{AdminProfile: true, CAFile: true}
+	names := map[string]bool{AdminProfile: true, CAFile: true, profile.CAKeyFile: true, RegisterDir: true}
 	owners := map[string]string{}
 	for at, m := range t.machines {
 		m.unnamed = m.unnamed || m.Name == ""

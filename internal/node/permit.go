@@ -30,7 +30,9 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
 		allowed, act = who.CanRead(request.Object), "read"
-	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
+	case *pb.Request_ClusterStatus:
+		allowed = who.Role == pki.Admin || who.Role == pki.Operator
+	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
 		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow:

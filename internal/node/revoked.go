@@ -2,10 +2,12 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/register"
 )
 
 // A node checks each request of a client against the revocations in its map, and notes the map's version on it.
@@ -14,12 +16,22 @@ import (
 
 // revoked reports whether a map has revoked a certificate.
 func revoked(m *pb.ClusterMap, who *pki.Identity) bool {
-	return who.Role == pki.Client && m.Revoked(who.Name) > who.Enrolled
+	return who.Revocable() && (m.Revoked(who.Name) > who.Enrolled || superseded(m, who))
 }
 
-// vouch notes on a client's request which revocations it has passed, or else refuses it.
+// superseded reports whether a certificate from before the register allows more than its name has been enrolled with since.
+// The command could not refuse to narrow rights that it had no record of, so here the narrowing takes effect.
+func superseded(m *pb.ClusterMap, who *pki.Identity) bool {
+	if who.Recorded {
+		return false
+	}
+	entry, ok := register.Lookup(m, who.Name)
+	return ok && entry.Enrolled >= who.Enrolled && !entry.Covers(*who)
+}
+
+// vouch notes on a client's request which revocations it has passed. It returns false if it has refused the request, or taken it over.
 func (c *client) vouch(call *call) bool {
-	if c.who.Role != pki.Client {
+	if !c.who.Revocable() {
 		return true
 	}
 	m := c.node.Map()
@@ -31,10 +43,13 @@ func (c *client) vouch(call *call) bool {
 		c.checked = m.Version + 1
 	}
 	call.request.Checked = c.checked
-	return true
+	return c.who.Role == pki.Client || !c.vouchStaff(call)
 }
 
 func (c *client) denial() *pb.Reply {
+	if c.node.Map().Revoked(c.who.Name) <= c.who.Enrolled {
+		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", c.who)}
+	}
 	return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been revoked", c.who)}
 }
 
@@ -62,7 +77,7 @@ func (n *node) dismissRevoked() {
 	n.onMap(func(_, _ *pb.ClusterMap) { changed.Notify() })
 	for ; n.ctx.Err() == nil; changed.Wait(n.ctx, time.Minute) {
 		m := n.Map()
-		if len(m.ValuesUnder(pb.RevokedPrefix)) == 0 {
+		if !slices.ContainsFunc(m.Values, register.Owns) {
 			continue
 		}
 		for _, owner := range n.conns.Owners() {

@@ -18,11 +18,12 @@ type Role string
 
 // The roles. A Signer's certificate is a node's second one: it attests statements, and opens no connection.
 const (
-	Admin  Role = "admin"
-	Node   Role = "node"
-	Anchor Role = "anchor"
-	Client Role = "client"
-	Signer Role = "signer"
+	Admin    Role = "admin"
+	Node     Role = "node"
+	Anchor   Role = "anchor"
+	Client   Role = "client"
+	Operator Role = "operator"
+	Signer   Role = "signer"
 )
 
 // Identity is what a certificate says about its holder.
@@ -36,6 +37,10 @@ type Identity struct {
 	Enrolled uint64
 	// Expires is when machines stop accepting connections from the holder.
 	Expires time.Time
+	// Named marks an admin who was enrolled, and so can be revoked.
+	Named bool
+	// Recorded means that the certificate was checked against the register when it was issued. The first release had none.
+	Recorded bool
 }
 
 func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
@@ -57,11 +62,21 @@ func covers(prefixes []string, object string) bool {
 
 const scheme = "ledgerlock"
 
+// namedAdmin is the role in a named admin's certificate. A node of the first release can't revoke admins,
+// so it must not take the holder for one. It refuses a role that it does not know.
+const namedAdmin Role = "named-admin"
+
 // uri is the identity as a subject alternative name: ledgerlock://ROLE/NAME?enrolled=N&read=PREFIX&write=PREFIX.
 func (id Identity) uri() *url.URL {
 	query := url.Values{"read": id.Read, "write": id.Write}
 	if id.Enrolled != 0 {
 		query.Set("enrolled", strconv.FormatUint(id.Enrolled, 10))
+	}
+	if id.Recorded {
+		query.Set("recorded", "1")
+	}
+	if id.Named {
+		id.Role = namedAdmin
 	}
 	return &url.URL{Scheme: scheme, Host: string(id.Role), Path: "/" + id.Name, RawQuery: query.Encode()}
 }
@@ -74,5 +89,12 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	uri := cert.URIs[0]
 	query := uri.Query()
 	enrolled, err := strconv.ParseUint(cmp.Or(query.Get("enrolled"), "0"), 10, 64)
-	return Identity{Role(uri.Host), strings.TrimPrefix(uri.Path, "/"), query["read"], query["write"], enrolled, cert.NotAfter}, err
+	id := Identity{
+		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"],
+		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"),
+	}
+	if id.Role == namedAdmin {
+		id.Role, id.Named = Admin, true
+	}
+	return id, err
 }

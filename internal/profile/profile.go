@@ -26,10 +26,12 @@ type Profile struct {
 	Credentials *pki.Credentials
 	// Addresses are nodes, or load balancers in front of them, as host:port.
 	Addresses []string
-	// CAKey is the CA's private key, in the profile of an admin who may enroll others. Otherwise it is nil.
+	// CAKey is the CA's private key, in an admin's profile that the first release wrote. Otherwise it is nil.
 	CAKey ed25519.PrivateKey
 	// KeyFile is where the private key is, unless it is in the profile. A relative path starts beside the profile.
 	KeyFile string
+	// Path is the file that the profile was loaded from, with links followed. It is empty if that was no plain file.
+	Path string
 }
 
 type file struct {
@@ -54,6 +56,9 @@ func Load(path string) (*Profile, error) {
 	}
 	if path, err = filepath.Abs(path); err != nil {
 		return nil, err
+	}
+	if p.Path, err = filepath.EvalSymlinks(path); err != nil {
+		p.Path = "" // such as /dev/stdin, when that is a file which has been deleted
 	}
 	loaded := p.Credentials
 	loaded.Renewed = func() *pki.Credentials {
@@ -142,11 +147,8 @@ func (f *file) check(keyDir string) (p *Profile, field string, err error) {
 	if f.CAKey == "" {
 		return p, "", nil
 	}
-	if p.CAKey, err = ParseKey([]byte(f.CAKey)); err != nil {
+	if p.CAKey, err = parseCAKey([]byte(f.CAKey), ca); err != nil {
 		return nil, "ca_key", err
-	}
-	if !p.CAKey.Public().(ed25519.PublicKey).Equal(ca.Certificate.PublicKey) {
-		return nil, "ca_key", errors.New("it does not belong to the CA's certificate")
 	}
 	return p, "", nil
 }
@@ -196,12 +198,4 @@ func (p *Profile) Marshal() []byte {
 	}
 	header := fmt.Appendf(nil, "# Ledgerlock profile of %s in cluster %s. Keep it private.\n", c.Identity, c.CA.Cluster)
 	return append(header, body...)
-}
-
-// Issuer returns the CA, if this profile has its key.
-func (p *Profile) Issuer() (*pki.Issuer, error) {
-	if p.CAKey == nil {
-		return nil, fmt.Errorf("the profile of %s has no ca_key: use the admin.toml that init wrote", p.Credentials.Identity)
-	}
-	return &pki.Issuer{CA: p.Credentials.CA, Key: p.CAKey}, nil
 }

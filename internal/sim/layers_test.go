@@ -17,7 +17,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "wire"}, {"seal"}}
+	shared = [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "wire"}, {"seal"}}
 	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
 	client = [][]string{{"intent", "link", "profile"}, {"fleet", "setup", adminLibrary}, {library}}
 )
