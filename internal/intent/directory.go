@@ -228,7 +228,7 @@ func (d *Directory) changed() {
 	}
 }
 
-// Close writes what the log lacks. If another process keeps the lock, those hints are dropped.
+// Close writes what the log lacks. If another process keeps the lock, or the directory is read-only, those hints are dropped.
 func (d *Directory) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -30,17 +30,18 @@ const (
 
 // logFile is what the writer knows of the log.
 type logFile struct {
-	dir     host.Dir
-	lock    io.Closer // nil unless held
-	file    host.File // open while the lock is held, if the log exists
-	edition uint64    // 0 if the log is missing or its header is damaged
-	end     int64     // of the intact records, all of which the state has
-	torn    bool      // something else follows them
-	failed  bool      // a write has failed, so the disk may not hold what reads return
-	named   bool      // this edition's directory entry is known to be durable
-	wroteAt time.Duration
-	spare   []change // the queue's other buffer
-	records []byte
+	dir      host.Dir
+	lock     io.Closer // nil unless held
+	file     host.File // open while the lock is held, if the log exists
+	edition  uint64    // 0 if the log is missing or its header is damaged
+	end      int64     // of the intact records, all of which the state has
+	torn     bool      // something else follows them
+	failed   bool      // a write has failed, so the disk may not hold what reads return
+	readOnly error     // why the file is open only for reading
+	named    bool      // this edition's directory entry is known to be durable
+	wroteAt  time.Duration
+	spare    []change // the queue's other buffer
+	records  []byte
 }
 
 func (d *Directory) startWriter() {
@@ -110,7 +111,7 @@ func (d *Directory) runWriter() {
 			break
 		}
 	}
-	if errors.Is(err, host.ErrLocked) && !d.released {
+	if (errors.Is(err, host.ErrLocked) || host.IsReadOnly(err)) && !d.released { // only hints are lost
 		err = nil
 	}
 	answer(take(&d.closers), err)
@@ -184,7 +185,10 @@ func (d *Directory) lock() error {
 		d.serveReaders()
 		d.pause(host.Jitter(lockPoll))
 	}
-	return d.read()
+	if err := d.read(); err != nil {
+		return err
+	}
+	return l.readOnly
 }
 
 func (d *Directory) lockPatience() time.Duration {
@@ -223,6 +227,8 @@ func (d *Directory) read() error {
 	err := d.unlocked(func() (err error) {
 		if err = d.openDir(); err == nil {
 			tail, replaced, err = d.readTail()
+		} else if host.IsReadOnly(err) {
+			return nil // a directory that can't be made has nothing to read
 		}
 		if l.lock == nil || err != nil {
 			l.closeFile()
@@ -255,6 +261,10 @@ func (d *Directory) read() error {
 func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 	l := &d.log
 	f, err := l.dir.Open(fileName)
+	if l.readOnly = nil; host.IsReadOnly(err) {
+		l.readOnly = err
+		f, err = host.OpenReadOnly(l.dir, fileName)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		l.edition = 0
 		return nil, false, nil
