@@ -19,8 +19,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -35,7 +37,7 @@ type Config struct {
 
 	Hook        string // for the shell; empty for none
 	HookTimeout time.Duration
-	HookOutput  *os.File
+	HookOutput  io.Writer // must not wait, or the hook does
 
 	// Installed is called each time that the file has been given a version.
 	Installed func(Version)
@@ -74,6 +76,7 @@ type agent struct {
 }
 
 // Run runs an agent until ctx ends, and lets a hook that is running finish. It fails only at the start.
+// It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
 	if a.target, err = findTarget(c.File); err != nil {
@@ -86,6 +89,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer a.records.close()
 	if err := a.resume(); err != nil {
 		return err
+	}
+	if err := a.target.checkReplaceable(); err != nil {
+		return fmt.Errorf("cannot ever replace %s: %w", a.File, err)
 	}
 
 	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
@@ -100,6 +106,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer following.Wait()
 	following.Go(func() { f.run(ctx) })
 
+	childEnded := make(chan os.Signal, 1)
+	signal.Notify(childEnded, syscall.SIGCHLD)
+	defer signal.Stop(childEnded)
 	for pause := lookEvery; ctx.Err() == nil; {
 		wait := lookEvery
 		if err := a.converge(); err != nil {
@@ -108,15 +117,28 @@ func Run(ctx context.Context, c Config) (err error) {
 		} else {
 			pause = lookEvery
 		}
-		select {
-		case value := <-f.newest:
+		if value, found := awaitValue(ctx, f.newest, childEnded, wait); found {
 			a.adopt(value)
 			pause = lookEvery
-		case <-time.After(wait):
-		case <-ctx.Done():
 		}
 	}
 	return nil
+}
+
+// awaitValue waits for a new version until the time-out, and reaps children meanwhile.
+func awaitValue(ctx context.Context, newest <-chan ledgerlock.Value, childEnded <-chan os.Signal, timeout time.Duration) (_ ledgerlock.Value, found bool) {
+	for timedOut := time.After(timeout); ; {
+		select {
+		case value := <-newest:
+			return value, true
+		case <-childEnded:
+			reap()
+		case <-timedOut:
+			return ledgerlock.Value{}, false
+		case <-ctx.Done():
+			return ledgerlock.Value{}, false
+		}
+	}
 }
 
 // resume takes up where the last agent stopped. It needs no cluster.
@@ -161,6 +183,10 @@ func (a *agent) converge() error {
 		return nil
 	}
 	r := &a.record
+	if a.target.followLinks() {
+		a.Note("%s now leads to %s", a.target.named, a.target.path)
+	}
+	a.File, r.File = a.target.path, a.target.path
 	if !a.placed || a.target.touched() {
 		if err := a.place(); err != nil {
 			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)

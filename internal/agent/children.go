@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// The agent waits for any child, not only for those that it has started: as a container's first process it inherits
+// every orphan. All of that happens on the goroutine of Run, so nothing here may use exec.Cmd's Wait.
+
+// relayScript copies a command's output to the agent. What the command leaves running may outlive the agent, and
+// must not die of a broken pipe then, so the relay goes on with the agent's standard error, and at last with nothing.
+const relayScript = `cat || cat >&2 || while read -r line; do :; done`
+
+// runScript runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
+func runScript(script string, env []string, output io.Writer, timeout time.Duration) error {
+	relay, copied, err := startRelay(output)
+	if err != nil {
+		return err
+	}
+	cmd := shell(script)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), relay, relay
+	if err := errors.Join(cmd.Start(), relay.Close()); err != nil {
+		return err
+	}
+	defer func() { _ = cmd.Process.Release() }()
+	pid := cmd.Process.Pid
+	timer := time.AfterFunc(timeout, func() {
+		_ = syscall.Kill(-pid, syscall.SIGKILL)
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have left its group
+	})
+	status, err := waitFor(pid)
+	timedOut := !timer.Stop()
+	select { // so that its output usually comes before what the agent says about it
+	case <-copied:
+	case <-time.After(100 * time.Millisecond):
+	}
+	switch {
+	case err != nil || status.ExitStatus() == 0:
+		return err
+	case timedOut:
+		return fmt.Errorf("it was killed after %s", timeout)
+	case status.Signaled():
+		return fmt.Errorf("signal: %s", status.Signal())
+	}
+	return fmt.Errorf("exit status %d", status.ExitStatus())
+}
+
+func shell(script string) *exec.Cmd {
+	cmd := exec.Command("/bin/sh", "-c", script)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+// startRelay returns a pipe to output that always has a reader. The channel is closed once its last writer has gone.
+func startRelay(output io.Writer) (input *os.File, copied <-chan struct{}, err error) {
+	relayIn, input, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer relayIn.Close()
+	cmd := shell(relayScript)
+	cmd.Stdin, cmd.Stderr = relayIn, os.Stderr
+	relayOut, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, input.Close())
+	}
+	_ = cmd.Process.Release() // it is reaped like an orphan
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer relayOut.Close()
+		_, _ = io.Copy(output, relayOut) // after an error the relay finds another reader
+	}()
+	return input, done, nil
+}
+
+// waitFor reaps children until that one has ended.
+func waitFor(pid int) (status syscall.WaitStatus, err error) {
+	for {
+		ended, err := syscall.Wait4(-1, &status, 0, nil)
+		if ended == pid || err != nil && !errors.Is(err, syscall.EINTR) {
+			return status, err
+		}
+	}
+}
+
+// reap collects the children that have ended.
+func reap() {
+	for {
+		if ended, _ := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); ended <= 0 {
+			return
+		}
+	}
+}
