@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/logqueue"
 	"github.com/ledgerlock/ledgerlock/internal/monitor"
 )
 
@@ -36,7 +37,9 @@ func usageErrorf(format string, args ...any) error { return usageError{fmt.Error
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
-	os.Exit(int(run(ctx)))
+	code := run(ctx)
+	logqueue.Flush()
+	os.Exit(int(code))
 }
 
 func run(ctx context.Context) exitCode {

@@ -31,11 +31,12 @@ directory, and wiping is emptying it.`,
 	var level slog.Level
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "log at this `level` and above: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		stderr := queueOutput(cmd)
 		switch options := (&slog.HandlerOptions{Level: level}); *format {
 		case "text":
-			slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)))
+			logThrough(stderr, slog.NewTextHandler(stderr, options))
 		case "json":
-			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)))
+			logThrough(stderr, slog.NewJSONHandler(stderr, options))
 		default:
 			return usageErrorf("--log-format is text or json, not %s", quote(*format))
 		}

@@ -28,6 +28,7 @@ Each logs to D/NAME.log. One that ends is reported, and not restarted: start it 
 	}
 	f := addLayoutFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		queueOutput(cmd)
 		if _, err := os.Stat(f.adminProfile()); errors.Is(err, fs.ErrNotExist) {
 			if _, err := f.create(cmd); err != nil {
 				return err

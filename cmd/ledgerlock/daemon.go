@@ -1,0 +1,44 @@
+package main
+
+import (
+	"log"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/logqueue"
+)
+
+// queueOutput is for a command that must keep running whatever becomes of the reader of its output.
+// It returns the queue of standard error.
+func queueOutput(cmd *cobra.Command) *logqueue.Writer {
+	// Ignoring the signal would do as well, but child processes would inherit that.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	cmd.SetOut(queueTo(os.Stdout))
+	stderr := queueTo(os.Stderr)
+	cmd.SetErr(stderr)
+	log.SetOutput(stderr)
+	return stderr
+}
+
+func queueTo(f *os.File) *logqueue.Writer {
+	return logqueue.New(f, func(bytes int) { slog.Warn("dropped output that was not being read", "bytes", bytes) })
+}
+
+// logThrough makes a handler that writes to the queue the default. It syncs the queue after each error,
+// since the process may be about to exit or panic because of that.
+func logThrough(queue *logqueue.Writer, handler slog.Handler) {
+	afterErrors := slog.NewTextHandler(syncer{queue}, &slog.HandlerOptions{Level: slog.LevelError})
+	slog.SetDefault(slog.New(slog.NewMultiHandler(handler, afterErrors)))
+}
+
+// syncer syncs a queue in place of each write.
+type syncer struct{ queue *logqueue.Writer }
+
+func (s syncer) Write(p []byte) (int, error) {
+	s.queue.Sync()
+	return len(p), nil
+}
