@@ -80,6 +80,9 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	if tag := profile.Credentials.CA.Rehearsal(); tag != "" {
 		note(cmd, "this is rehearsal %s, and not the real cluster", tag)
 	}
+	if err := checkOperator(cmd, profile); err != nil {
+		return err
+	}
 	var directory *intent.Directory
 	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
 		s.OnState = func(d *intent.Directory) {

@@ -106,6 +106,7 @@ type Restore struct {
 	SpareRootKeys []string
 	from          host.Dir
 	tag           string
+	registrar *Registrar
 	newCluster
 }
 
@@ -126,6 +127,9 @@ type RestoreOptions struct {
 func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
 	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:tagLength])}
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
+		return nil, err
+	}
+	if r.registrar, err = OpenRegistrar(admin, nil); err != nil {
 		return nil, err
 	}
 	if r.rootKeys, err = parseFile("", o.RootKeysPath, parseRootKeys); err != nil {
@@ -248,6 +252,7 @@ func (r *Restore) Write(dir string, t *Topology) error {
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
 			return c, err
 		}
+		r.registrar.carryOver(c.clusterMap)
 		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
