@@ -11,7 +11,7 @@ import (
 )
 
 func keysCommand() *cobra.Command {
-	return parentCommand("keys", "Rotate the keys, or show their state", keysRotateCommand(), keysStatusCommand(), rootKeysCommand())
+	return parentCommand("keys", "Rotate the keys, or show their state", keysRotateCommand(), keysStatusCommand(), rootKeysCommand(), caCommand())
 }
 
 func keysRotateCommand() *cobra.Command {

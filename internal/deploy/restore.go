@@ -106,7 +106,7 @@ type Restore struct {
 	SpareRootKeys []string
 	from          host.Dir
 	tag           string
-	registrar *Registrar
+	registrar     *Registrar
 	newCluster
 }
 

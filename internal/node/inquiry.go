@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,9 @@ func (p *peer) askOn(l *statusLink, patience time.Duration) *pb.Reply {
 	reply := new(pb.Reply)
 	if err != nil || l.conn.Receive(reply, maxStatus) != nil {
 		l.release()
+		if errors.Is(err, wire.ErrCertificate) {
+			return &pb.Reply{Detail: err.Error()}
+		}
 		return new(pb.Reply)
 	}
 	l.greeted = true

@@ -26,7 +26,7 @@ var (
 const library, adminLibrary = "..", "../admin"
 
 // boundary is the files that stand between the simulated code and the real machine.
-var boundary = []string{"host/real.go", "wire/tls.go", "wire/corked.go", "wire/gate.go", "wire/listener.go", "wire/sockets.go"}
+var boundary = []string{"host/real.go", "wire/tls.go", "wire/corked.go", "wire/expiry.go", "wire/gate.go", "wire/listener.go", "wire/sockets.go"}
 
 // banned is what would let time or the scheduler into a run, other than through the Runtime.
 var banned = []string{

@@ -70,7 +70,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		return nil, err
 	}
 	suitLink(raw)
-	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}}
+	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials}
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
 		if s.peer, err = t.Credentials.CA.Check(state.PeerCertificates[0]); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
@@ -97,6 +97,7 @@ type tlsStream struct {
 	*tls.Conn
 	raw  *corked
 	peer pki.Identity
+	own  *pki.Credentials // nil unless this end has dialed
 }
 
 func (s *tlsStream) Peer() pki.Identity { return s.peer }
