@@ -1,21 +1,14 @@
 package ledgerlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-)
-
-// An audit has at most this many reads under way, which ask for this many receipts between them.
-// Everybody else's reads queue behind those.
-const (
-	auditCalls    = 256
-	auditReceipts = 4096
 )
 
 // Audit is a check of whole histories. See [Client.Audit].
@@ -61,118 +54,64 @@ func (c *Client) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 
 // audit also writes what it reads to out, unless that is nil.
 func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (AuditCounts, error) {
-	objects := fleet.Distinct(plan.Objects)
-	a := &auditor{plan: plan, objects: len(objects), out: out}
-	a.sweep = fleet.Sweep{Runtime: c.rt, Width: auditCalls, Patience: plan.Patience, Tick: a.progress}
-	err := a.sweep.Run(ctx, len(objects), func(ctx context.Context, i int) error {
-		k, err := c.begin(ctx, objects[i])
-		if err == nil {
-			err = a.object(ctx, &k)
-		}
-		if err != nil {
-			return fmt.Errorf("auditing %q: %w", objects[i], err)
-		}
-		a.tally(AuditCounts{Objects: 1}, nil)
-		return nil
+	counts, err := c.fleet(plan.Patience).Audit(ctx, fleet.Audit{
+		Objects: plan.Objects,
+		Read: func(ctx context.Context, object string, from Version, limit int) (fleet.Page, error) {
+			if err := out.failure(); err != nil {
+				return fleet.Page{}, err
+			}
+			return c.auditPage(ctx, object, &pb.Read{From: uint64(from), Limit: uint32(limit), Contents: !plan.SkipContents, Rotations: true}, out)
+		},
+		Progress: func(counts fleet.AuditCounts) {
+			if plan.Progress != nil {
+				plan.Progress(AuditCounts(counts))
+			}
+		},
+		Each: func(object string, version Version, problem error) {
+			if plan.Each != nil {
+				plan.Each(Finding{object, version, problem.Error()})
+			}
+		},
 	})
-	return a.counts, err
+	return AuditCounts(counts), cmp.Or(err, out.failure())
 }
 
-type auditor struct {
-	plan    Audit
-	objects int
-	sweep   fleet.Sweep
-	out     *historyWriter
-
-	mu     sync.Mutex
-	counts AuditCounts
-}
-
-func (a *auditor) object(ctx context.Context, k *call) error {
-	var c *chain
-	for next := Version(1); c == nil || !c.complete(); next = c.last.Head.Version + 1 {
-		p, err := k.read(ctx, &pb.Read{From: uint64(next), Limit: a.pageSize(), Contents: !a.plan.SkipContents, Rotations: true})
-		if err == nil && c != nil && len(p.receipts) == 0 {
-			err = k.brokenChain(next)
-		}
-		if errors.Is(err, ErrBadProof) || errors.Is(err, ErrRolledBack) {
-			a.tally(AuditCounts{}, []Finding{{k.object, next, err.Error()}})
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if c == nil {
-			c = newChain(p.state)
-			a.out.statement(p.state)
-		}
-		if p.horizon != nil {
-			dropped, err := c.skip(&p.horizon.Statement)
-			if err != nil { // the head itself has been replaced and dropped since the first page
-				return err
-			}
-			a.out.statement(p.horizon)
-			a.tally(AuditCounts{Dropped: dropped}, nil)
-		}
-		a.page(k, c, p)
-		if err := a.out.failure(); err != nil {
-			return err
-		}
-		a.sweep.Answered()
+// auditPage makes a read, and returns its verified facts in the form that package fleet judges.
+func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, out *historyWriter) (fleet.Page, error) {
+	k, err := c.begin(ctx, object)
+	if err != nil {
+		return fleet.Page{}, err
 	}
-	return nil
-}
-
-// pageSize shares the receipts among the objects that are being read.
-func (a *auditor) pageSize() uint32 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return uint32(min(historyPage, auditReceipts/min(auditCalls, a.objects-a.counts.Objects)))
-}
-
-func (a *auditor) page(k *call, c *chain, p page) {
+	p, err := k.read(ctx, read)
+	if err == nil && read.From > 1 && len(p.receipts) == 0 {
+		err = k.brokenChain(Version(read.From))
+	}
+	if errors.Is(err, ErrBadProof) || errors.Is(err, ErrRolledBack) {
+		return fleet.Page{Problem: err}, nil
+	} else if err != nil {
+		return fleet.Page{}, err
+	}
+	statement := func(f *fact) fleet.Fact {
+		return fleet.Fact{Statement: &f.Statement, Export: func() { out.statement(f) }}
+	}
+	page := fleet.Page{State: statement(p.state)}
+	if p.horizon != nil {
+		page.Horizon = statement(p.horizon)
+	}
 	for i := range p.rotations {
-		if c.addRotation(&p.rotations[i].Statement) {
-			a.out.statement(&p.rotations[i])
-		}
+		page.Rotations = append(page.Rotations, statement(&p.rotations[i]))
 	}
-	var counts AuditCounts
-	var findings []Finding
-	for i := 0; i < len(p.receipts) && !c.complete(); i++ {
-		r := &p.receipts[i]
-		problems := []error{c.add(&r.Statement)}
-		a.out.receipt(r)
-		if counts.Versions++; !a.plan.SkipContents {
-			if value, err := k.value(p, i); err == nil {
-				counts.Opened++
-				a.out.contents(value.Contents)
-			} else if !errors.Is(err, ErrDropped) || r.Head == p.head { // a head keeps its contents
-				problems = append(problems, err)
+	for i := range p.receipts {
+		page.Receipts = append(page.Receipts, fleet.Fact{Statement: &p.receipts[i].Statement, Export: func() { out.receipt(&p.receipts[i]) }})
+	}
+	if read.Contents {
+		page.Open = func(i int) (dropped bool, err error) {
+			value, err := k.value(p, i)
+			if err == nil {
+				out.contents(value.Contents)
 			}
-		}
-		for _, problem := range problems {
-			if problem != nil {
-				findings = append(findings, Finding{k.object, r.Head.Version, problem.Error()})
-			}
+			return errors.Is(err, ErrDropped), err
 		}
 	}
-	a.tally(counts, findings)
-}
-
-func (a *auditor) tally(more AuditCounts, findings []Finding) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	c := &a.counts
-	*c = AuditCounts{c.Objects + more.Objects, c.Versions + more.Versions, c.Opened + more.Opened, c.Dropped + more.Dropped, c.Findings + len(findings)}
-	for i := 0; i < len(findings) && a.plan.Each != nil; i++ {
-		a.plan.Each(findings[i])
-	}
-}
-
-func (a *auditor) progress(int) {
-	a.mu.Lock()
-	counts := a.counts
-	a.mu.Unlock()
-	if a.plan.Progress != nil {
-		a.plan.Progress(counts)
-	}
+	return page, nil
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
@@ -67,7 +68,7 @@ func VerifyHistory(history io.Reader, caPEM []byte) (VerifiedHistory, error) {
 
 type historyReader struct {
 	verifier *proof.Verifier
-	chain    *chain
+	chain    *fleet.Chain
 	result   VerifiedHistory
 	opened   Version // the last with contents
 }
@@ -85,21 +86,21 @@ func (h *historyReader) take(value []byte) error {
 	case err != nil:
 		return err
 	case h.chain == nil && f.Kind == proof.State:
-		h.chain = newChain(f)
+		h.chain = fleet.NewChain(&f.Statement)
 		h.result = VerifiedHistory{Object: f.Object, Head: f.Head, Time: time.UnixMilli(f.TimeMillis).UTC()}
 	case h.chain == nil:
 		return errors.New("a history starts with the statement of its head")
 	case f.Object != h.result.Object:
 		return fmt.Errorf("it is about %q, not %q", f.Object, h.result.Object)
 	case f.IsRotation():
-		h.chain.addRotation(&f.Statement)
+		h.chain.AddRotation(&f.Statement)
 	case f.Kind == proof.Horizon:
-		dropped, err := h.chain.skip(&f.Statement)
+		dropped, err := h.chain.Skip(&f.Statement)
 		if h.result.Dropped += dropped; err != nil {
 			return err
 		}
 	case f.Kind == proof.Receipt:
-		if err := h.chain.add(&f.Statement); err != nil {
+		if err := h.chain.Add(&f.Statement); err != nil {
 			return fmt.Errorf("version %d: %w", f.Head.Version, err)
 		}
 		h.result.Versions, h.result.Last = h.result.Versions+1, f.verdict()
@@ -123,8 +124,8 @@ func (h *historyReader) finish() (VerifiedHistory, error) {
 	switch {
 	case h.chain == nil:
 		return VerifiedHistory{}, errors.New("the history is empty")
-	case !h.chain.complete():
-		return VerifiedHistory{}, fmt.Errorf("%w: the history ends at version %d, and its head is version %d", ErrBadProof, h.chain.last.Head.Version, h.result.Head.Version)
+	case !h.chain.Complete():
+		return VerifiedHistory{}, fmt.Errorf("%w: the history ends at version %d, and its head is version %d", ErrBadProof, h.chain.Reached(), h.result.Head.Version)
 	}
 	return h.result, nil
 }

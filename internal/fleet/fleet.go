@@ -1,5 +1,5 @@
-// Package fleet makes one change to many objects, and shows, aborts and reverts it. The library's root package
-// gives these their public names, and supplies the calls on single objects.
+// Package fleet makes one change to many objects, shows, aborts and reverts it, and audits their histories. The library's
+// root package gives these their public names, and supplies the calls on single objects.
 //
 // No run of a rollout overwrites a later change, because of three rules:
 //   - Before its first commit, a rollout stores every object's head in a record that can only grow (record.go).
@@ -100,14 +100,14 @@ type Fleet struct {
 	Patience time.Duration
 }
 
-func (f Fleet) sweep(width int, tick func(done int)) *Sweep {
-	return &Sweep{Runtime: f.Runtime, Width: width, Patience: f.Patience, Tick: tick}
+func (f Fleet) sweep(width int, tick func(done int)) *sweep {
+	return &sweep{rt: f.Runtime, width: width, patience: f.Patience, onTick: tick}
 }
 
 // patiently runs one job of many calls, which says when each is answered.
 func (f Fleet) patiently(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
 	s := f.sweep(1, nil)
-	return s.Run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.Answered) })
+	return s.run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.answered) })
 }
 
 // fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.

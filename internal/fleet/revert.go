@@ -47,8 +47,8 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		return Report{}, inUse
 	}
 	sweep := f.sweep(maxReads, q.ticker("reverting", len(entries)))
-	sweep.Rate = rate
-	err = sweep.Run(ctx, len(entries), func(ctx context.Context, i int) error {
+	sweep.rate = rate
+	err = sweep.run(ctx, len(entries), func(ctx context.Context, i int) error {
 		report.Objects[at[i]] = s.revert(ctx, entries[i])
 		return fatal(report.Objects[at[i]].Cause)
 	})

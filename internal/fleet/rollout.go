@@ -59,7 +59,7 @@ type run struct {
 // Rollout asks every object for the ID's verdict, stores the record, and then commits wherever there is no verdict.
 // It returns an error only if it sent no commit.
 func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
-	plan.Objects = Distinct(plan.Objects)
+	plan.Objects = distinct(plan.Objects)
 	n := len(plan.Objects)
 	r := &run{plan: plan, counts: Counts{Objects: n, Unknown: n, Unsent: n}, entries: make([]entry, n), answers: make([]Answer, n)}
 	width := maxCalls
@@ -75,7 +75,7 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	if r.survey, err = f.survey(ctx, plan.ID, plan.Prefix); err != nil {
 		return r.counts, err
 	}
-	if err := f.sweep(width, r.progress).Run(ctx, n, r.ask); err != nil {
+	if err := f.sweep(width, r.progress).run(ctx, n, r.ask); err != nil {
 		return r.counts, err
 	}
 	stopped := r.prepare(ctx)
@@ -190,7 +190,7 @@ func (r *run) addLaterWaves(ctx context.Context) error {
 			later = append(later, entry{Object: head.Object})
 		}
 	}
-	err := r.sweep(maxBytes/proof.MaxContents, nil).Run(ctx, len(later), func(_ context.Context, i int) error {
+	err := r.sweep(maxBytes/proof.MaxContents, nil).run(ctx, len(later), func(_ context.Context, i int) error {
 		if _, digest, err := r.contents(later[i].Object); err == nil { // the wave that names it will report any error
 			later[i].Digest = digest
 		}
@@ -225,8 +225,8 @@ func (r *run) rehearse() {
 
 func (r *run) commitRest(ctx context.Context) error {
 	rest, s := r.rest(), r.sweep(min(maxCalls, maxBytes/max(r.largest, 1)), r.progress)
-	s.Rate = r.plan.Rate
-	return s.Run(ctx, len(rest), func(ctx context.Context, at int) error {
+	s.rate = r.plan.Rate
+	return s.run(ctx, len(rest), func(ctx context.Context, at int) error {
 		a, err := r.commit(ctx, r.entries[rest[at]])
 		if fatal(err) == nil {
 			r.report(rest[at], a, err == nil)

@@ -95,7 +95,7 @@ func (s *survey) noRollout() error {
 func (s *survey) report(ctx context.Context, q Query, stage string, call func(context.Context, string, proof.ID) (Answer, error)) (Report, error) {
 	objects := s.objects()
 	statuses, judge := make([]Status, len(objects)), &judge{survey: s}
-	err := s.sweep(maxReads, q.ticker(stage, len(objects))).Run(ctx, len(objects), func(ctx context.Context, i int) error {
+	err := s.sweep(maxReads, q.ticker(stage, len(objects))).run(ctx, len(objects), func(ctx context.Context, i int) error {
 		a, err := call(ctx, objects[i], s.id)
 		a.Cause = cmp.Or(err, a.Cause)
 		statuses[i] = judge.status(ctx, objects[i], a)

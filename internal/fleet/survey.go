@@ -115,12 +115,12 @@ func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[
 		}
 	}
 	sweep := s.sweep(maxBytes/proof.MaxContents, nil)
-	return sweep.Run(ctx, len(prefixes), func(ctx context.Context, i int) error {
+	return sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
 		r := s.records[prefixes[i]]
 		if listed == nil {
-			return r.read(ctx, s.Client, math.MaxInt, sweep.Answered)
+			return r.read(ctx, s.Client, math.MaxInt, sweep.answered)
 		}
-		if err := r.read(ctx, s.Client, listed[r.prefix], sweep.Answered); !errors.Is(err, errBadRecord) {
+		if err := r.read(ctx, s.Client, listed[r.prefix], sweep.answered); !errors.Is(err, errBadRecord) {
 			return err
 		}
 		return nil

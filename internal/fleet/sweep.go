@@ -12,17 +12,17 @@ import (
 
 const sweepTick = 100 * time.Millisecond
 
-// Sweep does one job for each of many objects, several at a time. It can be run once.
-type Sweep struct {
-	Runtime host.Runtime
-	// Width is the most jobs at a time.
-	Width int
-	// Rate is the most jobs to start in a second. 0 is no limit.
-	Rate float64
-	// Patience is how long all the running jobs may go without an answer. 0 is for ever.
-	Patience time.Duration
-	// Tick, if set, is called now and then, and at the end, by the task that called Run.
-	Tick func(done int)
+// sweep does one job for each of many objects, several at a time. It can be run once.
+type sweep struct {
+	rt host.Runtime
+	// width is the most jobs at a time.
+	width int
+	// rate is the most jobs to start in a second. 0 is no limit.
+	rate float64
+	// patience is how long all the running jobs may go without an answer. 0 is for ever.
+	patience time.Duration
+	// onTick, if set, is called now and then, and at the end, by the task that called run.
+	onTick func(done int)
 
 	mu      sync.Mutex
 	taken   int
@@ -32,18 +32,18 @@ type Sweep struct {
 	heard   time.Duration // since when the running jobs have had no answer
 }
 
-// Run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
+// run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
 // It returns that error, or why ctx or its patience ended, or nil if all were done.
-func (s *Sweep) Run(ctx context.Context, n int, job func(ctx context.Context, i int) error) error {
+func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i int) error) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	starting, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
-	workers, done := host.NewGroup(s.Runtime), s.Runtime.NewSignal()
-	width, gap := s.Width, time.Duration(0)
-	if s.Rate > 0 {
+	workers, done := host.NewGroup(s.rt), s.rt.NewSignal()
+	width, gap := s.width, time.Duration(0)
+	if s.rate > 0 {
 		// No more than a second's worth can pile up in an outage, and then finish at once.
-		width, gap = int(min(float64(width), math.Ceil(s.Rate))), time.Duration(min(float64(time.Second)/s.Rate, 1<<56))
+		width, gap = int(min(float64(width), math.Ceil(s.rate))), time.Duration(min(float64(time.Second)/s.rate, 1<<56))
 	}
 	for range min(width, n) {
 		workers.Go(func() {
@@ -55,13 +55,13 @@ func (s *Sweep) Run(ctx context.Context, n int, job func(ctx context.Context, i 
 			}
 		})
 	}
-	s.Runtime.Go(func() {
+	s.rt.Go(func() {
 		workers.Wait()
 		done.Notify()
 	})
 	for !done.Wait(context.WithoutCancel(ctx), sweepTick) {
-		if s.Patience > 0 && s.silence() > s.Patience {
-			abort(fmt.Errorf("no answer for %s", s.Patience))
+		if s.patience > 0 && s.silence() > s.patience {
+			abort(fmt.Errorf("no answer for %s", s.patience))
 		}
 		s.tick()
 	}
@@ -70,53 +70,53 @@ func (s *Sweep) Run(ctx context.Context, n int, job func(ctx context.Context, i 
 }
 
 // take returns the next job once it may start, or n if there is none.
-func (s *Sweep) take(ctx context.Context, n int, gap time.Duration) int {
+func (s *sweep) take(ctx context.Context, n int, gap time.Duration) int {
 	s.mu.Lock()
-	i, now := s.taken, s.Runtime.Elapsed()
+	i, now := s.taken, s.rt.Elapsed()
 	start := max(s.due, now) // time that was lost is not made up for
 	s.taken, s.due = i+1, start+gap
 	s.mu.Unlock()
-	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.Runtime, start-now) {
+	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.rt, start-now) {
 		return n
 	}
 	s.count(1)
 	return i
 }
 
-// Answered notes that a job has had an answer, and goes on.
-func (s *Sweep) Answered() { s.count(0) }
+// answered notes that a job has had an answer, and goes on.
+func (s *sweep) answered() { s.count(0) }
 
-func (s *Sweep) tick() {
+func (s *sweep) tick() {
 	s.mu.Lock()
 	done := s.done
 	s.mu.Unlock()
-	if s.Tick != nil {
-		s.Tick(done)
+	if s.onTick != nil {
+		s.onTick(done)
 	}
 }
 
 // count notes that a job has started (1), has had an answer and goes on (0), or has ended (-1).
-func (s *Sweep) count(change int) {
+func (s *sweep) count(change int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if change <= 0 || s.running == 0 {
-		s.heard = s.Runtime.Elapsed()
+		s.heard = s.rt.Elapsed()
 	}
 	s.running += change
 	s.done += max(-change, 0)
 }
 
-func (s *Sweep) silence() time.Duration {
+func (s *sweep) silence() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.running == 0 {
 		return 0
 	}
-	return s.Runtime.Elapsed() - s.heard
+	return s.rt.Elapsed() - s.heard
 }
 
-// Distinct returns the objects without repeats, in their order.
-func Distinct(objects []string) []string {
+// distinct returns the objects without repeats, in their order.
+func distinct(objects []string) []string {
 	seen, unique := make(map[string]bool, len(objects)), make([]string, 0, len(objects))
 	for _, object := range objects {
 		if !seen[object] {

@@ -58,7 +58,7 @@ func (r *run) earlierUses(ctx context.Context, home string) (same, other []strin
 			}
 		}
 	}
-	err = r.sweep(maxCalls, nil).Run(ctx, len(unasked), func(ctx context.Context, i int) error {
+	err = r.sweep(maxCalls, nil).run(ctx, len(unasked), func(ctx context.Context, i int) error {
 		a, err := r.Client.Lookup(ctx, unasked[i], r.id)
 		if a.State == Committed && (r.change.PerObject || !a.Verdict.Matches(r.plan.Contents)) {
 			a.State = Reused

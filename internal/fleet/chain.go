@@ -1,4 +1,4 @@
-package ledgerlock
+package fleet
 
 import (
 	"cmp"
@@ -8,26 +8,27 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-// chain judges one object's history from statements whose proofs have been verified. An audit feeds it from the
+// Chain judges one object's history from statements whose proofs have been verified. An audit feeds it from the
 // cluster, and VerifyHistory from a file: first the state, then each receipt, after the rotations of its generation.
-type chain struct {
+type Chain struct {
 	state     proof.Statement // the head that the history must reach
 	last      proof.Statement // the newest receipt; zero before the first
 	rotations map[rotation]proof.Statement
-	ids       map[ID]Version
+	ids       map[proof.ID]proof.Version
 }
 
 type rotation struct {
 	end        proof.Kind
-	generation KeyGeneration
+	generation proof.KeyGeneration
 }
 
-func newChain(state *fact) *chain {
-	return &chain{state: state.Statement, rotations: map[rotation]proof.Statement{}, ids: map[ID]Version{}}
+// NewChain starts a history that must reach the head of a state.
+func NewChain(state *proof.Statement) *Chain {
+	return &Chain{state: *state, rotations: map[rotation]proof.Statement{}, ids: map[proof.ID]proof.Version{}}
 }
 
-// addRotation takes an activation or a retirement, and reports whether it is news.
-func (c *chain) addRotation(s *proof.Statement) bool {
+// AddRotation takes an activation or a retirement, and reports whether it is news.
+func (c *Chain) AddRotation(s *proof.Statement) bool {
 	at := rotation{s.Kind, s.KeyGeneration}
 	_, known := c.rotations[at]
 	if !known {
@@ -36,8 +37,8 @@ func (c *chain) addRotation(s *proof.Statement) bool {
 	return !known
 }
 
-// skip takes a horizon, and returns how many versions it excuses.
-func (c *chain) skip(horizon *proof.Statement) (dropped int, err error) {
+// Skip takes a horizon, and returns how many versions it excuses.
+func (c *Chain) Skip(horizon *proof.Statement) (dropped int, err error) {
 	if horizon.Head.Version <= c.last.Head.Version || horizon.Head.Version >= c.state.Head.Version {
 		return 0, fmt.Errorf("a retention has dropped the history up to version %d, which is not between version %d and the head, %d",
 			horizon.Head.Version, c.last.Head.Version, c.state.Head.Version)
@@ -46,15 +47,15 @@ func (c *chain) skip(horizon *proof.Statement) (dropped int, err error) {
 	return dropped, nil
 }
 
-// add takes the next receipt, and says what is wrong with it. The chain goes on from there either way.
-func (c *chain) add(r *proof.Statement) error {
+// Add takes the next receipt, and says what is wrong with it. The chain goes on from there either way.
+func (c *Chain) Add(r *proof.Statement) error {
 	err := cmp.Or(c.checkLink(r), c.checkGeneration(r))
 	c.last, c.ids[r.ID] = *r, r.Head.Version
 	return err
 }
 
 // checkLink need not recompute the receipt's own hash: that is derived from the signed fields, never stated.
-func (c *chain) checkLink(r *proof.Statement) error {
+func (c *Chain) checkLink(r *proof.Statement) error {
 	last, head := &c.last, c.state.Head
 	switch {
 	case r.Head.Version != last.Head.Version+1:
@@ -77,7 +78,7 @@ func (c *chain) checkLink(r *proof.Statement) error {
 
 // checkGeneration requires the receipt's position to lie between its generation's activation and retirement.
 // An entry holds many requests, so that of a rotation can have commits on both sides of it.
-func (c *chain) checkGeneration(r *proof.Statement) error {
+func (c *Chain) checkGeneration(r *proof.Statement) error {
 	generation := r.KeyGeneration
 	from, activated := c.rotations[rotation{proof.Activation, generation}]
 	until, retired := c.rotations[rotation{proof.Retirement, generation}]
@@ -94,8 +95,11 @@ func (c *chain) checkGeneration(r *proof.Statement) error {
 	return nil
 }
 
-// complete reports whether the receipts have reached the head.
-func (c *chain) complete() bool { return c.last.Head.Version >= c.state.Head.Version }
+// Complete reports whether the receipts have reached the head.
+func (c *Chain) Complete() bool { return c.last.Head.Version >= c.state.Head.Version }
+
+// Reached is the last version that has been added or skipped.
+func (c *Chain) Reached() proof.Version { return c.last.Head.Version }
 
 func position(s *proof.Statement) string {
 	return fmt.Sprintf("entry %d of shard %d in epoch %d", s.Index, s.Shard, s.Epoch)
