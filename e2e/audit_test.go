@@ -40,8 +40,8 @@ func TestExportedHistoryVerifiesOfflineUntilItIsChanged(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	sh, path := c.admin(), filepath.Join(t.TempDir(), "history")
 	for i, contents := range []string{"one", "", "three", "four"} {
-		sh.with(contents).run(ok, "commit", "config", "-")
-		sh.with(contents).run(ok, "commit", "other", "-")
+		sh.with(contents).run(ok, "commit", "config", "-", "--allow-empty")
+		sh.with(contents).run(ok, "commit", "other", "-", "--allow-empty")
 		if i == 1 {
 			sh.run(ok, "keys", "rotate", "--emergency")
 		}

@@ -24,8 +24,6 @@ const (
 	// maxCalls and maxBytes bound the calls, and the bytes of contents, that are under way.
 	maxCalls = 2048
 	maxBytes = 16 << 20
-	// maxReads bounds the calls that fetch contents, whose size is not known beforehand.
-	maxReads = 512
 )
 
 // Client is the library's calls on single objects. A call that returns an Answer returns an error only if it sent
@@ -102,6 +100,13 @@ type Fleet struct {
 
 func (f Fleet) sweep(width int, tick func(done int)) *sweep {
 	return &sweep{rt: f.Runtime, width: width, patience: f.Patience, onTick: tick}
+}
+
+// contentsSweep returns a sweep whose jobs hold contents, and tell it of them.
+func (f Fleet) contentsSweep(tick func(done int)) *sweep {
+	s := f.sweep(maxCalls, tick)
+	s.holdsContents = true
+	return s
 }
 
 // patiently runs one job of many calls, which says when each is answered.

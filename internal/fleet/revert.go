@@ -46,10 +46,10 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	} else if s.contradicted(c, nil) {
 		return Report{}, inUse
 	}
-	sweep := f.sweep(maxReads, q.ticker("reverting", len(entries)))
+	sweep := f.contentsSweep(q.ticker("reverting", len(entries)))
 	sweep.rate = rate
 	err = sweep.run(ctx, len(entries), func(ctx context.Context, i int) error {
-		report.Objects[at[i]] = s.revert(ctx, entries[i])
+		report.Objects[at[i]] = s.revert(ctx, entries[i], sweep)
 		return fatal(report.Objects[at[i]].Cause)
 	})
 	for i, o := range report.Objects {
@@ -83,7 +83,7 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 }
 
 // revert takes the revert's ID to its verdict on one object, whose entry starts from the version that is to be undone.
-func (s *survey) revert(ctx context.Context, e entry) Status {
+func (s *survey) revert(ctx context.Context, e entry, sweep *sweep) Status {
 	var earlier []byte
 	var err error
 	var obstacle State // why the ID is to be closed instead
@@ -97,6 +97,7 @@ func (s *survey) revert(ctx context.Context, e entry) Status {
 			obstacle, err = Dropped, nil
 		}
 	}
+	sweep.holds(earlier)
 	var a Answer
 	if obstacle != "" {
 		a, err = s.Client.Resolve(ctx, e.Object, s.id)

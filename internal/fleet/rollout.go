@@ -47,12 +47,12 @@ type run struct {
 	*survey
 	plan    Rollout
 	change  change
+	asking  *sweep
 	entries []entry // with no starting heads: first one for each object of the plan, and then those of addLaterWaves
 
 	mu      sync.Mutex
 	counts  Counts
 	answers []Answer // for each object; the state is empty until it has been reported
-	largest int      // of the contents
 	sent    bool     // some commit may have left
 }
 
@@ -62,9 +62,9 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	plan.Objects = distinct(plan.Objects)
 	n := len(plan.Objects)
 	r := &run{plan: plan, counts: Counts{Objects: n, Unknown: n, Unsent: n}, entries: make([]entry, n), answers: make([]Answer, n)}
-	width := maxCalls
+	r.asking = f.sweep(maxCalls, r.progress)
 	if plan.ContentsOf != nil {
-		r.change.PerObject, width = true, maxReads
+		r.change.PerObject, r.asking.holdsContents = true, true
 	} else {
 		r.change.Digest = sha256.Sum256(plan.Contents)
 	}
@@ -75,7 +75,7 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	if r.survey, err = f.survey(ctx, plan.ID, plan.Prefix); err != nil {
 		return r.counts, err
 	}
-	if err := f.sweep(width, r.progress).run(ctx, n, r.ask); err != nil {
+	if err := r.asking.run(ctx, n, r.ask); err != nil {
 		return r.counts, err
 	}
 	stopped := r.prepare(ctx)
@@ -135,6 +135,7 @@ func (r *run) ask(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
+	r.asking.holds(contents)
 	a, err := r.Client.Check(ctx, object, r.id, contents, !r.plan.DryRun)
 	if fatal(err) != nil {
 		return err
@@ -144,7 +145,7 @@ func (r *run) ask(ctx context.Context, i int) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entries[i], r.largest = entry{Object: object, Digest: digest}, max(r.largest, len(contents))
+	r.entries[i] = entry{Object: object, Digest: digest}
 	r.counts.Asked++
 	return nil
 }
@@ -190,7 +191,7 @@ func (r *run) addLaterWaves(ctx context.Context) error {
 			later = append(later, entry{Object: head.Object})
 		}
 	}
-	err := r.sweep(maxBytes/proof.MaxContents, nil).run(ctx, len(later), func(_ context.Context, i int) error {
+	err := r.sweep(widthFor(proof.MaxContents), nil).run(ctx, len(later), func(_ context.Context, i int) error {
 		if _, digest, err := r.contents(later[i].Object); err == nil { // the wave that names it will report any error
 			later[i].Digest = digest
 		}
@@ -224,7 +225,7 @@ func (r *run) rehearse() {
 }
 
 func (r *run) commitRest(ctx context.Context) error {
-	rest, s := r.rest(), r.sweep(min(maxCalls, maxBytes/max(r.largest, 1)), r.progress)
+	rest, s := r.rest(), r.sweep(widthFor(r.asking.largest), r.progress)
 	s.rate = r.plan.Rate
 	return s.run(ctx, len(rest), func(ctx context.Context, at int) error {
 		a, err := r.commit(ctx, r.entries[rest[at]])

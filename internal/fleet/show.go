@@ -94,8 +94,8 @@ func (s *survey) noRollout() error {
 // report makes a call on every object, and sorts the answers. After an error, those that got none are Unknown.
 func (s *survey) report(ctx context.Context, q Query, stage string, call func(context.Context, string, proof.ID) (Answer, error)) (Report, error) {
 	objects := s.objects()
-	statuses, judge := make([]Status, len(objects)), &judge{survey: s}
-	err := s.sweep(maxReads, q.ticker(stage, len(objects))).run(ctx, len(objects), func(ctx context.Context, i int) error {
+	statuses, judge := make([]Status, len(objects)), &judge{survey: s, asking: s.contentsSweep(q.ticker(stage, len(objects)))}
+	err := judge.asking.run(ctx, len(objects), func(ctx context.Context, i int) error {
 		a, err := call(ctx, objects[i], s.id)
 		a.Cause = cmp.Or(err, a.Cause)
 		statuses[i] = judge.status(ctx, objects[i], a)
@@ -136,6 +136,7 @@ func Matches(pattern, object string) bool {
 // judge tells the state of a rollout on an object from the ID's verdict there.
 type judge struct {
 	*survey
+	asking *sweep
 	// shared is contents that many objects got, once one of them has been read.
 	shared atomic.Pointer[sharedContents]
 }
@@ -192,6 +193,9 @@ func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error
 		return onStart && !c.PerObject, nil
 	}
 	contents, err := j.Client.Read(ctx, object, a.Version)
+	if c.PerObject {
+		j.asking.holds(contents)
+	}
 	if errors.Is(err, ErrDropped) {
 		return onStart, nil
 	}

@@ -114,7 +114,7 @@ func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[
 			s.records[p] = &record{prefix: p, id: s.id, entries: map[string]entry{}}
 		}
 	}
-	sweep := s.sweep(maxBytes/proof.MaxContents, nil)
+	sweep := s.sweep(widthFor(proof.MaxContents), nil)
 	return sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
 		r := s.records[prefixes[i]]
 		if listed == nil {

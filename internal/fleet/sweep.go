@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 const sweepTick = 100 * time.Millisecond
@@ -17,6 +19,9 @@ type sweep struct {
 	rt host.Runtime
 	// width is the most jobs at a time.
 	width int
+	// holdsContents means that the jobs hold contents of a size that is not known beforehand, and call holds with it.
+	// The sweep then starts narrow, and widens as far as the largest so far allows.
+	holdsContents bool
 	// rate is the most jobs to start in a second. 0 is no limit.
 	rate float64
 	// patience is how long all the running jobs may go without an answer. 0 is for ever.
@@ -25,6 +30,8 @@ type sweep struct {
 	onTick func(done int)
 
 	mu      sync.Mutex
+	workers int
+	largest int
 	taken   int
 	due     time.Duration // the earliest start of the next job
 	running int
@@ -45,15 +52,25 @@ func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i 
 		// No more than a second's worth can pile up in an outage, and then finish at once.
 		width, gap = int(min(float64(width), math.Ceil(s.rate))), time.Duration(min(float64(time.Second)/s.rate, 1<<56))
 	}
-	for range min(width, n) {
-		workers.Go(func() {
-			for i := s.take(starting, n, gap); i < n; i = s.take(starting, n, gap) {
-				if err := job(ctx, i); err != nil {
-					halt(err)
-				}
-				s.count(-1)
+	var work func()
+	work = func() {
+		for i := s.take(starting, n, gap); i < n; i = s.take(starting, n, gap) {
+			if err := job(ctx, i); err != nil {
+				halt(err)
 			}
-		})
+			s.count(-1)
+			if change := s.resize(width); change < 0 {
+				return
+			} else if change > 0 {
+				workers.Go(work)
+			}
+		}
+	}
+	if s.workers = min(width, n); s.holdsContents {
+		s.workers = min(s.workers, widthFor(proof.MaxContents))
+	}
+	for range s.workers {
+		workers.Go(work)
 	}
 	s.rt.Go(func() {
 		workers.Wait()
@@ -82,6 +99,27 @@ func (s *sweep) take(ctx context.Context, n int, gap time.Duration) int {
 	s.count(1)
 	return i
 }
+
+// holds notes the size of a job's contents.
+func (s *sweep) holds(contents []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.largest = max(s.largest, len(contents))
+}
+
+// resize tells a worker that has finished a job to start another worker (1), to stop (-1), or just to go on (0).
+func (s *sweep) resize(width int) (change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holdsContents {
+		change = cmp.Compare(min(width, widthFor(s.largest)), s.workers)
+	}
+	s.workers += change
+	return change
+}
+
+// widthFor is how many calls may be under way with contents of this size.
+func widthFor(size int) int { return max(maxBytes/max(size, maxBytes/maxCalls), 1) }
 
 // answered notes that a job has had an answer, and goes on.
 func (s *sweep) answered() { s.count(0) }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -251,4 +252,16 @@ func TestRevertOfARolloutThatIsOlderThanTheHistoryRetention(t *testing.T) {
 	k.putTo(plan.Objects[1], "hotfix")
 	c.RunFor(4 * keepHistory)
 	must.Equal(t, states(must.Get(k.revert(plan.ID, c.newID()).wait())), "dropped")
+}
+
+// A client of the first release filters nothing, and would roll its file out over the record.
+func TestNodesListARolloutsRecordOnlyOnRequest(t *testing.T) {
+	c := newCluster(t)
+	must.Equal(t, must.Get(c.newClient().rollout(c.rolloutPlan(2)).wait()).Committed, 2)
+	listed := func(records bool) int {
+		list := &pb.List{Prefix: []byte(object), Last: math.MaxUint64, RolloutRecords: records}
+		return len(c.send(applianceID, c.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries())
+	}
+	must.Equal(t, listed(false), 2)
+	must.Equal(t, listed(true), 3)
 }
