@@ -74,7 +74,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation that ca.register lacks,, and change of settings or root key.",
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation that ca.register lacks, and every later change of settings or root key.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token},
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
