@@ -1,5 +1,7 @@
 # Rollout: the cluster is the record
 
+The first release kept nothing but each object's verdict, as this entry describes. That let a rerun overwrite later changes, and [rollout-record.md](rollout-record.md) has what was added.
+
 ## The problem
 
 A rollout to 60,000 objects can be killed anywhere, and rerun from a machine that has lost its disk. It must finish, and change no object twice.
@@ -17,7 +19,7 @@ Only the third was built. Its first pass took 0.8 s of the 2.4 s for 60,000 obje
 The price is that a shard which doesn't answer at the start stops the whole rollout, where a blind one would change the other shards.
 The listing has that limit anyway.
 
-Two machines that start different files under one new ID at the same moment both pass the first check. Each stops at its first `reused`, but some objects get each file.
+Two machines that started different files under one new ID at the same moment both passed the first check, and some objects got each file. The record now picks one.
 
 ## Time-outs and the rate
 
@@ -28,8 +30,9 @@ A limit on starts alone is no limit on the fleet: in an outage 2,048 calls would
 
 ## A pipe that fails
 
-The manual's revert is `get --version N | rollout -`. Running it with a version that didn't exist emptied every object: `get` failed, and empty contents are legal.
-A rollout now refuses empty standard input, and an empty `--prefix`, which is what an unset shell variable gives.
+The manual's revert was `get --version N | rollout -`. Running it with a version that didn't exist emptied every object: `get` failed, and empty contents are legal.
+A rollout then refused empty standard input, and an empty `--prefix`, which is what an unset shell variable gives.
+That fixed one input of the kind: `get > file` leaves an empty file in the same way. Now all empty contents need `--allow-empty`.
 
 ## The worst gap was afterwards
 
