@@ -59,6 +59,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
 	s := r.store.Load()
 	request.Promise, request.Applied, r.copied = r.promise, s.Stored().Index, 0
+	request.PastDamage = r.pastDamage
 	source, err := r.ask(ctx, node, request)
 	if err != nil {
 		return err

@@ -16,8 +16,10 @@ import (
 const damagePatience = 200
 
 type damage struct {
-	holding    bool          // all segments are pinned, for a store that is or was aside
+	holding    bool          // all segments are pinned, since they may hold what the store lacks
 	opens      bool          // the store that is aside is worth putting back
+	pastDamage bool          // no source can send all contents, so the repair takes placeholders for the rest
+	unreadable string        // why the store of a replica that is being salvaged does not open
 	quietUntil time.Duration // readers' reports are ignored until then
 }
 
@@ -30,14 +32,24 @@ func (r *Replica) Damaged(err error) {
 
 // openStore opens the store. One that was aside when the node stopped comes first, unless it has been replaced.
 func (r *Replica) openStore() error {
-	err := r.openInPlace()
-	if store.IsAside(r.Store) {
-		r.Store.Log.PinAll()
-		if r.holding = true; errors.Is(err, store.ErrCorrupt) || err == nil && r.store.Load().Stored().Index == 0 {
-			return r.putBack()
-		}
+	asides, err := store.Asides(r.Store)
+	if err == nil {
+		err = r.orReplace(r.openInPlace())
 	}
-	return r.orReplace(err)
+	if err != nil || len(asides) == 0 {
+		return err
+	}
+	r.holdSegments()
+	if r.store.Load().Stored().Index == 0 {
+		return r.putBack()
+	}
+	return nil
+}
+
+// holdSegments keeps all of the node's log until the replica has rejoined.
+func (r *Replica) holdSegments() {
+	r.Store.Log.PinAll()
+	r.holding = true
 }
 
 func (r *Replica) openInPlace() error {
@@ -47,6 +59,7 @@ func (r *Replica) openInPlace() error {
 	}
 	r.store.Store(s)
 	r.Log.wal.Stored(r.shard, s.Stored().Index)
+	r.suspect(s)
 	return r.noteBirth()
 }
 
@@ -59,7 +72,7 @@ func (r *Replica) orReplace(err error) error {
 }
 
 func (r *Replica) putAside(cause error, opens bool) error {
-	if store.IsAside(r.Store) { // the replacement is damaged too, and has less
+	if opens && r.opens && r.store.Load().Stored().Index == 0 { // The replacement is damaged too, and holds nothing yet.
 		return r.putBack()
 	}
 	r.Logger.Error("putting a damaged store aside", "error", cause)
@@ -71,6 +84,7 @@ func (r *Replica) putAside(cause error, opens bool) error {
 	return r.openInPlace()
 }
 
+// putBack replaces a store that holds no entry.
 func (r *Replica) putBack() error {
 	r.Logger.Warn("going back to a damaged store, since nothing has replaced it")
 	r.Close()

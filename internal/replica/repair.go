@@ -54,13 +54,14 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
 	}
-	r.importing = nil
+	r.importing, r.pastDamage = nil, false
 	defer r.unkept.Store(nil)
-	for {
+	for nextSplice := time.Duration(0); ; {
 		if adopted, err := r.repairFromSeed(); adopted || err != nil {
 			return err
 		}
 		var missing []string
+		metDamage := false
 		before := r.importing.Progress()
 		peers := r.sources(leader)
 		for i, node := range append(peers, r.parents()...) {
@@ -68,6 +69,8 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			switch {
 			case i >= len(peers):
 				err = r.inherit(ctx, node)
+			case node == pb.NodeOf(r.id) && metDamage && !r.pastDamage: // Its own log would leave it as far behind.
+				continue
 			case node == pb.NodeOf(r.id):
 				err = r.repairFromSelf()
 			default:
@@ -82,10 +85,20 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 				}
 				return err
 			}
+			metDamage = metDamage || errors.Is(err, sourceError{errSourceDamaged})
 			missing = append(missing, fmt.Sprintf("node %d: %v", node, err))
 		}
 		if r.importing.Progress() != before {
 			continue // a peer that broke off may have what follows
+		}
+		if r.pastDamage = metDamage && !r.pastDamage; r.pastDamage {
+			continue // Contents that no source has must not keep it from all the rest.
+		}
+		if began := r.Runtime.Elapsed(); began >= nextSplice {
+			if adopted, err := r.repairFromPieces(ctx); adopted || err != nil {
+				return err
+			}
+			nextSplice = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
 		}
 		r.importing = nil
 		r.unkept.Store(r.promise)
@@ -133,7 +146,7 @@ func unfit(log *pb.Offer) error {
 
 func (r *Replica) repairFromSelf() error {
 	stored := r.store.Load().Stored()
-	log, entries := r.offer(stored, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
+	log, entries := r.tail.offer(stored, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
 	if !keeps(log, r.promise) {
 		return unfit(log)
 	}
@@ -141,10 +154,10 @@ func (r *Replica) repairFromSelf() error {
 	return nil
 }
 
-// offer describes the replica's log as a state of its store, and the entries that follow that.
+// offer describes the log as a state of its store, and the entries that follow that.
 // Entries that don't follow it are left out; the store alone is still a committed prefix.
-func (r *Replica) offer(stored store.Point, request *pb.TransferRequest) (*pb.Offer, []*raftpb.Entry) {
-	state, entries, intact := r.tail.after(stored)
+func (t *tail) offer(stored store.Point, request *pb.TransferRequest) (*pb.Offer, []*raftpb.Entry) {
+	state, entries, intact := t.after(stored)
 	last := lastOf(stored, entries)
 	log := &pb.Offer{
 		Term: max(state.term, last.Term), Commit: stored.Index,

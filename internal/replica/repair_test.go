@@ -42,7 +42,7 @@ func promised() *pb.Promise {
 }
 
 func (r *Replica) offerFor(p *pb.Promise) (*pb.Offer, []*raftpb.Entry) {
-	return r.offer(store.Point{}, &pb.TransferRequest{Promise: p})
+	return r.tail.offer(store.Point{}, &pb.TransferRequest{Promise: p})
 }
 
 func TestRepairAdoptsOnlyALogThatKeepsThePromise(t *testing.T) {
@@ -91,6 +91,6 @@ func TestRepairForgetsNoTermVoteOrCommit(t *testing.T) {
 
 // A store holds only committed entries, so a log that disagrees with it is from another branch.
 func TestLogThatDoesNotFollowItsStoreIsNotOffered(t *testing.T) {
-	log, entries := source(t, 2, 1, 1, 1, 2, 2).offer(store.Point{Index: 3, Term: 3}, &pb.TransferRequest{Promise: promised()})
+	log, entries := source(t, 2, 1, 1, 1, 2, 2).tail.offer(store.Point{Index: 3, Term: 3}, &pb.TransferRequest{Promise: promised()})
 	must.Equal(t, [4]uint64{log.LastIndex, log.Commit, log.TermAtPromise, uint64(len(entries))}, [4]uint64{3, 3, 0, 0})
 }

@@ -77,7 +77,9 @@ type Replica struct {
 	// promise is the last that was anchored, and diskStamp the stamp that the disk had at the start.
 	promise   *pb.Promise
 	diskStamp *pb.Stamp
+	fresh     bool // the disk had an unbroken log that keeps that promise
 	damage
+	ownDisk
 	scrubber
 	importing *store.Import              // what peers have sent so far, in this repair; may be nil
 	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
@@ -101,20 +103,40 @@ type Replica struct {
 
 // Open opens a replica's store. Disk is what the node's log holds for it, or nil.
 func Open(c Config, anchored *pb.Promise, disk *wal.Record) (*Replica, error) {
-	r := &Replica{
+	r := newReplica(c, anchored)
+	if err := r.openStore(); err != nil {
+		return nil, err
+	}
+	r.loadLog(disk)
+	if !r.fresh && anchored.Stamp != nil {
+		r.holdSegments()
+	}
+	return r, nil
+}
+
+func newReplica(c Config, anchored *pb.Promise) *Replica {
+	return &Replica{
 		Config: c, shard: anchored.Shard, id: anchored.Replica, promise: anchored,
 		inbox: host.NewMailbox[event](c.Runtime), calls: host.NewMailbox[Call](c.Runtime),
 		problem: "starting", places: map[uint64]wal.Place{},
 	}
-	if err := r.openStore(); err != nil {
-		return nil, err
-	}
+}
+
+// loadLog takes what the node's log holds for a replica whose store is open.
+func (r *Replica) loadLog(disk *wal.Record) {
 	if disk != nil && disk.Promise.Replica == r.id {
 		r.diskStamp = disk.Promise.Stamp
 		r.tail.load(disk, r.store.Load().Stored())
 		r.notePlaces(disk)
 	}
-	return r, nil
+	stored := r.store.Load().Stored()
+	_, _, intact := r.tail.after(stored)
+	if r.fresh = intact && r.diskStamp.Compare(r.promise.Stamp) >= 0; r.fresh {
+		return
+	}
+	if state, entries, ok := r.pieceTogether(stored); ok {
+		r.tail.reset(state, stored, entries)
+	}
 }
 
 // Close closes the store, after Run has returned.
@@ -126,8 +148,7 @@ func (r *Replica) Close() {
 
 // Run keeps the replica in its group until ctx ends. An error means that the node must stop.
 func (r *Replica) Run(ctx context.Context) error {
-	_, _, intact := r.tail.after(r.store.Load().Stored())
-	fresh := intact && r.diskStamp.Compare(r.promise.Stamp) >= 0 && !r.newcomer() && !r.unborn()
+	fresh := r.fresh && !r.newcomer() && !r.unborn()
 	if r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
 		r.Logger.Warn("its disk is behind its anchored promise, as after a restore, a wipe or damage", "promised_index", r.promise.LastIndex)
 	}
@@ -180,6 +201,7 @@ func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
 	r.noteAnchored(w)
 	maps.DeleteFunc(r.places, func(index uint64, _ wal.Place) bool { return index <= stored })
 	r.Log.wal.Stored(r.shard, stored)
+	r.Log.wal.ForgetFragments(r.shard)
 	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect())
 }
 

@@ -13,12 +13,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-// Damage that no caller is waiting on is dealt with here, in a task of the node's. Contents in the log are
+// Damage that no caller is waiting on is dealt with here, in a task of the node's. Contents are
 // mended in place, with those of any peer that has them. Other damage takes a new store (damage.go), but that
 // waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
 
 const (
-	maxUnmended = 1024 // chunks; the next scrub finds the rest
+	maxUnmended = 1 << 15 // chunks; the next scrub finds the rest
+	// mendStep is the most chunks that a replica mends in one election time-out.
+	mendStep = 128
 	// These are in election time-outs.
 	mendAgainAfter, servingPatience  = 10, 10
 	firstScrubAfter, scrubAgainAfter = 10, 12000
@@ -27,19 +29,21 @@ const (
 )
 
 type scrubber struct {
-	scrubbing sync.Mutex
-	unmended  []unmended
-	found     error         // damage that takes a new store,
-	foundIn   *store.Store  // in this one
-	notBefore time.Duration // when to act on that
-	nextScrub time.Duration // 0 at first
-	counts    struct{ scrubs, mended uint64 }
+	scrubbing     sync.Mutex
+	unmended      []unmended
+	found         error         // damage that takes a new store,
+	foundIn       *store.Store  // in this one
+	notBefore     time.Duration // when to act on that
+	nextScrub     time.Duration // 0 at first
+	nextComplaint time.Duration // when a failed read is next logged
+	counts        struct{ scrubs, mended uint64 }
 }
 
 type unmended struct {
-	chunk store.Chunk
-	count int
-	retry time.Duration
+	chunk    store.Chunk
+	count    int
+	retry    time.Duration
+	imported bool // it came as a placeholder
 }
 
 func (r *Replica) elections(n int) time.Duration {
@@ -55,19 +59,44 @@ func (r *Replica) mendable(err error) bool {
 	return ok
 }
 
+// toMend puts a chunk first in line, since a caller may be waiting for it.
 func (r *Replica) toMend(u unmended) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
-	if len(r.unmended) < maxUnmended && !slices.ContainsFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }) {
-		r.unmended = append(r.unmended, u)
+	if i := slices.IndexFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
+		u.count = r.unmended[i].count
+		r.unmended = slices.Delete(r.unmended, i, i+1)
+	}
+	r.unmended = slices.Insert(r.unmended[:min(len(r.unmended), maxUnmended-1)], 0, u)
+}
+
+// suspect looks, in a store that has just been opened, for the damage that should not wait for a scrub.
+func (r *Replica) suspect(s *store.Store) {
+	damaged, err := s.Suspect()
+	r.note(s, err, false)
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	r.unmended = nil
+	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
+		r.unmended = append(r.unmended, unmended{chunk: chunk})
 	}
 }
 
 // note takes the outcome of a read that was for a scrub or a peer.
 func (r *Replica) note(s *store.Store, err error, forPeer bool) {
+	if s != r.store.Load() {
+		return
+	}
 	damaged := errors.Is(err, store.ErrCorrupt) && !r.mendable(err)
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
+	switch {
+	case damaged && r.foundIn != s:
+		r.Logger.Error("found a damaged store", "error", err)
+	case failedToRead(err) && r.Runtime.Elapsed() >= r.nextComplaint:
+		r.Logger.Error("cannot read the store, and will try again", "error", err)
+		r.nextComplaint = r.elections(mendAgainAfter)
+	}
 	if forPeer || damaged && r.foundIn != s {
 		// At random, since replicas that give up their stores together have nothing to copy.
 		r.notBefore = max(r.notBefore, r.elections(servingPatience+int(host.Random()%(4*servingPatience))))
@@ -75,6 +104,11 @@ func (r *Replica) note(s *store.Store, err error, forPeer bool) {
 	if damaged {
 		r.found, r.foundIn = err, s
 	}
+}
+
+// failedToRead reports whether an error is the machine's, such as a lack of file descriptors, and says nothing of the store.
+func failedToRead(err error) bool {
+	return err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrClosed) && !errors.Is(err, store.ErrSpent)
 }
 
 // Scrub reads a little more of the store, and reports whether that was due.
@@ -116,29 +150,42 @@ func (r *Replica) Mend(ctx context.Context) {
 		r.put(event{damaged: found})
 	}
 	peers := slices.DeleteFunc(slices.Clone(r.Shard().Members), func(m *pb.Member) bool { return m.Replica == r.id })
-	for _, u := range due {
-		mended, left, err := s.Mend(u.chunk, nil)
-		for i := 0; i < len(peers) && left > 0 && err == nil; i++ {
-			rows, failure := r.fetchContents(ctx, peers[i].Node, u.chunk)
-			if failure != nil { // it is not asked again in this round
-				peers, i = slices.Delete(peers, i, i+1), i-1
-				continue
-			}
-			var more int
-			more, left, err = s.Mend(u.chunk, rows)
-			mended += more
+	var allMended, newlyLeft int
+	for _, u := range due[:min(len(due), mendStep)] {
+		mended, left, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		if r.note(s, err, false); err != nil { // What was known still holds.
+			left = u.count
 		}
-		if r.note(s, err, false); mended > 0 || left > u.count {
-			r.Logger.Warn("found damaged contents", "mended_from_peers", mended, "still_damaged", left)
-		}
+		allMended, newlyLeft = allMended+mended, newlyLeft+max(left-u.count, 0)
 		r.scrubbing.Lock()
 		r.counts.mended += uint64(mended)
 		r.unmended = slices.DeleteFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk })
-		if left > 0 {
-			r.unmended = append(r.unmended, unmended{u.chunk, left, r.elections(mendAgainAfter)})
+		// A store that is still being copied may not have written a placeholder yet.
+		if left > 0 || err != nil || u.imported && !s.Holds(u.chunk) {
+			u.count, u.retry = left, r.elections(mendAgainAfter)
+			r.unmended = append(r.unmended, u)
 		}
 		r.scrubbing.Unlock()
 	}
+	if allMended > 0 || newlyLeft > 0 {
+		r.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
+	}
+}
+
+// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
+func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, err error) {
+	mended, left, err = s.Mend(chunk, nil)
+	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
+		rows, failure := r.fetchContents(ctx, (*peers)[i].Node, chunk)
+		if failure != nil {
+			*peers, i = slices.Delete(*peers, i, i+1), i-1
+			continue
+		}
+		var more int
+		more, left, err = s.Mend(chunk, rows)
+		mended += more
+	}
+	return mended, left, err
 }
 
 func (r *Replica) fetchContents(ctx context.Context, node uint32, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
@@ -156,6 +203,10 @@ func (r *Replica) serveContents(ctx context.Context, conn *wire.Conn, chunk stor
 	if !s.Holds(chunk) {
 		r.flush(ctx)
 	}
+	return r.sendContents(conn, s, chunk)
+}
+
+func (r *Replica) sendContents(conn *wire.Conn, s *store.Store, chunk store.Chunk) error {
 	rows, err := s.Contents(chunk)
 	r.note(s, err, true)
 	return sendLast(conn, &pb.Transfer{Rows: rows})

@@ -25,9 +25,6 @@ const (
 func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.TransferRequest) error {
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
-	if request.Chunk != 0 {
-		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
-	}
 	send := func(frame *pb.Transfer) error {
 		progress(sourcePatience)
 		if conn.Send(frame); request.Unhurried {
@@ -35,21 +32,39 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		}
 		return conn.Drain(ctx, 2*transferFrame)
 	}
+	switch {
+	case request.Aside != 0:
+		progress(sourcePatience)
+		return r.serveAside(conn, request, send)
+	case request.Chunk != 0:
+		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
+	case request.Pieces:
+		return r.servePieces(conn, request, send)
+	}
 	if err := r.prepare(ctx, request); err != nil {
 		return err
 	}
-	s, leading := r.store.Load(), r.Leader() == pb.NodeOf(r.id)
+	return r.serveCut(conn, request, r.store.Load(), &r.tail, send)
+}
+
+// serveCut sends a store, and the entries of a log that follow it.
+func (r *Replica) serveCut(conn *wire.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
+	leading := r.Leader() == pb.NodeOf(r.id) && request.Aside == 0
 	snapshot, err := s.Cut(request.Applied, request.Heir)
 	if r.note(s, err, false); err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	snapshot.Skip(request.Progress)
-	log, entries := r.offer(snapshot.Point, request)
+	snapshot.PastDamage = request.PastDamage
+	log, entries := t.offer(snapshot.Point, request)
 	if request.Heir != nil {
 		log, entries = offerToHeir(snapshot), nil
 	}
 	log.Leading, log.Unkept = leading, r.unkept.Load()
+	if log.Aside = request.Aside; request.Aside == 0 {
+		log.Unreadable = r.unreadable
+	}
 	err = send(&pb.Transfer{Offer: log})
 	if keeps(log, request.Promise) {
 		for err == nil && !snapshot.Done() {
@@ -64,7 +79,7 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		for err == nil && len(entries) > 0 {
 			var frame pb.Transfer
 			for _, e := range entries[:fitting(entries, transferFrame)] {
-				frame.Entries = append(frame.Entries, &pb.Transfer_Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: e.Data})
+				frame.Entries = append(frame.Entries, toTransfer(e))
 			}
 			entries, err = entries[len(frame.Entries):], send(&frame)
 		}
@@ -73,6 +88,14 @@ func (r *Replica) Serve(ctx context.Context, conn *wire.Conn, request *pb.Transf
 		return err
 	}
 	return sendLast(conn, &pb.Transfer{End: true})
+}
+
+func toTransfer(e *raftpb.Entry) *pb.Transfer_Entry {
+	return &pb.Transfer_Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: e.Data}
+}
+
+func fromTransfer(e *pb.Transfer_Entry) *raftpb.Entry {
+	return &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data}
 }
 
 func sendLast(conn *wire.Conn, frame *pb.Transfer) error {
@@ -118,7 +141,9 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 		r.importing = s.Import()
 	}
 	stored := s.Stored()
-	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer(), Progress: r.importing.Progress()})
+	source, err := r.ask(ctx, node, &pb.TransferRequest{
+		Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer(), Progress: r.importing.Progress(), PastDamage: r.pastDamage,
+	})
 	if err != nil {
 		return err
 	}
@@ -143,12 +168,16 @@ var errSourceDamaged = errors.New("its store is damaged")
 func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next func(wire.Incoming) error) (entries []*raftpb.Entry, err error) {
 	stored := r.store.Load().Stored().Index
 	rows.Restart()
+	defer r.closeOwnDisk()
 	r.copied = 0
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
 		if err := next(frame); err != nil {
 			return nil, sourceError{err}
+		}
+		if err := r.recoverLost(frame.Rows); err != nil {
+			return nil, err
 		}
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {
 			return nil, sourceError{err}
@@ -160,7 +189,7 @@ func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next f
 		}
 		for _, e := range frame.Entries {
 			if e.Index > stored {
-				entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data})
+				entries = append(entries, fromTransfer(e))
 			}
 		}
 	}

@@ -162,9 +162,11 @@ func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
 	flip()
 	c.b.restore(c.empty())
 	c.c.restore(c.empty())
-	c.refuses()
+	each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })
 	c.a.restart()
-	c.refuses()
+	if unread := c.unreadable(12); unread == 0 || unread > 3 {
+		t.Errorf("%d versions can't be read, and the segment holds 1 to 3", unread)
+	}
 
 	flip() // as an operator might mend it
 	c.awaitLeader(c.a)
@@ -173,21 +175,23 @@ func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
 	}
 }
 
-// A segment that is missing at a start gets the whole store put aside. Its other segments must stay.
+// A table that is missing at a start gets the whole store put aside. Its segments must stay.
 func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
 	c := newCluster(t)
 	k := c.newClient()
 	for version := 1; version <= 12; version++ {
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
 	}
-	segment, saved := c.a.disk.Names()[2], c.a.disk.Copy()
-	c.a.disk.Delete(segment)
+	c.a.kill()
+	table := c.a.tables("store/shard-1")[0]
+	c.a.move("store/shard-1/"+table, "table")
 	c.b.restore(c.empty())
 	c.c.restore(c.empty())
 	c.a.restart()
 	c.refuses()
 
-	saved.CopyFile(segment, c.a.disk)
+	c.a.kill()
+	c.a.move("table", "store/shard-1.damaged/"+table)
 	c.a.restart()
 	c.awaitLeader(c.a)
 	for version := range ledgerlock.Version(12) {

@@ -13,6 +13,7 @@ import (
 // Census is what the rows of a whole store hold.
 type Census struct {
 	Objects, Receipts, Closures int
+	Lost                        int               // versions whose contents could not be read
 	NewestMillis                int64             // the date of the last record
 	Values                      map[string][]byte // the state machine's
 }
@@ -27,7 +28,7 @@ type chainEnd struct {
 }
 
 // Check makes sure that rows make a whole store: each chain is linked from the horizon to its object's head, each
-// head has its contents, and all contents are those of their receipts. It reads the same rows twice, side by side.
+// head has its contents or a placeholder, and all contents are those of their receipts. It reads the same rows twice, side by side.
 func Check(rows, again Rows, matches func(receipt *proof.Statement, request []byte) bool) (Census, error) {
 	c := checker{Census: Census{Values: map[string][]byte{}}, ends: map[string]*chainEnd{}, again: again, matches: matches}
 	var horizon position
@@ -102,14 +103,16 @@ func (c *checker) record(r *Found) {
 		c.ends[r.Object] = end
 	}
 	switch {
-	case request != nil && !c.matches(&r.Statement, request):
+	case request != nil && !isPlaceholder(request) && !c.matches(&r.Statement, request):
 		c.err = fmt.Errorf("the contents of version %d of %q are not those of its receipt", r.Head.Version, r.Object)
 	case r.previous != end.position:
 		c.lastGap = r.position
 	case r.Previous != end.head.Hash || r.Head.Version != end.head.Version+1:
 		c.err = fmt.Errorf("the chain of %q breaks at version %d", r.Object, r.Head.Version)
 	}
-	c.Receipts++
+	if c.Receipts++; isPlaceholder(request) {
+		c.Lost++
+	}
 	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
 }
 

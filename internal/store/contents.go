@@ -88,14 +88,14 @@ func (ps *pointers) read(log logReader, want func(position) bool, visit func(pos
 	start, last := wanted[0].offset, wanted[len(wanted)-1]
 	data, err := log.Read(wal.Place{Segment: ps.segment, Offset: int64(start)}, last.offset+last.size-start)
 	if errors.Is(err, wal.ErrMissing) || errors.Is(err, syscall.EIO) {
-		return &ContentsError{Chunk(last.chunk()), ps.segment, err}
+		return damagedIn(ps.segment, last.position, err)
 	} else if err != nil {
 		return err
 	}
 	for _, p := range wanted {
 		request := data[p.offset-start:][:p.size:p.size]
 		if !p.leadsTo(request) {
-			return &ContentsError{Chunk(p.chunk()), ps.segment, errChecksum}
+			return damagedIn(ps.segment, p.position, errChecksum)
 		}
 		visit(p.position, request)
 	}
@@ -123,18 +123,30 @@ func (s *Store) Request(receipt *Found) ([]byte, error) {
 	if request != nil {
 		return request, nil
 	}
-	err := s.db.use(func(p *pebble.DB) error {
-		key := at.chunk().key(pointersRow)
-		row, err := get(p, key)
-		if row != nil {
-			err = readPointed(s.log, key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { request = data })
-		}
-		if err == nil && request == nil {
-			request, err = get(p, at.key(contentsRow))
-		}
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		request, err = contentsAt(p, s.log, at, readPointed)
 		return err
 	})
+	if isPlaceholder(request) {
+		return nil, lostAt(at)
+	}
 	return request, err
+}
+
+// pointedReader is readPointed, or readPointedOrLost.
+type pointedReader func(log logReader, key, row []byte, want func(position) bool, visit func(position, []byte)) error
+
+// contentsAt returns what a store has for a position, in the log or in Pebble, or nil.
+func contentsAt(r pebble.Reader, log logReader, at position, read pointedReader) (contents []byte, err error) {
+	key := at.chunk().key(pointersRow)
+	row, err := get(r, key)
+	if row != nil {
+		err = read(log, key, row, func(p position) bool { return p == at }, func(_ position, data []byte) { contents = data })
+	}
+	if err == nil && contents == nil {
+		return get(r, at.key(contentsRow))
+	}
+	return contents, err
 }
 
 // copies are records whose requests go into Pebble.

@@ -40,6 +40,11 @@ func classify(err error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
+// IsDamage reports whether a read failed on damaged files, or on a bad sector.
+func IsDamage(err error) bool {
+	return errors.Is(classify(err), ErrCorrupt) || errors.Is(err, syscall.EIO)
+}
+
 // Config says where a store lives.
 type Config struct {
 	FS      vfs.FS
@@ -62,6 +67,8 @@ type db struct {
 	dir     string
 
 	snapshots sync.Map // the open ones, as keys
+
+	unreadable []byte // the key after which the scrub's last step met an I/O error, or nil
 
 	// These belong to whoever writes:
 	unflushed int             // bytes written since the last flush began
@@ -100,7 +107,7 @@ func openDB(c Config) (*db, error) {
 	options.EnsureDefaults()
 	d.options, d.dir = options, c.Dir
 	var err error
-	if d.pebble, err = pebble.Open(c.Dir, options); err == nil {
+	if d.pebble, err = pebble.Open(c.Dir, options); err == nil && !options.ReadOnly {
 		if err = checkSequence(d.pebble); err != nil {
 			_ = d.close()
 		}

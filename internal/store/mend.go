@@ -15,55 +15,70 @@ import (
 // Chunk names a row of records, which is the same on every replica.
 type Chunk uint64
 
-// ContentsError is damage to contents in the log, which Mend can make good. It matches ErrCorrupt.
+// Index is that of the entry that made the chunk's records.
+func (c Chunk) Index() uint64 { return position(c).index() }
+
+// ContentsError is damage to contents alone, which Mend can make good. It matches ErrCorrupt.
 type ContentsError struct {
-	Chunk   Chunk
-	segment wal.SegmentID
-	cause   error
+	Chunk Chunk
+	cause error
 }
 
 var errChecksum = errors.New("the checksum is wrong")
 
+func damagedIn(segment wal.SegmentID, at position, cause error) error {
+	return &ContentsError{Chunk(at.chunk()), fmt.Errorf("segment %s: %w", segment, cause)}
+}
+
 func (e *ContentsError) Error() string {
-	return fmt.Sprintf("%v: the contents of entry %d, in segment %s: %v", ErrCorrupt, position(e.Chunk).index(), e.segment, e.cause)
+	return fmt.Sprintf("%v: the contents of entry %d: %v", ErrCorrupt, e.Chunk.Index(), e.cause)
 }
 
 func (e *ContentsError) Unwrap() error { return ErrCorrupt }
 
-// pointersOf returns a chunk's pointers, and those among them that lead to damage. It visits what the others lead to.
-func (s *Store) pointersOf(p *pebble.DB, chunk position, visit func(position, []byte)) (ps pointers, damaged []pointer, err error) {
-	row, err := get(p, chunk.key(pointersRow))
-	if row == nil {
-		return ps, nil, err
-	}
-	if ps, err = parsePointers(chunk, row); err != nil {
-		return ps, nil, err
-	}
-	for _, one := range ps.list {
-		if err := ps.read(s.log, func(at position) bool { return at == one.position }, visit); errors.Is(err, ErrCorrupt) {
-			damaged = append(damaged, one)
-		} else if err != nil {
-			return ps, nil, err
+// chunkContents is what a store has of the contents of one chunk.
+type chunkContents struct {
+	pointers
+	intact  frame
+	damaged []pointer // from its pointers, and from its placeholders
+}
+
+func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err error) {
+	sort := func(at position, contents []byte) {
+		if key := at.key(contentsRow); !isPlaceholder(contents) {
+			c.intact.add(key, contents)
+		} else if !slices.ContainsFunc(c.damaged, func(p pointer) bool { return p.position == at }) {
+			c.damaged = append(c.damaged, parsePlaceholder(key, contents))
 		}
 	}
-	return ps, damaged, nil
+	key := chunk.key(pointersRow)
+	row, err := get(p, key)
+	if row != nil {
+		if c.pointers, err = parsePointers(chunk, row); err == nil {
+			err = readPointedOrLost(s.log, key, row, everything, sort)
+		}
+	}
+	if err != nil {
+		return c, err
+	}
+	err = scan(p, chunk.key(contentsRow), (chunk + chunkRecords).key(contentsRow), func(key, row []byte) error {
+		sort(positionIn(key), bytes.Clone(row))
+		return nil
+	})
+	return c, err
 }
 
 // Holds reports whether a checkpoint has reached a chunk.
-func (s *Store) Holds(chunk Chunk) bool { return position(chunk).index() <= s.Stored().Index }
+func (s *Store) Holds(chunk Chunk) bool { return chunk.Index() <= s.Stored().Index }
 
-// Contents returns the intact contents of a chunk, for a peer's Mend.
-func (s *Store) Contents(chunk Chunk) ([]*pb.Transfer_Row, error) {
-	var f frame
-	from := position(chunk).chunk()
-	err := s.db.use(func(p *pebble.DB) error {
-		_, _, err := s.pointersOf(p, from, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
-		return errors.Join(err, scan(p, from.key(contentsRow), (from+chunkRecords).key(contentsRow), func(key, row []byte) error {
-			f.add(bytes.Clone(key), bytes.Clone(row))
-			return nil
-		}))
+// Contents returns the intact contents of a chunk, for a peer's Mend. With an error come those that it could read.
+func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
+	err = s.db.use(func(p *pebble.DB) error {
+		c, err := s.contentsOf(p, position(chunk).chunk())
+		rows = c.intact.rows
+		return err
 	})
-	return f.rows, err
+	return rows, err
 }
 
 // Mend puts a peer's rows in place of a chunk's damaged contents, if they have the checksums that those should have.
@@ -72,20 +87,25 @@ func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, er
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
 	err = s.db.use(func(p *pebble.DB) error {
-		ps, damaged, err := s.pointersOf(p, position(chunk), func(position, []byte) {})
-		b := p.NewBatch()
-		defer b.Close()
-		for _, bad := range damaged {
-			key := bad.key(contentsRow)
-			if i := slices.IndexFunc(rows, func(r *pb.Transfer_Row) bool { return bytes.Equal(r.Key, key) && bad.leadsTo(r.Value) }); i >= 0 {
-				_ = b.Set(key, rows[i].Value, nil)
-				ps.list, mended = slices.DeleteFunc(ps.list, func(p pointer) bool { return p == bad }), mended+1
-			}
-		}
-		if left = len(damaged) - mended; err != nil || mended == 0 {
+		c, err := s.contentsOf(p, position(chunk))
+		if err != nil {
 			return err
 		}
-		_ = b.Set(position(chunk).key(pointersRow), ps.appendTo(nil), nil)
+		b := p.NewBatch()
+		defer b.Close()
+		rows, pointed := slices.Concat(c.intact.rows, rows), len(c.list)
+		for _, bad := range c.damaged {
+			if contents := bad.among(rows); contents != nil {
+				_ = b.Set(bad.key(contentsRow), contents, nil)
+				c.list, mended = slices.DeleteFunc(c.list, func(p pointer) bool { return p.position == bad.position }), mended+1
+			}
+		}
+		if left = len(c.damaged) - mended; mended == 0 {
+			return nil
+		}
+		if len(c.list) < pointed {
+			_ = b.Set(position(chunk).key(pointersRow), c.appendTo(nil), nil)
+		}
 		return b.Commit(pebble.NoSync)
 	})
 	return mended, left, err

@@ -44,25 +44,15 @@ func (s *Store) unpinReleased() {
 	s.released = nil
 }
 
-// loadPins pins the segments that the store points into, and checks that they are there. The newest
-// is read through, since a copy of a running directory may have caught it half written.
+// loadPins pins the segments that the store points into. One that is missing or damaged costs only its contents, which can be mended.
 func (s *Store) loadPins(p *pebble.DB) error {
-	err := scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
+	return scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
 		if len(key) != len(pin{}.key()) || len(row) != 16 {
 			return corrupt("a pin is malformed")
 		}
 		segment := wal.SegmentID{Incarnation: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}
 		s.pins = append(s.pins, pin{segment, positionIn(row[:8]), positionIn(row)})
-		if !s.log.Pin(segment) {
-			return wal.ErrMissing
-		}
+		s.log.Pin(segment)
 		return nil
-	})
-	if err != nil || len(s.pins) == 0 {
-		return err
-	}
-	newest := s.pins[len(s.pins)-1]
-	return scan(p, newest.first.chunk().key(pointersRow), (newest.last + 1).key(pointersRow), func(key, row []byte) error {
-		return readPointed(s.log, key, row, everything, func(position, []byte) {})
 	})
 }

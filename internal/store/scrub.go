@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // Old rows are rarely read, so damage could gather on every replica before any is noticed. A scrub reads them all.
-// Damaged contents in the log are mended one by one, with a peer's (mend.go). Damage within Pebble takes a new store.
+// Damaged contents are mended one by one, with a peer's (mend.go). Damage within Pebble takes a new store.
 
 // Scrubbed is the outcome of one step of a scrub.
 type Scrubbed struct {
@@ -20,47 +21,95 @@ type Scrubbed struct {
 }
 
 // Scrub reads about size bytes, from where it left off. After damage in Pebble it goes on with the next kind of row.
+// After any other error it keeps its place, so the next step tries the same row again. Only one task may call it.
 func (s *Store) Scrub(size int) (step Scrubbed, err error) {
-	err = s.db.use(func(p *pebble.DB) (err error) {
-		var from, next []byte
-		if at := s.scrubbed.Load(); at != nil {
-			from = *at
-		} else {
-			from, _ = get(p, []byte{scrubRow}) // if that is damaged, the scan will say so
+	err = s.db.use(func(p *pebble.DB) error {
+		at, err := s.scrubPlace(p)
+		if err != nil {
+			return err
 		}
-		if len(from) == 0 {
-			from = []byte{appliedRow}
-		}
-		kind := from[0]
-		err = scan(p, from, nil, func(key, row []byte) error {
-			if step.Bytes >= size {
-				next = bytes.Clone(key)
+		finished := true
+		err = classify(scan(p, slices.Clone(at), nil, func(key, row []byte) error {
+			if at = append(at[:0], key...); step.Bytes >= size {
+				finished = false
 				return errStop
 			}
-			if kind, step.Bytes = key[0], step.Bytes+len(key)+len(row); kind != pointersRow {
-				return nil
-			}
-			err := readPointed(s.log, key, row, everything, func(_ position, request []byte) { step.Bytes += len(request) })
+			step.Bytes += len(key) + len(row)
+			err := s.checkContents(key, row, func(_ position, request []byte) { step.Bytes += len(request) })
 			if damage, ok := errors.AsType[*ContentsError](err); ok {
 				step.Damaged, step.Bytes, err = append(step.Damaged, damage.Chunk), step.Bytes+size/16, nil
 			}
 			return err
-		})
-		if errors.Is(err, syscall.EIO) { // here that is a bad sector
+		}))
+		if !errors.Is(err, syscall.EIO) {
+			s.db.unreadable = nil
+		} else if bytes.Equal(at, s.db.unreadable) { // Twice in a row, that is a bad sector.
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		} else {
+			s.db.unreadable = at
 		}
-		if err != nil && kind < versionRow {
-			next = []byte{kind + 1}
+		switch damaged := errors.Is(err, ErrCorrupt); {
+		case damaged && at[0] < versionRow:
+			at = []byte{at[0] + 1}
+		case damaged, err == nil && finished:
+			at, step.Finished = nil, true
 		}
-		s.scrubbed.Store(&next)
-		step.Finished = next == nil
+		s.scrubbed.Store(&at)
 		return err
 	})
 	return step, err
+}
+
+// scrubPlace returns a copy of the key at which the scrub goes on.
+func (s *Store) scrubPlace(p *pebble.DB) (key []byte, err error) {
+	if at := s.scrubbed.Load(); at != nil {
+		key = slices.Clone(*at)
+	} else if key, err = get(p, []byte{scrubRow}); IsDamage(err) {
+		err = nil // A scrub from the start will meet that too.
+	}
+	if len(key) == 0 {
+		key = []byte{appliedRow}
+	}
+	return key, err
+}
+
+// checkContents reads what a row points to, and fails if that is damaged, or if the row is a placeholder.
+func (s *Store) checkContents(key, row []byte, visit func(position, []byte)) error {
+	switch {
+	case key[0] == pointersRow:
+		return readPointed(s.log, key, row, everything, visit)
+	case key[0] == contentsRow && isPlaceholder(row):
+		return lostAt(positionIn(key))
+	}
+	return nil
 }
 
 func (s *Store) saveScrub(b *pebble.Batch) {
 	if at := s.scrubbed.Load(); at != nil {
 		_ = b.Set([]byte{scrubRow}, *at, nil)
 	}
+}
+
+// Suspect returns the damaged chunks that should not wait for a scrub to reach them: those in segments that are missing,
+// and those in the newest one, which a copy of a running directory may have caught half written. No checkpoint may be under way.
+func (s *Store) Suspect() (damaged []Chunk, err error) {
+	err = s.db.use(func(p *pebble.DB) error {
+		for i, pin := range s.pins {
+			if i < len(s.pins)-1 && s.log.Pin(pin.segment) {
+				continue
+			}
+			err := scan(p, pin.first.chunk().key(pointersRow), (pin.last + 1).key(pointersRow), func(key, row []byte) error {
+				err := readPointed(s.log, key, row, everything, func(position, []byte) {})
+				if damage, ok := errors.AsType[*ContentsError](err); ok {
+					damaged, err = append(damaged, damage.Chunk), nil
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return damaged, err
 }

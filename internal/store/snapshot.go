@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,6 +23,8 @@ type Snapshot struct {
 	// The rows with a position have been read up to these.
 	contents, records position
 	swept             position
+	// PastDamage makes Next give a placeholder for contents that it can't read, where it would fail.
+	PastDamage bool
 }
 
 type span struct{ from, to []byte }
@@ -77,13 +80,31 @@ func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
 	err := s.store.db.use(func(*pebble.DB) error {
 		switch {
 		case s.contents < end:
-			return s.nextContents(&f, end)
+			return s.nextContentsOrLost(&f, end)
 		case s.records < end:
 			return s.nextRecords(&f, end)
 		}
 		return s.nextNamed(&f)
 	})
 	return f.rows, err
+}
+
+// nextContentsOrLost is nextContents. If that fails on damage and may go past it, the next chunk is read receipt by receipt.
+func (s *Snapshot) nextContentsOrLost(f *frame, end position) error {
+	err := s.nextContents(f, end)
+	if !s.PastDamage || !IsDamage(err) {
+		return err
+	}
+	f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) >= s.contents })
+	next := end
+	err = scan(s.snapshot, s.contents.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+		next = positionIn(key) + chunkRecords
+		return cmp.Or(readChunkOrLost(s.snapshot, s.log, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) }), errStop)
+	})
+	if err == nil {
+		s.contents = next
+	}
+	return err
 }
 
 // nextContents reads whole chunks, in order, whether they are in Pebble or in the log. Pointers mean nothing on another node.
@@ -120,6 +141,8 @@ func (s *Snapshot) nextContents(f *frame, end position) (err error) {
 		switch row, err = rows.ValueAndErr(); {
 		case err != nil:
 			return err
+		case rows == copied && isPlaceholder(row):
+			return lostAt(next)
 		case rows == copied:
 			f.add(bytes.Clone(rows.Key()), bytes.Clone(row))
 		default:
@@ -149,7 +172,7 @@ func (s *Snapshot) nextRecords(f *frame, end position) error {
 func (s *Snapshot) nextNamed(f *frame) error {
 	span := s.spans[0]
 	s.spans = s.spans[1:]
-	return scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
+	err := scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
 		switch {
 		case f.room <= 0:
 			span.from = bytes.Clone(key)
@@ -162,6 +185,10 @@ func (s *Snapshot) nextNamed(f *frame) error {
 		}
 		return nil
 	})
+	if err != nil { // The snapshot must not pass for done.
+		s.spans = slices.Insert(s.spans, 0, span)
+	}
+	return err
 }
 
 // Close releases the snapshot.

@@ -117,7 +117,7 @@ func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) {
 	for _, row := range rows {
 		if keep, err := c.narrow(row); err != nil {
 			c.contents, c.records = 0, 0 // what it has read counts for nothing
-			return nil, corrupt(err.Error())
+			return nil, classify(err)
 		} else if keep {
 			kept = append(kept, row)
 		}
@@ -146,6 +146,10 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 	case objectRow:
 		return c.holds(string(row.Key[1:])), nil
 	case contentsRow:
+		if isPlaceholder(row.Value) {
+			receipt, err := c.store.read(positionIn(row.Key))
+			return receipt.Kind == proof.Receipt && c.holds(receipt.Object), err
+		}
 		request, err := c.decoder.Decode(row.Value)
 		return c.holds(request.Object), err
 	case recordsRow:

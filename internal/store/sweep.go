@@ -176,7 +176,7 @@ func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) boo
 			}
 			b.Reset()
 		}
-		return readPointed(s.log, key, row, wanted, func(at position, request []byte) {
+		return readPointedOrLost(s.log, key, row, wanted, func(at position, request []byte) {
 			_ = b.Set(at.key(contentsRow), request, nil)
 		})
 	})

@@ -30,6 +30,8 @@ type Log struct {
 	mu       sync.Mutex
 	segments []*segment        // oldest first; the last is never removed
 	stored   map[uint32]uint64 // for each shard, the index up to which its store is durable
+	// fragments are what Open found of each shard's log, until its replica has joined.
+	fragments map[uint32][]*Record
 }
 
 type segment struct {
@@ -102,9 +104,13 @@ func bufferFor(size int) int {
 }
 
 func (l *Log) note(s *segment, r *Record) {
-	shard := r.Promise.Shard
-	l.promises[shard] = r.Promise
-	if len(r.Entries) > 0 {
+	l.promises[r.Promise.Shard] = r.Promise
+	s.noteEntries(r)
+}
+
+// noteEntries keeps the segment until a store has the record's entries.
+func (s *segment) noteEntries(r *Record) {
+	if shard := r.Promise.Shard; len(r.Entries) > 0 {
 		if s.highest == nil {
 			s.highest = map[uint32]uint64{}
 		}
@@ -192,6 +198,7 @@ func (l *Log) Drop(shard uint32) {
 	defer l.mu.Unlock()
 	delete(l.promises, shard)
 	delete(l.stored, shard)
+	delete(l.fragments, shard)
 	for _, s := range l.segments {
 		delete(s.highest, shard)
 	}

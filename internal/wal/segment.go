@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 )
@@ -17,7 +18,8 @@ const segmentName = "%016x-%08x.log"
 
 func (id SegmentID) String() string { return fmt.Sprintf(segmentName, id.Incarnation, id.Number) }
 
-func parseSegmentID(name string) (id SegmentID, ok bool) {
+// ParseSegmentID reads the name of a segment.
+func ParseSegmentID(name string) (id SegmentID, ok bool) {
 	_, err := fmt.Sscanf(name, segmentName, &id.Incarnation, &id.Number)
 	return id, err == nil && id.String() == name
 }
@@ -41,29 +43,64 @@ type Place struct {
 // Plus is the place n bytes further on.
 func (p Place) Plus(n int) Place { return Place{p.Segment, p.Offset + int64(n)} }
 
-// readSegment passes on a segment's batches, up to the first that is not intact, while visit returns true.
+// readSegment passes on a segment's intact batches, while visit returns true, and says which follow damage.
 // It also makes them durable: the process that wrote the last one may have died before it did.
-func readSegment(dir host.Dir, id SegmentID, visit func(batch) bool) error {
+func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) bool) error {
 	f, err := dir.Open(id.String())
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	size, err := f.Size()
-	for at := (Place{Segment: id}); err == nil; {
-		var b batch
-		var length int
-		if b, length, err = readBatch(f, size, at); err != nil || !visit(b) {
-			break
+	for at, afterGap, more := (Place{Segment: id}), false, true; more && err == nil && at.Offset < size; {
+		b, length, failure := readBatch(f, size, at)
+		switch {
+		case failure == nil:
+			more = visit(b, afterGap)
+			at, afterGap = at.Plus(wholeBlocks(length)), false
+		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // which is a bad sector
+			at, err = skipDamage(f, size, at, length)
+			afterGap = true
+		default:
+			err = failure
 		}
-		at = at.Plus(wholeBlocks(length))
 	}
-	if err != nil && !errors.Is(err, errNoBatch) {
+	if err != nil {
 		return fmt.Errorf("%s/%s: %w", dir, id, err)
 	}
 	return f.Sync()
 }
 
+// skipDamage returns the next place after a damaged batch at which another may start, or the end of the file.
+// If the length that the batch claims leads to another, its inside is not searched, since clients chose those bytes.
+func skipDamage(f io.ReaderAt, size int64, at Place, length int) (Place, error) {
+	if length > 0 {
+		next := at.Plus(wholeBlocks(length))
+		if _, _, err := readBatch(f, size, next); err == nil {
+			return next, nil
+		}
+	}
+	window := make([]byte, min(size, 256*host.BlockSize))
+	for at = at.Plus(host.BlockSize); at.Offset < size; {
+		n, err := f.ReadAt(window, at.Offset)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+			return at, err
+		}
+		for block := 0; block+batchHeader <= n; block += host.BlockSize {
+			if binary.BigEndian.Uint32(window[block+8:]) == Format {
+				return at.Plus(block), nil
+			}
+		}
+		if n < len(window) && len(window) > host.BlockSize { // The bad sector may be anywhere in what was not read.
+			window = window[:host.BlockSize]
+			continue
+		}
+		at = at.Plus(wholeBlocks(len(window)))
+	}
+	return at, nil
+}
+
+// readBatch also returns the batch's length, which is only a claim if there is an error.
 func readBatch(f io.ReaderAt, size int64, at Place) (batch, int, error) {
 	var header [batchHeader]byte
 	if at.Offset+batchHeader > size {
@@ -78,7 +115,7 @@ func readBatch(f io.ReaderAt, size int64, at Place) (batch, int, error) {
 	}
 	data := make([]byte, length)
 	if _, err := f.ReadAt(data, at.Offset); err != nil {
-		return batch{}, 0, err
+		return batch{}, len(data), err
 	}
 	b, err := decode(data, at)
 	return b, len(data), err

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// OpenReadOnly opens a store for snapshots, scrubs and Contents only. It writes nothing and pins nothing, so it works on
+// a read-only disk. It also reads as little as it can, so it opens many a store that Open finds damaged.
+func OpenReadOnly(c Config) (*Store, error) {
+	tune := c.Tune
+	c.FS, c.Tune = lockIfAble{c.FS}, func(o *pebble.Options) {
+		if tune != nil {
+			tune(o)
+		}
+		o.ReadOnly, o.DisableConsistencyCheck, o.DisableAutomaticCompactions = true, true, true
+	}
+	d, err := openDB(c)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{db: d, log: c.Log, active: newTable(seed{})}
+	err = d.use(func(p *pebble.DB) (err error) {
+		s.stored, err = readApplied(p)
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return s, nil
+}
+
+// lockIfAble lets Pebble do without its lock file, which it must write to. The node has locked the whole data directory.
+type lockIfAble struct{ vfs.FS }
+
+func (fs lockIfAble) Lock(name string) (io.Closer, error) {
+	if lock, err := fs.FS.Lock(name); err == nil {
+		return lock, nil
+	}
+	return io.NopCloser(nil), nil
+}

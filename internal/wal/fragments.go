@@ -1,0 +1,82 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+// A fragment is an unbroken run of entries of a log that a replica once had, with the promise at which it ends.
+// An intact disk has one. Damage cuts it in several, and says nothing of how they fit together: a write that
+// is lost between two of them may have replaced the earlier one's entries.
+
+// fragmentFinder cuts the records of a replay into fragments.
+type fragmentFinder struct {
+	fragments map[uint32][]*Record // by shard, oldest first
+	open      map[uint32]bool      // the shards whose last fragment no gap has ended
+}
+
+func newFragmentFinder() *fragmentFinder {
+	return &fragmentFinder{fragments: map[uint32][]*Record{}, open: map[uint32]bool{}}
+}
+
+// gap ends every fragment.
+func (f *fragmentFinder) gap() { clear(f.open) }
+
+func (f *fragmentFinder) add(r *Record) {
+	shard := r.Promise.Shard
+	list := f.fragments[shard]
+	if last := len(list) - 1; f.open[shard] && (len(list[last].Entries) == 0 || kept(list[last], r) > 0) {
+		list[last] = replay(list[last], r)
+		return
+	}
+	f.fragments[shard], f.open[shard] = append(list, replay(nil, r)), true
+}
+
+// Fragments returns all that Open found of a shard's log, oldest first. The result must not be changed.
+func (l *Log) Fragments(shard uint32) []*Record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.fragments[shard]
+}
+
+// ForgetFragments frees them, once the shard's replica has a whole log again.
+func (l *Log) ForgetFragments(shard uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.fragments, shard)
+}
+
+// FragmentedShards lists the shards that have fragments.
+func (l *Log) FragmentedShards() []uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Sorted(maps.Keys(l.fragments))
+}
+
+// Segments lists the log's segments, oldest first.
+func (l *Log) Segments() (ids []SegmentID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
+// Search visits every intact record of a shard in a segment, whether or not a later one has replaced its entries.
+func (l *Log) Search(shard uint32, id SegmentID, visit func(*Record)) error {
+	err := readSegment(l.dir, id, func(b batch, _ bool) bool {
+		for _, r := range b.records {
+			if r.Promise.Shard == shard {
+				visit(r)
+			}
+		}
+		return true
+	})
+	if errors.Is(err, fs.ErrNotExist) { // Nobody needed it.
+		return nil
+	}
+	return err
+}
