@@ -20,7 +20,7 @@ func agentCommand() *cobra.Command {
 		Short: "Keep a file equal to an object's verified head",
 		Long: `Keep PATH equal to the object's verified head, and run CMD after each change.
 
-The file is replaced atomically and durably, keeps its mode and owner, and never gets an older version.
+The file is replaced atomically and durably, keeps its mode, owner and ACL, and never gets an older version.
 While the cluster is out of reach, it keeps the last one.
 
 CMD runs in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set. It runs
@@ -28,7 +28,7 @@ again for the same version only if it failed, if the agent was killed before it 
 or if the file or the state directory was restored, edited or lost.`,
 		Args: arguments("OBJECT"),
 	}
-	f, config := addFollowFlags(cmd), agent.Config{HookOutput: os.Stderr}
+	f, config := addFollowFlags(cmd), agent.Config{}
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
 	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill that command after so long, and count it as failed")
@@ -37,6 +37,8 @@ or if the file or the state directory was restored, edited or lost.`,
 		if config.File == "" || config.HookTimeout <= 0 {
 			return usageErrorf("--file needs a path, and --exec-timeout must be positive")
 		}
+		queueOutput(cmd)
+		config.HookOutput = queueTo(os.Stderr) // its own, so that a talkative hook can't crowd out what the agent says
 		return f.follow(cmd, func(c *conversation) error {
 			config.Object, config.Heartbeat = args[0], f.heartbeat
 			return c.runAgent(config)
