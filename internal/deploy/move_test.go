@@ -76,10 +76,10 @@ func fileSystems() []string {
 	return all
 }
 
+// onEachFileSystem runs one test at a time, since another's shell would hold the anchor's port between its fork and its exec.
 func onEachFileSystem(t *testing.T, name string, test func(*testing.T, copyRig)) {
 	for _, mount := range fileSystems() {
 		t.Run(name+" in "+mount, func(t *testing.T) {
-			t.Parallel()
 			if _, err := exec.LookPath("rsync"); err != nil && strings.HasPrefix(name, "rsync") {
 				t.Skip("rsync is not installed")
 			}

@@ -57,11 +57,11 @@ func Serve(ctx context.Context, path, metrics string) error {
 	log.Info("listening", "address", f.listen, "cluster", f.credentials.CA.Cluster.String(), "release", monitor.Release())
 
 	if self.Role == pki.Anchor {
-		records, err := host.OpenDir(filepath.Join(path, DataDir, recordsDir))
+		records, identify, err := openRecords(path)
 		if err != nil {
 			return err
 		}
-		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Logger: log, Figures: &watched.Anchor})
+		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Identify: identify, Logger: log, Figures: &watched.Anchor})
 	}
 	i := slices.IndexFunc(f.clusterMap.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
 	if i < 0 {

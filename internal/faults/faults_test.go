@@ -89,6 +89,7 @@ func TestLoadShowsALoss(t *testing.T) {
 	var records []string
 	for round := range 2 {
 		must(c.restore(c.Machines(), empty))
+		must(c.hideRestore())
 		must(c.WaitHealthy(t.Context()))
 		records = append(records, filepath.Join(t.TempDir(), "record"))
 		_, err := Load(t.Context(), LoadOptions{

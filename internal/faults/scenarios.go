@@ -65,7 +65,7 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 6 * time.Second}, script: restoreNodes, timeout: time.Second,
 	},
 	{
-		Name: "restore-all", About: "the anchors are restored too: clients' proofs must stop the shards",
+		Name: "restore-all", About: "the anchors are restored too: they must refuse, and once an admin overrules them, clients' proofs must stop the shards",
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 6 * time.Second}, script: restoreAll, timeout: time.Second,
 	},
 	{
@@ -245,6 +245,11 @@ func restoreNodes(r *run) {
 func restoreAll(r *run) {
 	r.safetyOnly = true
 	r.rollBack("all machines restored", r.cluster.Machines())
+	if err := r.probe(applianceObject("", 0)); err == nil || errors.Is(err, ledgerlock.ErrRolledBack) {
+		r.fail(errors.New("a shard answered although every machine runs on a copy of its data"))
+	}
+	r.inject("the restore is confirmed as a move", r.cluster.Anchors())
+	r.must(r.cluster.hideRestore())
 	began := time.Now()
 	r.awaitHalt()
 	r.say("every shard with an object has stopped, after %v", time.Since(began).Round(time.Millisecond))
@@ -254,6 +259,11 @@ func restoreAll(r *run) {
 	r.inject("machines killed together", r.cluster.Nodes())
 	r.must(each(r.cluster.Nodes(), r.cluster.start))
 	r.awaitHalt()
+}
+
+// hideRestore restarts restored anchors as a snapshot of their block devices would leave them, with no sign of a copy.
+func (c *cluster) hideRestore() error {
+	return errors.Join(each(c.Anchors(), c.Kill), c.ConfirmMoves(), each(c.Anchors(), c.start))
 }
 
 // awaitHalt waits until appliances' objects are refused because their shards were rolled back.
