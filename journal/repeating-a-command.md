@@ -37,6 +37,9 @@ holds those drops back, for `commit`, `resolve` and `reconcile`. If the printing
   With two matching intents, resending one could commit beside the other. In both cases the command resolves them, reports a commit if there was one, and mints an ID only if all are closed.
 - An ID that is too old stays `unknown` at every repeat, until `reconcile` drops it. Minting another would be a guess that it never committed.
 
+A throwaway script killed `commit` 5 to 60 ms after its start, and repeated the line until it printed something, for 300 objects. There were 207 kills, 60 runs resumed an intent,
+and every object had exactly one version. Sixteen loops that each committed one file 20 times on purpose, through one state directory, each made 20 versions.
+
 ## How far an application has applied
 
 | Option | Outcome |
