@@ -18,7 +18,7 @@ func loadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "load PROFILE RECORD", Short: "Load any cluster while you break it, and record what the clients see",
 		Long: "Load any cluster while you break it, and record what the clients see.\n\n" +
-			"PROFILE is the admin.toml that init wrote. RECORD is a new file, on a disk that your faults leave alone.\n" +
+			"PROFILE is the admin.toml that init wrote, with ca.key beside it. RECORD is a new file, on a disk that your faults leave alone.\n" +
 			"Stop your faults before --duration ends. The objects that it makes under --prefix stay for good.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

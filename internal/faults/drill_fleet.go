@@ -61,6 +61,11 @@ func (d *Drill) narrowProfile(config *FleetConfig, part int) error {
 		return err
 	}
 	p.Addresses = slices.Concat(p.Addresses, p.Addresses)[(part-1)*d.Entries%len(p.Addresses):][:d.Entries]
+	issuer, err := p.Issuer()
+	if err != nil {
+		return err
+	}
+	p.CAKey = issuer.Key // since the copy is not beside the key's file
 	config.Profile = config.Record + ".toml"
 	return os.WriteFile(config.Profile, p.Marshal(), 0o600)
 }
