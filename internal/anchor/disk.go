@@ -20,6 +20,9 @@ const format = 1
 
 const slotHeader = 12
 
+// slotReserve is the space that each file keeps to grow into, so that an anchor goes on when its disk is full.
+const slotReserve = 256 << 10
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type disk struct {
@@ -56,6 +59,7 @@ func (d *disk) openSlot(dir host.Dir, i int) error {
 		return err
 	}
 	d.slots[i] = f
+	host.SetAside(f, slotReserve)
 	if len(data) < slotHeader {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -34,7 +35,9 @@ func (n *node) saveMap(m *pb.ClusterMap) error {
 	if err == nil {
 		err = host.WriteFile(n.LogDir, mapFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
 	}
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		n.Logger.Warn("cannot write the map, and will fetch it again after a restart", "error", err)
+	} else if err != nil {
 		return fmt.Errorf("cannot write the map: %w", err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -38,7 +39,9 @@ func (n *node) receiveSeed(conn *wire.Conn) error {
 		err = receive(part)
 	}
 	if err == nil {
-		_, err = backup.SavePart(n.LogDir, backup.SeedName(request.Shard), part, func(frame *pb.Transfer) error { return receive(frame) })
+		_, err = backup.SavePart(n.LogDir, backup.SeedName(request.Shard), part, func(frame *pb.Transfer) error {
+			return cmp.Or(n.roomForSeed(), receive(frame))
+		})
 	}
 	reply := new(pb.Reply)
 	if err != nil {
@@ -54,8 +57,18 @@ func (n *node) awaitsSeed(shard uint32) error {
 	if r == nil || r.Status().Joined {
 		return fmt.Errorf("no replica of shard %d waits for a log here", shard)
 	}
+	if err := n.roomForSeed(); err != nil {
+		return err
+	}
 	if n.seeding.Swap(true) {
 		return errors.New("another backup is being sent to this node")
+	}
+	return nil
+}
+
+func (n *node) roomForSeed() error {
+	if n.log.Disk().Short {
+		return errors.New("this node is short of disk space")
 	}
 	return nil
 }

@@ -50,6 +50,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 			return err
 		}
 		if ready = r.copied < smallRound; ready {
+			r.ready = true
 			r.Ready(r.id)
 		}
 	}
@@ -71,7 +72,7 @@ func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.Tran
 	case !keeps(log, r.promise):
 		return unfit(log)
 	case log.StoreIndex > request.Applied:
-		if _, err = r.receive(s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.unborn() {
+		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.unborn() {
 			r.adopt(log, nil)
 		}
 	}

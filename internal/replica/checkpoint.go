@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/store"
 )
 
 // checkpointEvery bounds how long an entry keeps its segment of the log, and so the work of a restart.
 const checkpointEvery = 20 * time.Second
+
+// maxStartsHeld is the number of a node's starts whose segments a replica holds before it makes a checkpoint at once.
+// A node that keeps restarting might otherwise never run long enough for one.
+const maxStartsHeld = 4
 
 // collectEvery is how often a store with a retention looks for what has become due, in election time-outs.
 const collectEvery = 3
@@ -21,6 +24,8 @@ type checkpointer struct {
 	unstored      int           // the weight of the entries applied since the last checkpoint began
 	limit         int           // the weight at which the next begins,
 	deadline      time.Duration // or the time
+	taken         int64         // what the log had taken of the disk when the first of those entries was applied
+	overdue       bool          // the next begins as soon as there is anything to write
 	compacted     int           // unstored, when the log was last compacted
 	checkpointing bool          // or collecting, which takes turns with it
 	nextCollect   time.Duration // when the next step of collection is due
@@ -41,20 +46,29 @@ func (m *member) checkpointIfDue() {
 	if m.unstored == 0 || m.limit == 0 {
 		// At random, so that a node's replicas, and a shard's, take turns.
 		m.limit = m.Sizes.Checkpoint/2 + int(host.Random()%uint64(m.Sizes.Checkpoint/2+1))
-		m.deadline = now + host.Jitter(checkpointEvery)
+		m.deadline, m.taken = now+host.Jitter(checkpointEvery), m.Log.wal.Taken()
 	}
 	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
 		m.compact()
 	}
 	switch {
 	case m.checkpointing:
-	case m.unstored > 0 && (m.unstored >= m.limit || now >= m.deadline):
-		m.unstored, m.limit = 0, 0
+	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
+		m.unstored, m.limit, m.overdue = 0, 0, false
+		m.advise(m.state)
 		write := m.state.Checkpoint()
 		m.inBackground(write)
-	case now >= m.nextCollect && m.state.Retention() != (store.Retention{}):
-		m.inBackground(m.state.Collect)
+	case now >= m.nextCollect:
+		if m.nextCollect = m.elections(collectEvery); m.advise(m.state) && m.fitsCheckpoint(0) {
+			m.inBackground(m.state.Collect)
+		}
 	}
+}
+
+// checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
+func (m *member) checkpointDue(now time.Duration) bool {
+	return m.unstored > 0 && (m.unstored >= min(m.limit, m.Sizes.Checkpoint) || now >= m.deadline || m.overdue ||
+		m.Log.wal.Taken()-m.taken > m.Log.Disk().Batch())
 }
 
 func (m *member) inBackground(write func() error) {

@@ -37,7 +37,7 @@ func (m *member) balance() {
 	successor := m.fitSuccessor()
 	if successor == 0 {
 		m.keptUp = min(m.keptUp+1, 0)
-	} else if m.keptUp++; m.keptUp >= settleTicks || m.mustGo() {
+	} else if m.keptUp++; m.keptUp >= settleTicks || m.mustGo() || m.Log.Disk().Short {
 		m.successor, m.ticksLeft = successor, 2*electionTicks
 	}
 }
@@ -49,17 +49,22 @@ func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
 func (m *member) mustGo() bool { return m.retiring || m.nextToGo }
 
 func (m *member) fitSuccessor() (successor uint64) {
-	preferred := m.preferred()
-	if preferred == m.id && !m.mustGo() {
+	preferred, short := m.preferred(), m.Log.Disk().Short
+	if preferred == m.id && !m.mustGo() && !short {
 		return 0
 	}
 	for _, id := range m.members.Voters {
-		wanted := id == preferred || m.mustGo() && successor == 0 && (m.retiring || m.stays(id))
+		wanted := id == preferred && (m.hasRoom(id) || m.mustGo()) || successor == 0 && m.relieves(id, short)
 		if id != m.id && wanted && m.keepsUp(id) {
 			successor = id
 		}
 	}
 	return successor
+}
+
+// relieves reports whether a follower will do in place of a leader that must go, or that is short of disk space.
+func (m *member) relieves(follower uint64, short bool) bool {
+	return m.retiring || m.stays(follower) && (m.mustGo() || short && m.hasRoom(follower))
 }
 
 // keepsUp reports whether a follower has nearly all that is committed, and answers.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 // One fsync and one record cover every replica that is waiting, and a record is anchored while
 // the next fsync runs, or gathers.
 type Log struct {
+	Space
 	rt       host.Runtime
 	wal      *wal.Log
 	queue    *host.Mailbox[*write]
@@ -64,6 +66,9 @@ func (l *Log) submit(w *write) {
 	l.queue.Put(w)
 }
 
+// noRoomPause is how long the log waits before it asks a full disk for a segment again.
+const noRoomPause = 20 * time.Millisecond
+
 // Run writes until ctx ends or a write fails, starting from the record with which the node joined its anchors.
 func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
 	incarnation, promises, mapVersion := joined.Version.Incarnation, joined.Promises, joined.MapVersion
@@ -86,7 +91,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
 			records = append(records, &w.Record)
 		}
-		if err := l.wal.Write(incarnation, records); err != nil {
+		if err := l.write(ctx, incarnation, records); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
 		counter := anchors.Store(mapVersion, promises)
@@ -104,6 +109,15 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		clear(records)
 	}
 	return nil
+}
+
+// write waits while the disk has no room for a segment. To the replicas that is a stall, so their peers take over meanwhile.
+func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record) error {
+	for {
+		if err := l.wal.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
+			return err
+		}
+	}
 }
 
 func heavy(records []*wal.Record) bool {

@@ -57,6 +57,7 @@ type member struct {
 	checkpointer
 	handover
 	membership
+	peerSpace
 }
 
 // participate takes part in Raft until ctx ends or there is a reason to leave.
@@ -80,6 +81,7 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	m.overdue = r.Store.Log.StartsHeld() > maxStartsHeld
 	r.setProblem("")
 	if m.preferred() == r.id && m.votes(r.id) {
 		_ = m.raft.Campaign() // only a pre-vote, which can't disturb a leader
@@ -162,7 +164,8 @@ func (m *member) handle(e event) error {
 func (m *member) step(message *raftpb.Message) {
 	m.heard[message.GetFrom()] = m.Runtime.Elapsed()
 	m.probing = m.probing || message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
-	if len(message.Entries) > 0 && m.swamped() {
+	m.hearSpace(message)
+	if len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
 		return // the leader will send them again
 	}
 	if message.GetType() == raftpb.MsgSnap {
@@ -193,6 +196,7 @@ func (m *member) tick() {
 	}
 	m.Sizes = m.Share()
 	m.noteLeader()
+	m.noteShortage()
 	m.checkpointIfDue()
 }
 
@@ -280,6 +284,7 @@ func (m *member) release() {
 }
 
 func (m *member) send(message *raftpb.Message) {
+	m.tellSpace(message)
 	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
 		m.noteOutrun()

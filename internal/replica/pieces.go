@@ -178,6 +178,6 @@ func (r *Replica) copyStore(ctx context.Context, node uint32) error {
 	if source.first.Offer == nil {
 		return sourceError{wire.ErrProtocol}
 	}
-	_, err = r.receive(s.Import(), source.first.Offer, fmt.Sprint("node ", node), source.next)
+	_, err = r.receive(ctx, s.Import(), source.first.Offer, fmt.Sprint("node ", node), source.next)
 	return err
 }

@@ -117,7 +117,7 @@ func (m *member) propose() {
 }
 
 func (m *member) mayPropose() bool {
-	return m.term == 0 || m.successor == 0 && !m.swamped() && len(m.proposals) < maxUnapplied &&
+	return m.term == 0 || m.successor == 0 && !m.swamped() && len(m.proposals) < m.maxProposals() &&
 		(m.uncommitted() < maxUncommitted || m.Backlog() >= fullEntry)
 }
 

@@ -57,7 +57,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 	r.importing, r.pastDamage = nil, false
 	defer r.unkept.Store(nil)
 	for nextSplice := time.Duration(0); ; {
-		if adopted, err := r.repairFromSeed(); adopted || err != nil {
+		if adopted, err := r.repairFromSeed(ctx); adopted || err != nil {
 			return err
 		}
 		var missing []string

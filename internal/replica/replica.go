@@ -63,6 +63,8 @@ type Config struct {
 	Ours  func(*pb.Part) (cluster, life bool)
 	// LacksDate reports whether the node's map is too old to say which life of the cluster this is.
 	LacksDate func() bool
+	// NewerRetention returns a contents retention that the map has and the log has not brought yet, or nil.
+	NewerRetention func() *time.Duration
 	// Changed is called when Leader changes.
 	Changed func()
 }
@@ -81,6 +83,7 @@ type Replica struct {
 	damage
 	ownDisk
 	scrubber
+	shortage
 	importing *store.Import              // what peers have sent so far, in this repair; may be nil
 	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
 	copied    int                        // bytes, in the last transfer

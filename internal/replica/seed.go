@@ -19,7 +19,7 @@ import (
 var errForeignSeed = errors.New("it is from another cluster or shard")
 
 // repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
-func (r *Replica) repairFromSeed() (bool, error) {
+func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 	if r.opens { // the store that is aside comes back only to an empty place
 		return false, nil
 	}
@@ -28,7 +28,7 @@ func (r *Replica) repairFromSeed() (bool, error) {
 		return false, nil
 	}
 	if err == nil {
-		err = r.plant(file, part)
+		err = r.plant(ctx, file, part)
 		_ = file.Close() // it was only read
 	} else {
 		err = sourceError{err}
@@ -43,14 +43,14 @@ func (r *Replica) repairFromSeed() (bool, error) {
 	return err == nil, err
 }
 
-func (r *Replica) plant(file *backup.Reader, part *pb.Part) error {
+func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part) error {
 	loss, log := r.Shard().Loss, part.Log
 	inherited := loss != nil && part.Shard.Id == loss.Shard && part.FirstEpoch == loss.FirstEpoch && log.LastIndex == loss.Index
 	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {
 		return sourceError{errForeignSeed}
 	}
 	r.unkept.Store(nil)
-	entries, err := r.receive(r.store.Load().Import(), log, "a backup", file.Read)
+	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", file.Read)
 	if err != nil {
 		return err
 	}

@@ -155,7 +155,7 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 	if !keeps(log, r.promise) || log.StoreIndex <= stored.Index && log.TermAtApplied != stored.Term {
 		return unfit(log)
 	}
-	entries, err := r.receive(r.importing, log, fmt.Sprint("node ", node), source.next)
+	entries, err := r.receive(ctx, r.importing, log, fmt.Sprint("node ", node), source.next)
 	if err == nil {
 		r.adopt(log, entries)
 	}
@@ -165,7 +165,7 @@ func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
 var errSourceDamaged = errors.New("its store is damaged")
 
 // receive reads the frames after an offer. It brings the store up to the source's, and returns the entries after that.
-func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next func(wire.Incoming) error) (entries []*raftpb.Entry, err error) {
+func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer, from string, next func(wire.Incoming) error) (entries []*raftpb.Entry, err error) {
 	stored := r.store.Load().Stored().Index
 	rows.Restart()
 	defer r.closeOwnDisk()
@@ -177,6 +177,9 @@ func (r *Replica) receive(rows *store.Import, log *pb.Offer, from string, next f
 			return nil, sourceError{err}
 		}
 		if err := r.recoverLost(frame.Rows); err != nil {
+			return nil, err
+		}
+		if err := r.awaitRoom(ctx, rows, log, frame); err != nil {
 			return nil, err
 		}
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {

@@ -85,5 +85,9 @@ func (f *storeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		f.full.Store(true)
 		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
 	}
-	return f.FS.Create(name, category)
+	file, err := f.FS.Create(name, category)
+	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".tmp")) {
+		file = table{file, f, name}
+	}
+	return file, err
 }

@@ -45,6 +45,7 @@ func allFaults() (all []fault) {
 
 	add("disk stall", (*sim).stall, node, node, anchor, client)
 	add("failed write", (*sim).failWrite, node, anchor, client)
+	add("little space", (*sim).limitDisk, node, node, anchor)
 	add("full disk", (*sim).fillDisk, node, client)
 
 	add("restore", (*sim).restore, node, node, node, anchor, anchor, client)

@@ -40,9 +40,11 @@ const (
 
 // Advice is what a store's node knows that bears on collection. The zero value suits a disk with plenty of space.
 type Advice struct {
-	// Scarce makes a step copy at most Room bytes, and give back at once the space of what it drops.
+	// Scarce makes a step copy at most Room bytes.
 	Scarce bool
 	Room   int64
+	// Urgent makes a step give back the space of what it drops, at once.
+	Urgent bool
 	// Contents, unless it is nil, is a newer contents retention than the store's own. It lets a replica
 	// make space when it has none for the entries that would bring it that retention.
 	Contents *time.Duration
@@ -155,10 +157,10 @@ func (s *Store) Collect() error {
 			dropped = !b.Empty()
 			return err
 		})
-		s.littered = s.littered || dropped && advice.Scarce
+		s.littered = s.littered || dropped && advice.Urgent
 	}
 	s.collecting.Store(err == nil && (swept || dropped))
-	if err == nil && s.littered && (advice.Scarce || !swept && !dropped) {
+	if err == nil && s.littered && (advice.Urgent || !swept && !dropped) {
 		s.littered = false
 		err = s.db.use(func(p *pebble.DB) error { return s.reclaim(p, r) })
 	}

@@ -113,7 +113,7 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	if err != nil || from >= to {
 		return false, err
 	}
-	s.littered = s.littered || due.late || advice.Scarce
+	s.littered = s.littered || due.late || advice.Urgent
 	done := 0
 	for done < len(s.pins) && s.pins[done].last < to {
 		done++

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -19,6 +20,7 @@ import (
 type Log struct {
 	dir         host.Dir
 	segmentSize int
+	growth      growth
 
 	// The writer's:
 	promises map[uint32]*pb.Promise // the last of each shard
@@ -35,6 +37,7 @@ type Log struct {
 }
 
 type segment struct {
+	size          atomic.Int64 // of its file, once sizeOf has looked
 	id            SegmentID
 	highest       map[uint32]uint64 // for each shard with entries here, their highest index
 	pinnedBy      []uint32          // shards
@@ -56,7 +59,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 	if starts {
 		b = l.firstBatch(records)
 		size = b.sizeBound()
-		if err := l.createSegment(incarnation, max(size, wholeBlocks(l.segmentSize))); err != nil {
+		if err := l.startSegment(incarnation, size); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func (d dir) Create(name string) (host.File, error) { return d.create(name, 0) }
 func (d dir) CreateDirect(name string, size int64) (host.File, error) { return d.create(name, size) }
 
 func (d dir) create(name string, direct int64) (host.File, error) {
-	if d.disk.Full && direct > 0 {
+	if !d.disk.fits(direct) {
 		return nil, d.fail("allocate", name, syscall.ENOSPC)
 	}
 	f := &file{visible: image{size: direct}, writes: []write{{offset: direct}}}
@@ -179,7 +179,7 @@ func (h *handle) WriteAt(b []byte, offset int64) (int, error) {
 		return 0, err
 	case h.direct && (len(b)%host.BlockSize != 0 || offset%host.BlockSize != 0):
 		return 0, h.fail("write", h.name, syscall.EINVAL)
-	case disk.Full && offset+int64(len(b)) > f.visible.size:
+	case !disk.fits(offset + int64(len(b)) - f.visible.size):
 		return 0, h.fail("write", h.name, syscall.ENOSPC)
 	}
 	var failure Failure

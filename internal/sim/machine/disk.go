@@ -30,14 +30,15 @@ type Disk struct {
 	// OnSync, if set, is called by the task that syncs: as it begins to wait, and once its writes are durable.
 	OnSync func(p *Process, durable bool)
 
-	world   *World
-	files   map[string]*file // as a process sees them
-	durable map[string]*file
-	moves   []move // from durable to files
-	moved   int    // moves that have left the list
-	stalls  int
-	stalled []*task
-	holder  *Process // of the lock
+	capacity capacity
+	world    *World
+	files    map[string]*file // as a process sees them
+	durable  map[string]*file
+	moves    []move // from durable to files
+	moved    int    // moves that have left the list
+	stalls   int
+	stalled  []*task
+	holder   *Process // of the lock
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+// A node keeps a reserve on its disk, for the writes that it makes even when it takes no new commits: the entries of
+// reads, resolves and key rotations, checkpoints, and the copies that a sweep makes before it can free a segment.
+// As the free space falls, it stops, in this order:
+//
+//	1.25 reserves   copying for a new replica, so that a split or a move never takes the room of commits
+//	1 reserve       leading, if it can hand over. It is now short of space, and counts toward no majority for new commits.
+//	0.5 reserves    following a group that does without it, and catching up
+
+// maxReserve is several times what a node's checkpoints and compactions can write at once, however large its stores are.
+const maxReserve = 2 << 30
+
+// plenty stands for the free space of a disk whose size is not known.
+const plenty = math.MaxInt64 / 4
+
+// ReserveOf returns the reserve for a disk of some size.
+func ReserveOf(size int64) int64 { return min(size/4, maxReserve) }
+
+// Disk is a measurement of a node's disk, in bytes.
+type Disk struct {
+	Reserve int64 // 0 if the disk's size is not known
+	Free    int64
+	Ballast int64 // the part of the reserve that the node holds in a file, and that is not free
+	Short   bool
+}
+
+// spare is what commits may still use. It is negative once the reserve is in use.
+func (d *Disk) spare() int64 { return d.Free + d.Ballast - d.Reserve }
+
+// FitsCopy reports whether a new replica has room for so many more bytes.
+func (d *Disk) FitsCopy(size int64) bool { return d.spare()-size >= d.Reserve/4 }
+
+// exhausted reports whether half of the reserve is gone.
+func (d *Disk) exhausted() bool { return d.spare() < -d.Reserve/2 }
+
+// Batch is the most that the node should owe its disk at once, as in entries that await a checkpoint.
+func (d *Disk) Batch() int64 { return d.Free / 8 }
+
+// Space holds the latest measurement of a node's disk.
+type Space struct{ latest atomic.Pointer[Disk] }
+
+var unmeasured = Disk{Free: plenty}
+
+// Disk returns the latest measurement, which must not be changed.
+func (s *Space) Disk() *Disk {
+	if d := s.latest.Load(); d != nil {
+		return d
+	}
+	return &unmeasured
+}
+
+// NoteDisk takes a measurement of the node's disk. A size of 0 means that none could be made.
+func (l *Log) NoteDisk(size, free, ballast int64) {
+	d := &Disk{Reserve: ReserveOf(size), Free: free, Ballast: ballast}
+	if size == 0 {
+		d = new(unmeasured)
+	}
+	// A shortage ends only with some room to spare, so that it doesn't end and begin with each checkpoint.
+	d.Short = d.spare() < 0 || l.Disk().Short && d.spare() < d.Reserve/8
+	l.latest.Store(d)
+	l.wal.LimitSegments(d.Batch() / 2)
+}

@@ -1,0 +1,96 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+)
+
+// ErrNoRoom means that the disk has no space for a new segment. Nothing was written, and the write may be tried again.
+var ErrNoRoom = errors.New("there is no room for a new segment")
+
+// A segment's space is set aside when it is made, and what a process leaves unused stays so until the segment goes.
+// So the first segment of each start is small, and each next one is twice as large, up to the log's segment size.
+const firstSegment = 512 << 10
+
+// growth is how a log takes space.
+type growth struct {
+	last    int          // the size of the last segment that this process made; the writer's
+	limit   atomic.Int64 // on the size of new segments, or 0
+	written atomic.Int64 // bytes of segments that this process has made
+}
+
+// LimitSegments keeps new segments within a size, unless one write needs more.
+func (l *Log) LimitSegments(size int64) { l.growth.limit.Store(max(size, 1)) }
+
+// Taken is the size of all the segments that this process has made, those that have gone included.
+func (l *Log) Taken() int64 { return l.growth.written.Load() }
+
+// startSegment makes the next segment, with room for at least a batch of some size.
+func (l *Log) startSegment(incarnation uint64, batch int) error {
+	size := min(max(firstSegment, 2*l.growth.last), l.segmentSize)
+	if limit := l.growth.limit.Load(); limit > 0 {
+		size = int(min(int64(size), limit))
+	}
+	size = max(batch, wholeBlocks(size))
+	before := l.next
+	err := l.createSegment(incarnation, size)
+	if errors.Is(err, syscall.ENOSPC) && l.next == before {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	l.growth.last = size
+	l.growth.written.Add(int64(size))
+	return err
+}
+
+// StartsHeld counts the starts of the node that have left segments which the shard's store still has to take in.
+func (p *Pins) StartsHeld() int {
+	p.log.mu.Lock()
+	defer p.log.mu.Unlock()
+	starts := map[uint64]bool{}
+	for _, s := range p.log.segments {
+		if s.highest[p.shard] > p.log.stored[p.shard] {
+			starts[s.id.Incarnation] = true
+		}
+	}
+	return len(starts)
+}
+
+// HoldsOldest reports whether the shard pins the oldest of all the segments that are pinned.
+func (p *Pins) HoldsOldest() bool {
+	p.log.mu.Lock()
+	defer p.log.mu.Unlock()
+	i := slices.IndexFunc(p.log.segments, func(s *segment) bool { return len(s.pinnedBy) > 0 })
+	return i >= 0 && slices.Contains(p.log.segments[i].pinnedBy, p.shard)
+}
+
+// Size estimates the shard's part of the segments that it pins, in bytes. Those that pin one count for equal parts of it.
+func (p *Pins) Size() (total int64) {
+	p.log.mu.Lock()
+	var pinned []*segment
+	var holders []int
+	for _, s := range p.log.segments {
+		if slices.Contains(s.pinnedBy, p.shard) {
+			pinned, holders = append(pinned, s), append(holders, len(s.pinnedBy))
+		}
+	}
+	p.log.mu.Unlock()
+	for i, s := range pinned {
+		total += p.log.sizeOf(s) / int64(holders[i])
+	}
+	return total
+}
+
+// sizeOf returns the size of a segment's file, which never changes, or 0 if that can't be had.
+func (l *Log) sizeOf(s *segment) int64 {
+	if s.size.Load() == 0 {
+		if f, err := l.dir.Open(s.id.String()); err == nil {
+			size, _ := f.Size()
+			s.size.Store(size)
+			_ = f.Close() // it was not written
+		}
+	}
+	return s.size.Load()
+}
