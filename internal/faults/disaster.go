@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -22,6 +24,11 @@ func disaster(r *run) {
 	o := r.newOperator(4)
 	o.chaos.banned = func(f machineFault) bool { return f.lingers } // later steps need the other disks whole
 	backup, began := o.backUp()
+
+	// The root key changes during the next steps, so the backup needs a key that the cluster no longer does.
+	var changing sync.WaitGroup
+	defer changing.Wait()
+	newRoot := o.changeRootKey(&changing)
 
 	// From here on the steps themselves lose all the data that the cluster can spare.
 	o.chaos.banned = func(f machineFault) bool { return f.losesData }
@@ -52,6 +59,7 @@ func disaster(r *run) {
 	})
 	o.ask("status", "--strict", "--wait", o.Bound.String())
 
+	changing.Wait()
 	shard, gone := o.pickLoss()
 	if shard == nil {
 		return
@@ -63,6 +71,8 @@ func disaster(r *run) {
 		if r.Seed%4 >= 2 {
 			backup, began = filepath.Join(r.Dir, "salvage"), 0
 			o.ask("backup", "create", backup, "--shard", fmt.Sprint(shard.Id), "--salvage")
+		} else {
+			o.refusedWithout(newRoot, "accept-loss", fmt.Sprint(shard.Id), "--from", backup)
 		}
 		o.acceptLoss(shard, backup, began)
 	})
@@ -73,6 +83,20 @@ func disaster(r *run) {
 	o.finish()
 	r.wait(o.share / 2)
 	o.learnOfLoss(object, began != 0)
+}
+
+// refusedWithout leaves the nodes only their new root key, until a command refuses for lack of the old one.
+func (o *operator) refusedWithout(newRoot []byte, args ...string) {
+	var all []byte
+	var keep sync.Once
+	o.editRootKeys(func(keys []byte) []byte { keep.Do(func() { all = keys }); return newRoot })
+	o.until(func() error {
+		if _, err := o.command(o.ctx, args...); err == nil || !strings.Contains(err.Error(), "the backup needs the root key") {
+			return errors.Join(fmt.Errorf("%s does not ask for the root key that was given up", args[0]), err)
+		}
+		return nil
+	})
+	o.editRootKeys(func([]byte) []byte { return all })
 }
 
 // backUp is a step that returns the last of its backups, and when that began.

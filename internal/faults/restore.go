@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 func restoreCluster(r *run) {
 	o := r.newOperator(3)
 	o.chaos.banned = func(f machineFault) bool { return f.lingers } // a node that stops later would pass for a crash
+	root := o.beginRootChange()
 	backup, began := o.backUp()
 	o.ask("status", "--wait", o.Bound.String())
 	before := o.clusterMap()
@@ -41,6 +43,9 @@ func restoreCluster(r *run) {
 	o.learnOfLoss(object, true)
 	o.commitIn(before.Shards[1]) // so the date is final
 
+	if inUse := o.do("keys", "root", "status", "--timeout", o.Bound.String()); r.ctx.Err() == nil && !strings.Contains(string(inUse), root+" is in use") {
+		o.fail(fmt.Errorf("the restored cluster has gone back from the root key %s:\n%s", root, inUse))
+	}
 	after := o.clusterMap()
 	if after == nil {
 		return
@@ -50,6 +55,27 @@ func restoreCluster(r *run) {
 		loss.Epoch, loss.Redated = shard.Loss.GetEpoch(), after.Settings.FirstEpoch
 		o.recordLoss(loss, shard.Id)
 	}
+}
+
+// beginRootChange adds a second root key to every node's file, and returns its ID once the control group uses it.
+// The disks need the first key for a while yet, so the backups catch the change at different stages.
+func (o *operator) beginRootChange() (id string) {
+	line := o.do("keys", "root", "new")
+	if o.ctx.Err() != nil {
+		return ""
+	}
+	o.editRootKeys(func(keys []byte) []byte { return slices.Concat(keys, line) })
+	id = strings.Fields(string(line))[2]
+	o.until(func() error {
+		o.interrupt(2*time.Second, "keys", "root", "use", id)
+		out, err := o.command(o.ctx, "keys", "root", "status")
+		if !strings.Contains(string(out), id+" is in use") {
+			return errors.Join(errors.New("the root key has not changed"), err)
+		}
+		return nil
+	})
+	o.inject("root key changed", "all nodes")
+	return id
 }
 
 // restore moves the dead cluster's directory aside, and writes the new one in its place. The first try is killed.

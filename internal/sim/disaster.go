@@ -23,6 +23,7 @@ type disaster struct {
 	losing  bool            // the run may accept a loss, so what was confirmed need not stay
 	givenUp map[uint32]bool // the shards whose loss may have been accepted
 	desk    *machine.Machine
+	rootChange
 }
 
 // taken is a backup.
@@ -111,6 +112,9 @@ func (s *sim) startRescuer() {
 	s.reshaper = s.NewMachine("rescuer").Start(pki.Identity{}, func(p *machine.Process) {
 		host.Sleep(context.Background(), p, s.elections(2, 10))
 		b := s.takeBackup(p, rescue.Scope{})
+		if s.changesRoot {
+			s.changeRoot(p)
+		}
 		host.Sleep(context.Background(), p, s.elections(0.1, 8))
 		shard := s.strand()
 		if s.calm || shard == nil {
@@ -159,6 +163,7 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 			plan, err := admin.Assess(ctx, lost.Id, p.Dir(b.disk))
 			if err != nil || s.calm && !plan.Begun {
 				s.log.Info("no loss is accepted", "error", err)
+				s.returnRoot(err)
 				done = s.calm && s.withdraw(p, lost.Id)
 				return
 			}

@@ -57,13 +57,27 @@ func TestRetentionsChangeInAStorm(t *testing.T) {
 	}, "retentions changed", "calls: too old")
 }
 
+func shapeForALoss(s *sim) {
+	s.nodeCount, s.replicas, s.shards, s.objects, s.reshapes, s.losing = 5, 3, 4, 6, false, true
+	s.storm = s.elections(70, 150)
+	s.think, s.maxContents, s.minContents = max(s.think, s.election), min(s.maxContents, 24<<10), min(s.minContents, s.maxContents)
+}
+
 func TestALossIsAccepted(t *testing.T) {
-	disasters(t, func(s *sim) {
-		s.nodeCount, s.replicas, s.shards, s.objects, s.reshapes, s.losing = 5, 3, 4, 6, false, true
-		s.storm = s.elections(70, 150)
-		s.think, s.maxContents, s.minContents = max(s.think, s.election), min(s.maxContents, 24<<10), min(s.minContents, s.maxContents)
-	}, func(s *sim) {
+	disasters(t, shapeForALoss, func(s *sim) {
 		s.gap *= time.Duration(pick(s, 1, 3, 10))
 		s.startRescuer()
 	}, "rescue: losses accepted", "rescue: losses acknowledged", "rescue: deletions in a node's name")
+}
+
+func TestALossMeetsAChangeOfRootKey(t *testing.T) {
+	disasters(t, func(s *sim) {
+		shapeForALoss(s)
+		s.storm += s.elections(40, 60)
+		s.sizes.Checkpoint = min(s.sizes.Checkpoint, 4<<10) // a change of the root key waits for checkpoints
+	}, func(s *sim) {
+		s.gap *= time.Duration(pick(s, 3, 10))
+		s.planRootChange()
+		s.startRescuer()
+	}, "rescue: losses accepted", "rescue: root changes left unfinished", "rescue: backups refused for their root key")
 }

@@ -76,7 +76,7 @@ func (s *sim) startGuest(enrolled uint64) *guest {
 // giveUpRoots, in some of the officer's runs, ends on one root key. The nodes must then restart, and read
 // every version, without the others.
 func (s *sim) giveUpRoots(c *caller) bool {
-	if len(s.roots) == 1 || !s.Chance(0.25) {
+	if len(s.roots) == 1 || !s.changesRoot && !s.Chance(0.25) {
 		return true
 	}
 	for s.officer.Alive() { // its last call may rightly come after this one, but what it leaves in the network may not
@@ -92,15 +92,15 @@ func (s *sim) giveUpRoots(c *caller) bool {
 	})
 	if err == nil {
 		s.note("root keys given up")
-		s.roots = seal.RootKeys{root}
-		for _, p := range s.programs(pki.Node) {
-			s.kill(p)
-			s.start(p)
-		}
+		s.restartWithRoots(seal.RootKeys{root})
 	}
 	for _, object := range s.names {
 		c.within(2*progressBound, func(ctx context.Context) {
-			for v := ledgerlock.Version(1); err == nil && v <= s.heads[object].Version; v++ {
+			head := s.heads[object]
+			if s.losing && err == nil { // that one may have gone with the loss
+				head, err = c.library.Head(ctx, object)
+			}
+			for v := ledgerlock.Version(1); err == nil && v <= head.Version; v++ {
 				if _, err = c.library.GetVersion(ctx, object, v); errors.Is(err, ledgerlock.ErrDropped) && (s.retention != 0 || s.keepHistory != 0) {
 					err = nil
 				}
