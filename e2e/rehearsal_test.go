@@ -19,6 +19,14 @@ func (c cluster) withDefaultState(home string) shell {
 	return shell{t: c.t, profile: c.Path("admin.toml"), wrapper: []string{"env", "XDG_STATE_HOME=" + home}}
 }
 
+// enrolls returns the shell of a new admin, who shares this one's home.
+func (s shell) enrolls(name string) shell {
+	profile := filepath.Join(s.t.TempDir(), name+".toml")
+	s.run(ok, "enroll", name, "--role", "admin", "--out", profile)
+	s.profile = profile
+	return s
+}
+
 // presents sends a verdict's proof to a cluster as evidence.
 func (c cluster) presents(v ledgerlock.Verdict) error {
 	admin, evidence := c.AdminProfile(), new(pb.Proof)
@@ -74,6 +82,8 @@ func TestNoTwoRestoresShareAnAdminsStateAndARealOnesProofHalts(t *testing.T) {
 	admin := c.withDefaultState(home)
 	admin.put("config", "kept")
 	admin.run(ok, "backup", "create", backup)
+	alice := admin.enrolls("alice")
+	alice.holds("config", "kept")
 	c.each(c.Machines(), c.Kill)
 	var last ledgerlock.Verdict
 	var signers []string
@@ -82,14 +92,16 @@ func TestNoTwoRestoresShareAnAdminsStateAndARealOnesProofHalts(t *testing.T) {
 		own := restored.withDefaultState(home)
 		own.run(ok, "renew", own.profile)
 		own.put("config", "drill") // with the other restore's proof, it would be told of a loss
+		own.enrolls("alice").put("config", "a named admin's drill")
 		last, signers = must(restored.client().Put(patient(t), "config", []byte("more"))), restored.Nodes()
 		restored.each(restored.Machines(), restored.Kill)
 	}
-	if dirs := must(filepath.Glob(filepath.Join(home, "ledgerlock", "*", "*"))); len(dirs) != 3 {
-		t.Errorf("three admins have the state directories %v", dirs)
+	if dirs := must(filepath.Glob(filepath.Join(home, "ledgerlock", "*", "*"))); len(dirs) != 4 { // the original's two, and one for each restore
+		t.Errorf("the admins have the state directories %v", dirs)
 	}
 	c.each(c.Machines(), c.restart)
 	admin.holds("config", "kept")
+	alice.holds("config", "kept")
 	admin.run(ok, "shard", "evidence").says("No node that answers reports a halted shard")
 
 	if err := c.presents(last); !errors.Is(err, ledgerlock.ErrRolledBack) {

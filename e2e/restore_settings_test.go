@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -31,10 +32,11 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	old, made := read(c.Path("node-1/root-keys")), admin.run(ok, "keys", "root", "new").stdout.String()
 	oldID, newID, both := strings.Fields(string(old))[2], strings.Fields(made)[2], c.Path("node-1/root-keys")
 	c.each(c.Nodes(), func(name string) error { return os.WriteFile(c.Path(name+"/root-keys"), append(old, made...), 0o600) })
-	admin.spawn("keys", "root", "use", newID)
+	change := admin.spawn("keys", "root", "use", newID)
 	eventually(t, "the change has begun", func() bool { return admin.run(ok, "keys", "root", "status").said(newID + " is in use") })
 	admin.run(ok, "keys", "rotate") // so that every shard has it
 	admin.run(ok, "backup", "create", during)
+	change.exits(ok)
 	c.each(c.Machines(), c.Kill)
 
 	// The first release's manifests name no root key.
@@ -42,6 +44,11 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	manifest.RootKey = ""
 	check(t, backup.SaveManifest(must(host.OpenDir(during)), manifest))
 
+	// With a copy of the profile elsewhere, only the backup tells which key was in use.
+	noted := admin
+	admin.profile = filepath.Join(t.TempDir(), "admin.toml")
+	check(t, os.WriteFile(admin.profile, read(noted.profile), 0o600))
+	admin.wrapper = []string{"env", "LEDGERLOCK_CA_KEY=" + c.Path("ca.key")}
 	plan := func(from, keys string, more ...string) *command {
 		return admin.run(failed, append([]string{"restore", "--dir", t.TempDir(), "--from", from, "--root-keys", keys}, more...)...)
 	}
@@ -52,9 +59,12 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 		t.Errorf("the key was shown: %s", cmd)
 	}
 
+	plan(before, both, "--use-root-key", newID).says("will use the root key " + newID)
+	plan(before, file(t, old), "--profile", noted.profile).says("will use the root key "+oldID, "GIVEN UP for "+newID)
+
 	for kept, args := range map[string][]string{
 		"kept for 30d":  {"--from", during},
-		"kept for ever": {"--from", before, "--use-root-key", newID, "--history-retention", "0"},
+		"kept for ever": {"--from", before, "--profile", noted.profile, "--history-retention", "0"},
 	} {
 		restored := admin.restored(append(args, "--root-keys", both)...)
 		restored.admin().run(ok, "keys", "root", "status").says("Root key " + newID + " is in use")

@@ -34,7 +34,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	from := cmd.Flags().String("from", "", "the backup's `directory`")
 	var options deploy.RestoreOptions
 	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
-	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the one in use at the backup)")
+	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
 	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup)")
 	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup)")
 	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
@@ -74,7 +74,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation that ca.register lacks, and every later change of settings or root key.",
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, every later revocation that ca.register lacks, and every later change of settings.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token},
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
@@ -93,12 +93,14 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 func describeInherited(r *deploy.Restore) string {
 	m := r.Backup.Map
 	text := fmt.Sprintf("It will use the root key %s.", r.Backup.RootKey)
-	if len(r.SpareRootKeys) > 0 {
-		text += fmt.Sprintf(" The file also has %s. If you changed the key after the backup, name the later one with --use-root-key.",
+	if r.LaterRootKey != "" && r.LaterRootKey != r.Backup.RootKey {
+		text += fmt.Sprintf(" THAT KEY WAS GIVEN UP for %s after the backup. To go on under the later key, add it to the file.", harmless(r.LaterRootKey))
+	} else if len(r.SpareRootKeys) > 0 {
+		text += fmt.Sprintf(" The file also has %s. If one of those was put in use later, name it with --use-root-key.",
 			strings.Join(r.SpareRootKeys, ", "))
 	}
-	text += fmt.Sprintf("\nIt will shut out the %s that the backup has. Repeat any later one as soon as it runs.",
-		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"))
+	text += fmt.Sprintf("\nIt will keep the %s that the backup has, and later ones that %s knows of. Repeat any other as soon as it runs.",
+		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"), deploy.RegisterDir)
 	kept := admin.Retention{
 		Contents: time.Duration(m.Settings.ContentsRetentionMs) * time.Millisecond, History: time.Duration(m.Settings.HistoryRetentionMs) * time.Millisecond,
 	}

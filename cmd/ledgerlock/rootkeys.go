@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
@@ -62,6 +63,13 @@ func rootUseCommand() *cobra.Command {
 			note(cmd, "once every node has the key, this takes about half a minute")
 			if err := c.Admin().UseRootKey(c.ctx, id); err != nil {
 				return err
+			}
+			profile, err := f.loadProfile()
+			if err == nil {
+				err = deploy.NoteRootKey(profile, id, time.Now())
+			}
+			if err != nil {
+				note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
 			}
 			return f.print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
 		})

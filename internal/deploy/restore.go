@@ -104,9 +104,11 @@ type Restore struct {
 	Censuses []rescue.Census // one for each of its parts
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
-	from          host.Dir
-	tag           string
-	registrar     *Registrar
+	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
+	LaterRootKey string
+	from         host.Dir
+	tag          string
+	registrar    *Registrar
 	newCluster
 }
 
@@ -116,7 +118,7 @@ type RestoreOptions struct {
 	Rehearsal bool
 	// RootKeysPath is a file with all the root keys that the backup needs.
 	RootKeysPath string
-	// UseRootKey is the ID of the key to go on under. If it is empty, that is the one that was in use when the backup ended.
+	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
 	UseRootKey string
 	// These replace the backup's retentions, unless they are nil. A retention that was lengthened after the backup
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
@@ -161,7 +163,7 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r 
 	if o.HistoryRetention != nil {
 		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
-	return r, r.chooseRootKey(o)
+	return r, r.chooseRootKey(admin, o)
 }
 
 // restoreIssuer returns the new cluster's CA. A rehearsal does without the key of the real one.
@@ -181,11 +183,15 @@ func restoreIssuer(admin *profile.Profile, tag string, rehearsal bool) (*pki.Iss
 }
 
 // chooseRootKey settles which key the new cluster uses, and checks that the file has all that are needed.
-func (r *Restore) chooseRootKey(o RestoreOptions) error {
+func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error {
 	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // it may be the key itself, so it is not shown
 		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
 	}
-	r.Backup.RootKey = cmp.Or(o.UseRootKey, rescue.RootKeyInUse(r.Backup, r.Censuses), r.rootKeys[0].ID())
+	later := rootKeyNotedSince(admin, time.UnixMilli(r.Backup.TakenMs))
+	if r.rootKeys.Named(later) == nil {
+		r.LaterRootKey, later = later, ""
+	}
+	r.Backup.RootKey = cmp.Or(o.UseRootKey, later, rescue.RootKeyInUse(r.Backup, r.Censuses), r.rootKeys[0].ID())
 	needed := []string{r.Backup.RootKey}
 	for i := range r.Censuses {
 		needed = append(needed, r.Censuses[i].RootKeys()...)

@@ -81,7 +81,7 @@ func (l *Ledger) sealed(cluster pki.ClusterID, receipt *store.Found) (*pb.Sealed
 	request := new(pb.Request)
 	if request.UnmarshalVTUnsafe(encoded) != nil || request.GetCommit() == nil ||
 		proof.Binding(cluster, receipt.Object, request.GetCommit()) != receipt.Binding {
-		return nil, fmt.Errorf("%w: version %d of %q lacks its contents", store.ErrCorrupt, receipt.Head.Version, receipt.Object)
+		return nil, fmt.Errorf("%w: the version made by entry %d lacks its contents", store.ErrCorrupt, receipt.Index)
 	}
 	key, err := l.objectKey(receipt.Object, receipt.KeyGeneration)
 	return &pb.Sealed{Transaction: request.GetCommit(), Key: key[:]}, err

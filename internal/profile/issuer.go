@@ -26,7 +26,7 @@ func (p *Profile) Issuer() (*pki.Issuer, error) {
 		return nil, fmt.Errorf("the profile of %s has no ca_key, and can't issue certificates: use the admin.toml that init wrote, with its %s", who, CAKeyFile)
 	}
 	if p.CAKey != nil {
-		return &pki.Issuer{CA: ca, Key: p.CAKey}, nil
+		return &pki.Issuer{CA: ca, Key: p.CAKey, Restore: p.Credentials.Restore()}, nil
 	}
 	path := os.Getenv(CAKeyVariable)
 	if path == "" && p.Path != "" {
@@ -38,7 +38,7 @@ func (p *Profile) Issuer() (*pki.Issuer, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &pki.Issuer{CA: ca, Key: key}, nil
+	return &pki.Issuer{CA: ca, Key: key, Restore: p.Credentials.Restore()}, nil
 }
 
 func parseCAKey(text []byte, ca *pki.CA) (ed25519.PrivateKey, error) {

@@ -51,11 +51,11 @@ type server struct {
 	roots    seal.RootKeys
 	onTable  func() // if set, a node calls it as a store begins to write a table
 	onOpen   func() // the same, as it begins to open a store
-	// tableErr, if set, is why a node can't write a table for shard 1.
-	tableErr atomic.Pointer[error]
-	main     func(*server, *machine.Process) error
-	process  *machine.Process
-	err      error // with which it ended
+	// tableErr, if set, is why a node can't write a table for shard 1, and openErr why it can't open that store.
+	tableErr, openErr atomic.Pointer[error]
+	main              func(*server, *machine.Process) error
+	process           *machine.Process
+	err               error // with which it ended
 }
 
 // data is a data directory.
@@ -149,6 +149,9 @@ func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 func (fs watchedFS) Lock(name string) (io.Closer, error) {
 	if onOpen := fs.server.onOpen; onOpen != nil {
 		onOpen()
+	}
+	if err := fs.server.openErr.Load(); err != nil && strings.Contains(name, "shard-1") {
+		return nil, *err
 	}
 	return fs.FS.Lock(name)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
 	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
@@ -65,4 +66,18 @@ func TestAShardThatLacksARootKeyWaitsForItAndStopsNoOther(t *testing.T) {
 	c.a.roots[1] = oldRoot // the running node sees this, as it would a change of its file
 	must.Equal(t, c.a.joins(), true)
 	c.holds(3)
+}
+
+// The store points into segments of the log, which the control group's checkpoints would otherwise collect.
+func TestAStoreThatDoesNotOpenKeepsItsContents(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Shards[1].Members = m.Shards[1].Members[:1] })
+	c.sealedVersions(8, 12<<10)
+	c.a.openErr.Store(new(error(syscall.EACCES)))
+	c.a.restart()
+	c.a.reports("permission denied")
+	c.RunFor(time.Minute)
+
+	c.a.openErr.Store(nil)
+	c.a.restart()
+	c.audits(8, object)
 }
