@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/clock"
 	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
@@ -32,6 +33,8 @@ type NodeStatus struct {
 	Connections int           `json:"connections"`
 	CPU         time.Duration `json:"cpu_ns"` // used by its process so far
 	MemoryBytes uint64        `json:"memory_bytes"`
+	// ClockSkew is how far its clock is ahead of the cluster's time. It is 0 while they are within 30 seconds.
+	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 
 	Release       string          `json:"release,omitempty"`
 	Uptime        time.Duration   `json:"uptime_ns"`
@@ -156,6 +159,9 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	}
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
+	}
+	if s.ClockSkew = time.Duration(n.GetClockSkewMs()) * time.Millisecond; s.ClockSkew != 0 && s.Problem == "" {
+		s.Problem = clock.Describe(s.ClockSkew)
 	}
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()

@@ -6,6 +6,7 @@
 package clock
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,15 @@ func (c *Clock) Skew() time.Duration {
 	own := c.Runtime.Now()
 	now, _ := c.decide(own)
 	return own.Sub(now)
+}
+
+// Describe says what is wrong with a machine whose skew is not 0.
+func Describe(skew time.Duration) string {
+	direction := "ahead of"
+	if skew < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("its clock is %s %s the cluster's time, which it uses instead", skew.Abs().Round(time.Second), direction)
 }
 
 // Read is Now, with what that rests on.

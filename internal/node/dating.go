@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/clock"
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
@@ -16,7 +17,8 @@ import (
 //   - It decides nothing. Then a new date, with a new epoch, floor and keys, costs no ID its verdict.
 //   - A node serves reads only under a date that is no older than its own unbroken touch with the control group.
 //     Each start or break has the cluster dated anew. It goes by the latest of its own clock and those of the
-//     control group's nodes, so no single slow clock can vouch for an old date.
+//     control group's nodes, so no single slow clock can vouch for an old date. It leaves out a clock that is ahead
+//     of the cluster's time, so no single fast one can move the date into the future.
 //   - The first write makes the date final, through a node that could serve reads.
 //
 // And a shard serves only once it has logged the map's date.
@@ -78,23 +80,27 @@ type survey struct {
 func (n *node) lag(s *survey) (millis int64, heard bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heard || s.awaited > 0 {
+	if s.heard || s.awaited > 0 || !n.surveyed() || !n.knowsTime() {
 		return s.lag, s.heard
 	}
+	s.lag = -n.clock.Skew().Milliseconds()
 	for _, m := range n.Map().Shard(control.Group).Members {
 		if p := n.peer(m.Node); p != nil && m.Node != n.ID {
 			s.awaited++
-			n.Runtime.Go(func() { s.note(p.askStatus(3*n.election).NodeStatus, n.Runtime.Now().UnixMilli()) })
+			n.Runtime.Go(func() { s.note(p.askStatus(3*n.election).NodeStatus, n.clock) })
 		}
 	}
-	return 0, s.awaited == 0
+	return s.lag, s.awaited == 0
 }
 
-func (s *survey) note(status *pb.NodeStatus, now int64) {
+func (s *survey) note(status *pb.NodeStatus, cluster *clock.Clock) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.awaited--; status != nil {
-		s.heard, s.lag = true, max(s.lag, status.ClockMs-now)
+	if s.awaited--; status == nil {
+		return
+	}
+	if s.heard = true; status.ClockMs <= cluster.Now().Add(clock.Tolerance).UnixMilli() {
+		s.lag = max(s.lag, status.ClockMs-cluster.Runtime.Now().UnixMilli())
 	}
 }
 

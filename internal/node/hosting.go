@@ -155,7 +155,7 @@ func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Re
 	stores := n.stores
 	stores.Dir, stores.Logger, stores.Log = n.StoreFS.PathJoin(n.StoreDir, storeName(promise)), n.Logger.With("shard", g.Id), n.disk.Pins(g.Id)
 	return replica.Open(replica.Config{
-		Runtime: n.Runtime, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Timeout: n.timeout, Store: stores,
+		Runtime: n.clock, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Timeout: n.timeout, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled, Ready: g.reportReady,
 		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
 		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate,

@@ -188,7 +188,7 @@ func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Re
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
 	}
 	if request.KeyGeneration != reply.KeyGeneration {
-		reply.Keys = l.Keys(request.Object, n.Runtime.Now())
+		reply.Keys = l.Keys(request.Object, n.clock.Now())
 		reply.Keys.PeriodMs = n.Map().Settings.RotateEveryMs
 	}
 	return reply

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/clock"
 	"github.com/ledgerlock/ledgerlock/internal/control"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
@@ -63,16 +64,19 @@ type node struct {
 	conns    wire.Conns
 	election time.Duration // the election time-out, which sets every other wait between machines
 	gate     ledger.Gate
+	dialer   *wire.Patient // which is also the Network
 
 	anchors *anchor.Set
 	log     *replica.Log
 
 	pace
+	timekeeping
 	mapping
 	router
 	signing     *host.Mailbox[*call]
 	reads       readers
 	watches     watches
+	quotas      quotas
 	scheduler   control.Scheduler
 	generation  atomic.Uint64 // the newest key generation that any reply has named
 	rotated     host.Signal
@@ -115,6 +119,7 @@ func Run(ctx context.Context, c Config) error {
 	n.start(func() error { return n.host(disk, logs, stores) })
 	n.tasks.Go(n.measurePace)
 	n.tasks.Go(n.gossip)
+	n.tasks.Go(n.keepTime)
 	n.tasks.Go(n.releaseHeirs)
 	n.tasks.Go(n.retry)
 	n.tasks.Go(n.sign)
@@ -123,6 +128,7 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.scrub)
 	n.tasks.Go(n.announceRotations)
 	n.tasks.Go(n.dismissRevoked)
+	c.Listener.JudgeExpiry(n.expired)
 	n.start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
@@ -145,16 +151,17 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func newNode(c Config, disk *wal.Log) (*node, error) {
-	rt := c.Runtime
+	rt, dialer := c.Runtime, wire.NewPatient(c.Runtime, c.Network)
+	c.Network = dialer
 	n := &node{
-		Config: c, tasks: host.NewGroup(rt), log: replica.NewLog(rt, disk),
+		Config: c, dialer: dialer, tasks: host.NewGroup(rt), log: replica.NewLog(rt, disk),
 		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
 		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
 		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
 		salvage: salvage{sought: rt.NewSignal()},
 	}
-	n.gate.LatestID = n.latestID
+	n.clock, n.gate.LatestID = clock.New(rt), n.latestID
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
@@ -163,7 +170,7 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		return nil, err
 	}
 	n.scheduler = control.Scheduler{
-		Runtime: rt, Map: c.Map, Roots: c.RootKeys, Wake: rt.NewSignal(),
+		Runtime: n.clock, Map: c.Map, Roots: c.RootKeys, Wake: rt.NewSignal(),
 		Leading: n.group(control.Group).leadingControl, Send: n.ask,
 	}
 	n.anchors = anchor.NewSet(n.ctx, n.tasks, anchor.SetConfig{

@@ -56,8 +56,8 @@ func (n *node) enter(c *client) (leave func()) {
 		})
 	}
 	c.heard.Store(int64(n.Runtime.Elapsed()))
-	n.watches.quotas.add(key, c, connectionLimit(key, n.Listener.ClientSlots()))
-	return func() { n.watches.quotas.remove(key, c) }
+	n.quotas.add(key, c, connectionLimit(key, n.Listener.ClientSlots()))
+	return func() { n.quotas.remove(key, c) }
 }
 
 func connectionLimit(key quotaKey, slots int) int {

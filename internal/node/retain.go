@@ -42,7 +42,7 @@ func (n *node) retain() {
 				n.noteEarliest(l.Earliest())
 			}
 		}
-		now := clock.read(n.Runtime, vouched)
+		now := clock.read(n.clock, vouched)
 		if asking.Load() > 0 {
 			continue
 		}
@@ -88,7 +88,7 @@ func (n *node) noteEarliest(millis int64) {
 }
 
 func (n *node) latestID() int64 {
-	return ledger.LatestID(n.Runtime.Now().UnixMilli(), n.earliest.Load())
+	return ledger.LatestID(n.clock.Now().UnixMilli(), n.earliest.Load())
 }
 
 // release returns the call that lets a new epoch serve, if this node leads it and the map allows it.

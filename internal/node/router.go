@@ -45,7 +45,7 @@ func (n *node) dispatch(c *call) {
 		if c.deadline != 0 && n.cutOff() {
 			c.fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		} else {
-			c.answer(&pb.Reply{Detail: n.holdingUp(c.from)})
+			n.pong(c)
 		}
 	case *pb.Request_NodeStatus:
 		c.answer(&pb.Reply{NodeStatus: n.status()})
@@ -79,6 +79,8 @@ func (n *node) dispatch(c *call) {
 func (n *node) route(c *call) {
 	g := c.group
 	switch {
+	case g.leads() && c.request.Object != "" && !n.knowsTime():
+		c.wait(unknownTime)
 	case g.leads():
 		g.submit(c)
 	case c.deadline == 0:

@@ -22,9 +22,9 @@ func (n *node) accept(stream wire.Stream) {
 		wire.Refuse(n.ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
-	nodes := n.nodeList()
-	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: n.Runtime.Now().UnixMilli(), EarliestMs: n.earliest.Load(), Nodes: nodes})
-	c := &client{node: n, conn: conn, who: who}
+	now, nodes := n.timeFor(&who), n.nodeList()
+	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: now, EarliestMs: n.earliest.Load(), Nodes: nodes})
+	c := &client{node: n, conn: conn, who: who, untimed: now == 0}
 	c.edition.Store(nodes.Edition)
 	defer n.conns.Add(conn, c)()
 	defer n.enter(c)()
@@ -59,6 +59,7 @@ type client struct {
 	node    *node
 	conn    *wire.Conn
 	who     pki.Identity
+	untimed bool          // its Hello had no time
 	told    atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
 	edition atomic.Uint64 // of the last list of nodes that it was sent
 	serving atomic.Bool   // its Hello has asked for that

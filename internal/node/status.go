@@ -24,7 +24,7 @@ func (n *node) status() *pb.NodeStatus {
 
 // health is the part of the status that says what is wrong. It is cheap however many clients there are.
 func (n *node) health() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level}
+	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.clock.Skew().Milliseconds()}
 	n.anchors.Describe(status)
 	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
@@ -85,7 +85,8 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 		pace(i)
 		n.Runtime.Go(func() { into(&nodes[i])(p.askStatus(patience)) })
 	}
-	arrived.Wait(n.ctx, patience+n.election)
+	const maxAllowance = 5 * time.Second // after a slower dial, the connection is there for the next status
+	arrived.Wait(n.ctx, patience+n.election+min(n.dialer.Allowance(), maxAllowance))
 
 	mu.Lock()
 	defer mu.Unlock()

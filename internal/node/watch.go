@@ -32,7 +32,6 @@ type watches struct {
 	feeds   map[*group]*feed
 	count   int
 	lastID  uint64
-	quotas  quotas // has a lock of its own
 }
 
 // vantage is what a watch has seen, and what it wants next.
@@ -103,7 +102,7 @@ func (n *node) watch(c *call, m *pb.Watch) {
 // reclaimWatches closes another connection of a client's name, which holds watches and seems to be dead.
 // It reports whether there was one. The caller holds the lock.
 func (n *node) reclaimWatches(from *client) bool {
-	dead := n.watches.quotas.deadWatcher(from, n.Runtime.Elapsed())
+	dead := n.quotas.deadWatcher(from, n.Runtime.Elapsed())
 	if dead != nil {
 		dead.conn.Close()
 		n.watches.withdrawAll(dead)

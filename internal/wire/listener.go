@@ -25,8 +25,9 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, tcp.Close())
 	}
-	l := &tlsListener{
-		sockets:  sockets,
+	var l *tlsListener
+	l = &tlsListener{
+		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
 		Listener: tcp, log: log, gate: newGate(),
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
@@ -36,7 +37,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 				return err
 			case id.Role == pki.Signer:
 				return errors.New("a signing certificate opens no connection")
-			case time.Now().After(cert.NotAfter):
+			case l.expired(cert.NotAfter):
 				return fmt.Errorf("the certificate of %s expired on %s", id, cert.NotAfter.Format(time.DateOnly))
 			}
 			return nil
@@ -67,7 +68,10 @@ type tlsListener struct {
 	sockets *sockets
 	gate    *gate
 	line    line
+	expired func(notAfter time.Time) bool
 }
+
+func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
 
 func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 

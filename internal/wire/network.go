@@ -40,6 +40,8 @@ func Answered(ctx context.Context) {
 type Listener interface {
 	// Serve calls handle, in a task of its own, for each stream. It returns once the listener is closed.
 	Serve(handle func(Stream)) error
+	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
+	JudgeExpiry(expired func(notAfter time.Time) bool)
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
 	Close() error

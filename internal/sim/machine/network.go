@@ -40,6 +40,7 @@ type listener struct {
 	pending []wire.Stream
 	closed  bool
 	waiter  *task
+	expired func(notAfter time.Time) bool // nil if it checks none
 }
 
 // Listen takes an address. If several processes have it, as a clone and its original do, a dial reaches any one.
@@ -54,13 +55,21 @@ func (p *Process) Listen(address string) wire.Listener {
 func (l *listener) Serve(handle func(wire.Stream)) error {
 	for !l.closed {
 		for _, s := range l.pending {
-			l.process.Go(func() { handle(s) })
+			l.process.Go(func() {
+				if end := s.Peer().Expires; l.expired != nil && !end.IsZero() && l.expired(end) {
+					_ = s.Close()
+				} else {
+					handle(s)
+				}
+			})
 		}
 		l.pending = nil
 		l.process.world.block(context.Background(), &l.waiter, host.Forever)
 	}
 	return nil
 }
+
+func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
 
 // ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
 func (l *listener) ClientSlots() int { return 1024 }
