@@ -120,7 +120,10 @@ func TestBadInputNeedsNoCluster(t *testing.T) {
 	sh.run(failed, "commit", "\xff", small).says("UTF-8")
 	sh.run(failed, "commit", "a", filepath.Join(dir, "absent")).says("no such file")
 	sh.run(failed, "commit", "a", small, "--timeout", "500ms").says("connection refused")
-	must(proof.ParseID(sh.newID()))
+	if id := sh.run(failed, "id", "--timeout", "500ms").says("cannot date an ID"); id.stdout.String() != "" {
+		t.Errorf("it printed an ID that no node has dated: %s", id)
+	}
+	must(proof.ParseID(newShell(t, "").newID()))
 
 	for _, broken := range []struct{ old, new, cause string }{
 		{"format = 1", "format = 2", "format 2, and this release reads format 1"},
