@@ -35,7 +35,7 @@ func TestARestoreUsesTheRootKeyThatWasInUse(t *testing.T) {
 	}{
 		"before the change": {func(*cluster) {}, oldRoot},
 		"after the change":  {func(c *cluster) { must.Do(c.useRoot(newRoot)) }, newRoot},
-		"while the change is only in the log": {func(c *cluster) {
+		"during the change": {func(c *cluster) {
 			k := c.officer()
 			begin(k, func(ctx context.Context) (any, error) { return nil, k.Admin().UseRootKey(ctx, newRoot.ID()) })
 			c.eventually(func() bool { return c.rootStatus().InUse == newRoot.ID() })
