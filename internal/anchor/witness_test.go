@@ -76,6 +76,9 @@ func TestANodesWriteClearsItsMark(t *testing.T) {
 	r := newWitnessedRig(t, 3)
 	for i, s := range r.anchors {
 		r.copyAnchors(s)
+		for _, other := range r.anchors { // so that only the marks tell them apart
+			r.restart(other, other.disk)
+		}
 		r.life(uint64(i+1), uint64(i+2))
 	}
 }
