@@ -83,7 +83,7 @@ func TestMachinesRenewUnderLoad(t *testing.T) {
 func TestExpiredClientsAndAdminsGetBackIn(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	admin, sh := newShell(t, file(t, read(c.Path("admin.toml")))), c.requested("a1")
+	admin, sh := c.adminElsewhere(), c.requested("a1")
 	sh.with("1").run(ok, "commit", "a1/config", "-")
 	time.Sleep(time.Until(admin.renew("1s", sh.profile, admin.profile)))
 	snapshot := read(sh.profile)

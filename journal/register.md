@@ -23,7 +23,7 @@ One test even re-enrolled a revoked name with no flag, and required that to work
 | **Compressed pages in the map, and a copy beside the key** | Chosen. |
 
 Names with the same terms share one record, with the name cut out of the prefixes, and each of 64 pages is compressed. 60,000 numbered names take 180 kB.
-Random serial numbers will take several times that. We have not measured a map of that size on hundreds of nodes.
+60,000 random serial numbers of 12 hexadecimal digits took 439 kB, and one more `enroll` then took 0.12 s, on three nodes of a busy machine. We have not measured a map of that size on hundreds of nodes.
 An entry only grows, and a revocation only rises, so the two copies merge in any order. That makes offline enrolment safe to report later,
 and lets `restore` keep the revocations that are newer than its backup. It also keeps a revocation's number from going back with the map, which a clock that was once ahead could otherwise exploit.
 

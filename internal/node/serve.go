@@ -18,7 +18,7 @@ const maxUnread = 8 << 20
 // accept serves one connection.
 func (n *node) accept(stream wire.Stream) {
 	who := stream.Peer()
-	if who.Role != pki.Node && who.Role != pki.Client && who.Role != pki.Admin {
+	if who.Role != pki.Node && who.Role != pki.Client && who.Role != pki.Admin && who.Role != pki.Operator {
 		wire.Refuse(n.ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
@@ -40,9 +40,9 @@ func (n *node) accept(stream wire.Stream) {
 		err = c.serve()
 	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:
 		err = from.receiveRaft(conn)
-	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || who.Role == pki.Admin):
+	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || c.mayCopy()):
 		err = n.serveTransfer(conn)
-	case hello.Purpose == pb.Hello_SEED && who.Role == pki.Admin:
+	case hello.Purpose == pb.Hello_SEED && c.mayCopy():
 		err = n.receiveSeed(conn)
 	default:
 		err = fmt.Errorf("%w: %s may not open a %s connection to a node", wire.ErrProtocol, who, hello.Purpose)

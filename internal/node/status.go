@@ -91,6 +91,7 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	mu.Lock()
 	defer mu.Unlock()
 	state := groups[control.Group].GetControl()
+	n.learn(state.GetMap())
 	status := &pb.ClusterStatus{
 		Map: layout.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
 	}

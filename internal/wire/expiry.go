@@ -13,11 +13,7 @@ import (
 
 // TLS tells a peer only that its certificate is bad. This file names an expiry as the cause, at both ends.
 
-// expiry returns an error if a certificate has expired, by this machine's clock.
-func expiry(id pki.Identity) error {
-	if !time.Now().After(id.Expires) {
-		return nil
-	}
+func errExpired(id pki.Identity) error {
 	return fmt.Errorf("the certificate of %s expired at %s: run ledgerlock renew", id, id.Expires.UTC().Format(time.RFC3339))
 }
 
@@ -27,13 +23,13 @@ type expiryLog struct {
 	machines, clients atomic.Int64 // when the last line was written, in Unix minutes
 }
 
-// check returns the error for a peer that has expired.
-func (e *expiryLog) check(peer pki.Identity) error {
-	err, last := expiry(peer), &e.clients
+// refuse returns the error for a peer that has expired.
+func (e *expiryLog) refuse(peer pki.Identity) error {
+	err, last := errExpired(peer), &e.clients
 	if peer.Role == pki.Node {
 		last = &e.machines
 	}
-	if minute := time.Now().Unix() / 60; err != nil && last.Swap(minute) != minute {
+	if minute := time.Now().Unix() / 60; last.Swap(minute) != minute {
 		e.log.Warn("refusing a connection", "error", err)
 	}
 	return err
@@ -46,8 +42,8 @@ func (s *tlsStream) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		if expired := expiry(s.own.Current().Identity); expired != nil {
-			return n, fmt.Errorf("%w: %w (%w)", ErrCertificate, expired, err)
+		if own := s.own.Current().Identity; time.Now().After(own.Expires) {
+			return n, fmt.Errorf("%w: %w (%w)", ErrCertificate, errExpired(own), err)
 		}
 	}
 	return n, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -26,6 +25,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 		return nil, errors.Join(err, tcp.Close())
 	}
 	var l *tlsListener
+	refusals := &expiryLog{log: log}
 	l = &tlsListener{
 		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
 		Listener: tcp, log: log, gate: newGate(),
@@ -38,7 +38,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 			case id.Role == pki.Signer:
 				return errors.New("a signing certificate opens no connection")
 			case l.expired(cert.NotAfter):
-				return fmt.Errorf("the certificate of %s expired on %s", id, cert.NotAfter.Format(time.DateOnly))
+				return refusals.refuse(id)
 			}
 			return nil
 		}),

@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/local"
+)
+
+func TestExpiredMachinesAreNamedAtBothEnds(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin := c.admin()
+	c.each(c.Nodes(), c.Stop)
+	time.Sleep(time.Until(admin.renew("1s", c.Path("node-1"), c.Path("node-2"), c.Path("node-3"))))
+	c.each(c.Nodes(), c.restart)
+	eventually(t, "status names the expiry", func() bool {
+		status := admin.run(failed, "status")
+		return status.said("unreachable: wrong certificate: the certificate of node") && status.said("run ledgerlock renew")
+	})
+	for _, name := range []string{"node-1", "anchor-1"} {
+		eventually(t, name+" logs the expiry", func() bool { return strings.Contains(c.Log(name), "expired at") })
+	}
+	admin.renew("30d", c.Path("node-1"), c.Path("node-2"), c.Path("node-3"))
+	check(t, c.WaitHealthy(patient(t)))
+}
