@@ -90,6 +90,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.machine }} runs on a root key that has left its folder. Do not restart it."
+      - alert: LedgerlockClockSkewed
+        expr: ledgerlock_clock_skew_seconds != 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.machine }} is off the cluster's time by {{ $value | humanizeDuration }}."
       - alert: LedgerlockKeyringLate
         expr: max by (cluster_id) (ledgerlock_keyring_installed_revision) < max by (cluster_id) (ledgerlock_keyring_revision offset 1m)
         for: 4m

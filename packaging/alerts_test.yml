@@ -22,6 +22,7 @@ tests:
       - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 3000000x27}
       - {series: 'ledgerlock_client_certificate_expiry_time_seconds{machine="node-1"}', values: 3000000x27}
       - {series: 'ledgerlock_missing_root_keys{machine="node-1"}', values: 0x27}
+      - {series: 'ledgerlock_clock_skew_seconds{machine="node-1"}', values: 0x27}
       - {series: 'ledgerlock_keyring_revision{machine="node-1"}', values: 1+1x27}
       - {series: 'ledgerlock_keyring_installed_revision{machine="node-1"}', values: 0+1x27}
       - {series: 'ledgerlock_replica_mended_total{machine="node-1", shard="1"}', values: 0x27}
@@ -119,6 +120,7 @@ tests:
       - {series: 'ledgerlock_certificate_expiry_time_seconds{machine="node-1"}', values: 2000000x20}
       - {series: 'ledgerlock_client_certificate_expiry_time_seconds{machine="node-1"}', values: 2000000x20}
       - {series: 'ledgerlock_missing_root_keys{machine="node-1"}', values: 1x20}
+      - {series: 'ledgerlock_clock_skew_seconds{machine="node-1"}', values: '-86400x20'}
       - {series: 'ledgerlock_keyring_revision{machine="node-1"}', values: 2x20}
       - {series: 'ledgerlock_keyring_installed_revision{machine="node-1"}', values: 1x20}
       - {series: 'ledgerlock_replica_mended_total{machine="node-1", shard="1"}', values: 3x20}
@@ -133,6 +135,7 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockCertificateExpiring", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockClientCertificateExpiring"}'}
           - {value: 1, labels: '{alertname="LedgerlockRootKeyMissing", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockClockSkewed", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockKeyringLate"}'}
           - {value: 1, labels: '{alertname="LedgerlockDiskCorrupting", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockContentsDamaged", machine="node-1"}'}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/clock"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
@@ -24,6 +25,8 @@ func troubles(status *pb.NodeStatus) map[trouble]string {
 		}
 	}
 	add(status.Problem != "", status.Problem, trouble{begins: "node cannot make writes durable", ends: "node makes writes durable again"})
+	skew := time.Duration(status.ClockSkewMs) * time.Millisecond
+	add(skew != 0, clock.Describe(skew), trouble{begins: "clock is wrong", ends: "clock is right again"})
 	for _, a := range status.Anchors {
 		add(a.Problem != "", a.Problem, trouble{"anchor is lost", "anchor is no longer lost", "anchor", a.Name})
 	}

@@ -54,6 +54,7 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	for _, c := range f.Failures {
 		s.with("status", c.Name).counter("failures_total", "Replies to clients that carried no statement.", c.Count)
 	}
+	s.gauge("clock_skew_seconds", "How far its clock is ahead of the cluster's time. 0 while they are within 30 seconds.", float64(status.ClockSkewMs)/1e3)
 	s.gauge("missing_root_keys", "Root keys that its next start needs, and would not find in its folder.", float64(len(status.Identity.MissingRootKeys)))
 	if first := status.Identity.ClientExpiresMs; first > 0 {
 		s.gauge("client_certificate_expiry_time_seconds", "When the first certificate of its connected clients and admins ends.", float64(first)/1e3)
