@@ -92,3 +92,14 @@ func TestAnAdminInspectsTheEvidenceOfAHalt(t *testing.T) {
 	must.Equal(t, must.Get(proof.NewVerifier(c.issuer.CA).VerifyExported(exported)).ID, lost.ID)
 	c.refuses()
 }
+
+func TestAnOperatorSeesThatAShardHasHaltedButNotOnWhat(t *testing.T) {
+	c, lost := haltedCluster(t)
+	operator := pki.Identity{Role: pki.Operator, Name: "on-call"}
+	for _, s := range c.nodes {
+		status := c.send(operator, s, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}}).wait().GetClusterStatus()
+		encoded := string(must.Get(status.MarshalVT()))
+		must.Equal(t, strings.Contains(status.Shards[1].Problem, "halted"), true)
+		must.Equal(t, strings.Contains(encoded, object) || strings.Contains(encoded, lost.Receipt.Hash.String()), false)
+	}
+}
