@@ -47,17 +47,20 @@ func (s *sim) startOfficer() {
 	})
 }
 
-// startGuest starts a client that keeps reading. No call that starts after its revocation may be served,
+// startGuest starts a client or a named admin that keeps reading. No call that starts after its revocation may be served,
 // and none may be denied before.
 func (s *sim) startGuest(enrolled uint64) *guest {
 	g := &guest{Identity: pki.Identity{Role: pki.Client, Name: "guest", Read: []string{objectPrefix}, Enrolled: enrolled}}
+	if g.Named = s.Chance(0.4); g.Named {
+		g.Role, g.Read = pki.Admin, nil
+	}
 	s.NewMachine(fmt.Sprint("guest-", enrolled)).Start(g.Identity, func(p *machine.Process) {
 		for !s.recovered { // each client finds a node of its own
 			c := s.newCaller(p, s.issue(g.Identity), s.NewDisk("guest"))
 			for i := 0; i < 4 && host.Sleep(p.Context(), p, s.elections(0.1, 1.5)); i++ {
 				c.within(s.elections(1, 4), func(ctx context.Context) {
 					revoked := g.revoked
-					switch _, err := c.library.Head(ctx, pick(s, s.names...)); {
+					switch err := g.read(ctx, c, pick(s, s.names...), i); {
 					case revoked && err == nil:
 						s.failf("%s was served after its revocation", p.Machine.Name)
 					case errors.Is(err, ledgerlock.ErrDenied) && !g.revoking:
@@ -71,6 +74,16 @@ func (s *sim) startGuest(enrolled uint64) *guest {
 		}
 	})
 	return g
+}
+
+// read asks for a head. An admin takes turns with the map, which no shard's fence protects.
+func (g *guest) read(ctx context.Context, c *caller, object string, turn int) (err error) {
+	if g.Named && turn%2 == 0 {
+		_, err = c.library.Admin().Revocations(ctx)
+	} else {
+		_, err = c.library.Head(ctx, object)
+	}
+	return err
 }
 
 // giveUpRoots, in some of the officer's runs, ends on one root key. The nodes must then restart, and read
