@@ -18,7 +18,7 @@ import (
 const (
 	// surveyedNodes is how many others one survey asks, so its cost doesn't grow with the cluster.
 	surveyedNodes = 4
-	// surveyEvery is in election time-outs. Surveys come sooner after a start, and after this machine's clock has jumped.
+	// surveyEvery is in election time-outs. Surveys come sooner after a start, and if this machine's clock jumps or is outvoted.
 	surveyEvery = 32
 	// A clock that moves by more than maxDrift against monotonic time, between two looks, has jumped.
 	maxDrift = 2 * time.Second
@@ -56,6 +56,8 @@ func (n *node) keepTime() {
 		n.surveyedFor.Store(&bootTime)
 		if pause = min(2*pause, surveyEvery*n.election); !n.knowsTime() {
 			pause = n.election / 2
+		} else if n.clock.Skew() != 0 { // it relies on what it has heard, so that must be fresh
+			pause = 2 * n.election
 		}
 		for due := n.Runtime.Elapsed() + host.Jitter(pause); host.Sleep(n.ctx, n.Runtime, n.election/2); {
 			if n.Runtime.Elapsed() >= due || !n.surveyed() {
