@@ -42,6 +42,10 @@ type NodeStatus struct {
 	DiskFreeBytes uint64          `json:"disk_free_bytes"`
 	Latency       []LatencyBucket `json:"latency,omitempty"` // of its clients' commits, since it started
 
+	// DiskReserveBytes is the space that commits and copies leave free. ShortOfSpace is set while the node has less.
+	DiskReserveBytes uint64 `json:"disk_reserve_bytes"`
+	ShortOfSpace     bool   `json:"short_of_space,omitempty"`
+
 	// Of its connected clients and admins, the one whose certificate expires first.
 	ExpiringClient string    `json:"expiring_client,omitempty"`
 	ClientExpires  time.Time `json:"client_expires_at,omitzero"`
@@ -155,13 +159,16 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Name: info.Name, Address: info.Address, Zone: info.Zone, Leaving: info.Leaving, Problem: link.Printable(n.GetProblem()), Incarnation: n.GetIncarnation(),
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
-		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(),
+		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
 	}
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
 	}
 	if s.ClockSkew = time.Duration(n.GetClockSkewMs()) * time.Millisecond; s.ClockSkew != 0 && s.Problem == "" {
 		s.Problem = clock.Describe(s.ClockSkew)
+	}
+	if s.ShortOfSpace && s.Problem == "" {
+		s.Problem = fmt.Sprintf("it is short of disk space, with %d MiB free and a reserve of %d MiB: make room, or set a retention", s.DiskFreeBytes>>20, s.DiskReserveBytes>>20)
 	}
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()
@@ -202,6 +209,9 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 				replica = ReplicaStatus{
 					Node: replica.Node, Joined: r.Joined, Problem: link.Printable(r.Problem),
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(), CopiedBytes: r.CopiedBytes,
+				}
+				if r.Figures.GetNoRoom() && s.Problem == "" {
+					s.Problem = "it takes no new commits: too many of its nodes are short of disk space"
 				}
 				if r.Leader && r.Figures.GetOverdue() && s.Problem == "" {
 					s.Problem = "it refuses commits: its key is long overdue, and it has not heard from the control group"

@@ -12,6 +12,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Shard {{ $labels.shard }} has no leader, and refuses service.
+      - alert: LedgerlockShardOutOfSpace
+        expr: group by (cluster_id, shard) (ledgerlock_replica_no_room == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} refuses new commits, because its nodes are short of disk space.
       - alert: LedgerlockShardHalted
         expr: max by (cluster_id, shard) (ledgerlock_replica_halted) == 1
         labels: {severity: critical}
@@ -70,6 +76,7 @@ groups:
       - alert: LedgerlockDiskSpace
         expr: |
           ledgerlock_disk_free_bytes / ledgerlock_disk_size_bytes < 0.15
+          or ledgerlock_disk_free_bytes / ledgerlock_disk_size_bytes and ledgerlock_disk_free_bytes < 1.5 * ledgerlock_disk_reserve_bytes
           or ledgerlock_disk_free_bytes / ledgerlock_disk_size_bytes < 0.5 and predict_linear(ledgerlock_disk_free_bytes[3h], 86400) < 0
         for: 5m
         labels: {severity: warning}

@@ -141,6 +141,20 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockContentsDamaged", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockCollectionLagging"}'}
 
+  - name: a small disk is down to its reserve
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_disk_size_bytes{machine="node-1"}', values: 400x10}
+      - {series: 'ledgerlock_disk_free_bytes{machine="node-1"}', values: 90x10}
+      - {series: 'ledgerlock_disk_reserve_bytes{machine="node-1"}', values: 100x10}
+      - {series: 'ledgerlock_replica_no_room{machine="node-1", shard="1"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockDiskSpace", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockShardOutOfSpace", shard="1"}'}
+
   - name: a long split
     interval: 1m
     input_series:

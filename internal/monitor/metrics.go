@@ -46,6 +46,8 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	s.histogram("commit_duration_seconds", "From a client's commit reaching this node to its signed answer leaving.", f.Commit)
 	s.histogram("durable_duration_seconds", "A replica's write, until it is synced and anchored.", f.Durable)
 	s.syncs(f.Sync)
+	s.gauge("disk_reserve_bytes", "The space that commits and copies leave free.", float64(f.DiskReserveBytes))
+	s.flag("disk_short", "Whether the node has less space than its reserve.", f.ShortOfSpace)
 	for _, c := range f.Closures {
 		s.with("reason", c.Name).counter("closures_total", "IDs that were closed.", c.Count)
 	}
@@ -84,6 +86,7 @@ func (s scrape) replica(r *pb.ReplicaStatus) {
 	s.counter("reads_total", "Reads and opened sessions that it has answered, as leader.", f.GetReads())
 	s.gauge("replica_key_generation", "Its active key generation.", float64(f.GetKeyGeneration()))
 	s.flag("replica_key_overdue", "Whether it would refuse commits, for want of news from the control group.", f.GetOverdue())
+	s.flag("replica_no_room", "Whether it leads, and refuses new commits for lack of disk space.", f.GetNoRoom())
 	s.flag("replica_halted", "Whether a client's proof has shown that its shard was rolled back.", f.GetHalted())
 	s.store(r.Store)
 }

@@ -85,9 +85,11 @@ func (g *group) submit(c *call) {
 		c.wait("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
 		var err error
-		switch c.logged, err = g.admit(c.request); {
+		switch c.logged, err = g.admit(c.request, r); {
 		case errors.Is(err, ledger.ErrAhead):
 			c.busy(err.Error())
+		case errors.As(err, new(noRoomError)):
+			c.wait("%v", err)
 		case err != nil:
 			c.fail(pb.Reply_INVALID, "%v", err)
 		default:
@@ -98,8 +100,11 @@ func (g *group) submit(c *call) {
 	}
 }
 
-func (g *group) admit(request *pb.Request) (*pb.Request, error) {
+func (g *group) admit(request *pb.Request, r *replica.Replica) (*pb.Request, error) {
 	if g.Id != control.Group {
+		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
+			return g.admitWithoutRoom(request, lacking)
+		}
 		return g.ledger.Load().Admit(request, &g.node.gate)
 	}
 	if control.Changes(request.GetControl()) {

@@ -63,7 +63,7 @@ func (n *node) dispatch(c *call) {
 	case *pb.Request_UseRoot:
 		n.useRoot(c, request.UseRoot)
 	case *pb.Request_ChangeMap:
-		n.changeMap(request.ChangeMap, c.answer)
+		n.changeMapIfRoom(request.ChangeMap, c.answer)
 	default:
 		if c.request.Object != "" {
 			c.group = n.owner(c.request.Object)

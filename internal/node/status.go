@@ -18,6 +18,7 @@ func (n *node) status() *pb.NodeStatus {
 	status.Connections, status.Figures = uint32(n.clients.Load()), n.describeFigures()
 	status.MapVersion, status.ClockMs = n.log.MapVersion(), n.Runtime.Now().UnixMilli()
 	status.Identity = n.describeIdentity()
+	n.describeSpace(status)
 	status.CpuUs, status.MemoryBytes = n.usage()
 	return status
 }

@@ -29,6 +29,7 @@ type checkpointer struct {
 	compacted     int           // unstored, when the log was last compacted
 	checkpointing bool          // or collecting, which takes turns with it
 	nextCollect   time.Duration // when the next step of collection is due
+	contents      time.Duration // the contents retention, as last seen
 	outrun        int           // how often a follower has lately been found behind the log's start,
 	outrunAt      time.Duration // and when last
 }
@@ -59,6 +60,10 @@ func (m *member) checkpointIfDue() {
 		write := m.state.Checkpoint()
 		m.inBackground(write)
 	case now >= m.nextCollect:
+		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
+		if contents := m.state.Retention().Contents; contents != m.contents {
+			m.contents, m.overdue = contents, m.overdue || m.unstored > 0
+		}
 		if m.nextCollect = m.elections(collectEvery); m.advise(m.state) && m.fitsCheckpoint(0) {
 			m.inBackground(m.state.Collect)
 		}

@@ -28,7 +28,9 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	if err == nil {
+		r.planting = true
 		err = r.plant(ctx, file, part)
+		r.planting = false
 		_ = file.Close() // it was only read
 	} else {
 		err = sourceError{err}

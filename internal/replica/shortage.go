@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,10 +22,11 @@ import (
 
 const noRoomHint = 1
 
-// shortage is the part of a replica that other tasks read.
+// shortage is what a replica keeps for a time of too little space. Other tasks read only lacking.
 type shortage struct {
-	lacking atomic.Uint32 // a node for whose sake this leader refuses commits, or 0
-	ready   bool          // it is a split's child, and has told its parent that it may give up the range
+	lacking  atomic.Uint32 // a node for whose sake this leader refuses commits, or 0
+	ready    bool          // it is a split's child, and has told its parent that it may give up the range
+	planting bool          // it is copying from a seed
 }
 
 // peerSpace is what a member has heard of its peers' disks.
@@ -146,7 +149,10 @@ func (r *Replica) fitsRows(log *pb.Offer, size int) bool {
 
 // awaitRoom holds a copy back until the disk has room for a frame, and collects meanwhile.
 // The source may have given up by then, and the copy goes on from there with the next.
-func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer) error {
+//
+// No retention reaches what an unfinished copy holds, while the sources may have shrunk since it began. So after a long wait
+// it gives back its space and starts again. A seed never shrinks, and only waits.
+func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, began time.Duration) error {
 	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.spare() < unwrittenRows {
 		if err := rows.Flush(); err != nil {
 			return err
@@ -156,7 +162,12 @@ func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Off
 	if len(frame.Rows)+len(frame.Entries) > 0 {
 		size = frame.SizeVT()
 	}
+	giveUp := r.elections(roomPatience) + roomRest*(r.Runtime.Elapsed()-began)
 	for !r.fitsRows(log, size) {
+		if r.Runtime.Elapsed() > giveUp && r.copied > 0 && !r.planting && r.fitsCheckpoint(0) {
+			r.importing = nil
+			return cmp.Or(rows.Abandon(), error(sourceError{errNoRoom}))
+		}
 		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
 			r.Logger.Warn("a copy waits for disk space")
 		}
@@ -177,5 +188,11 @@ func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Off
 	return nil
 }
 
-// unwrittenRows is more than a node's copies usually hold in memory, in bytes.
-const unwrittenRows = 512 << 20
+var errNoRoom = errors.New("this node has no disk space for its copy")
+
+const (
+	// unwrittenRows is more than a node's copies usually hold in memory, in bytes.
+	unwrittenRows = 512 << 20
+	// A copy waits for room for so many election time-outs, and so many times as long as it has taken.
+	roomPatience, roomRest = 20, 10
+)

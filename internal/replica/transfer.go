@@ -170,6 +170,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	rows.Restart()
 	defer r.closeOwnDisk()
 	r.copied = 0
+	began := r.Runtime.Elapsed()
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
@@ -179,7 +180,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if err := r.recoverLost(frame.Rows); err != nil {
 			return nil, err
 		}
-		if err := r.awaitRoom(ctx, rows, log, frame); err != nil {
+		if err := r.awaitRoom(ctx, rows, log, frame, began); err != nil {
 			return nil, err
 		}
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {

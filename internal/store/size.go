@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // Size estimates what the store takes on disk, with its part of the log, in bytes.
 func (s *Store) Size() int64 {
@@ -14,3 +18,16 @@ func (s *Store) Size() int64 {
 
 // Flush writes the rows that the import holds in memory, so that the disk's free space accounts for them.
 func (im *Import) Flush() error { return im.store.db.write(0, true, im.writeGathered) }
+
+// Abandon deletes the contents that copies have brought beyond the store's last entry, and gives back their space.
+// The progress of every import is void afterwards.
+func (im *Import) Abandon() error {
+	s := im.store
+	from, to := firstOf(s.Stored().Index+1).key(contentsRow), []byte{contentsRow + 1}
+	*im = Import{store: s}
+	err := s.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error { return b.DeleteRange(from, to, nil) })
+	if err != nil || s.db.options.DisableAutomaticCompactions {
+		return err
+	}
+	return s.db.use(func(p *pebble.DB) error { return p.Compact(context.Background(), from, to, true) })
+}
