@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
@@ -16,9 +20,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
+	"github.com/ledgerlock/ledgerlock/internal/store"
+	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // A fixture is all that a small cluster and one client of some release had on their disks, with what they knew.
@@ -125,6 +135,7 @@ func openFixture(t *testing.T, archive string) {
 	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "records", "witness"))) {
 		newShell(t, "").run(ok, "anchor", "confirm-move", filepath.Join(witness, "..", "..", ".."))
 	}
+	check(t, readStores(dir))
 	c := launch(t, dir)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
@@ -133,11 +144,7 @@ func openFixture(t *testing.T, archive string) {
 	}()
 
 	// A node that could not read its disk would copy its peers', and hide it.
-	for _, name := range c.Machines() {
-		if line := regexp.MustCompile(`.*(adopted a log|damaged|wiped|level=ERROR).*`).FindString(c.Log(name)); line != "" {
-			t.Errorf("%s did not open its own disk: %s", name, line)
-		}
-	}
+	c.neverLogged("adopted a log|" + signsOfDamage)
 	if active := c.activeKeys(); active != known.KeyGeneration {
 		t.Errorf("key generation %d is active, and it was %d", active, known.KeyGeneration)
 	}
@@ -157,7 +164,78 @@ func openFixture(t *testing.T, archive string) {
 			t.Errorf("%q does not go on: %s", object, v)
 		}
 	}
+	c.neverLogged(signsOfDamage) // Much of a disk is read only now. A follower that restarted may have adopted a log.
 	known.checkBackup(c)
+}
+
+const signsOfDamage = "damaged|wiped|behind its anchored promise|level=ERROR"
+
+func (c cluster) neverLogged(pattern string) {
+	for _, name := range c.Machines() {
+		if line := regexp.MustCompile(".*(" + pattern + ").*").FindString(c.Log(name)); line != "" {
+			c.t.Errorf("%s could not read all of its own disk: %s", name, line)
+		}
+	}
+}
+
+// readStores reads every row of every store of a stopped cluster, and all contents. A running node would
+// mend what it can't read, and leaves much unread for longer than a test lasts.
+func readStores(dir string) error {
+	stores := must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "store", "*")))
+	if len(stores) == 0 {
+		return fmt.Errorf("%s holds no store", dir)
+	}
+	for _, path := range stores {
+		if err := readStore(path); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func readStore(path string) error {
+	log, _, err := wal.Open(host.DirAt(filepath.Join(path, "..", "..", "log")), replica.DefaultSizes.Segment)
+	if err != nil {
+		return err
+	}
+	s, err := store.OpenReadOnly(store.Config{FS: vfs.Default, Dir: path, Logger: slog.New(slog.DiscardHandler), Log: log.Pins(0)})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for range 2 { // The first pass starts where the fixture's own scrub stood.
+		step, err := s.Scrub(math.MaxInt)
+		if err != nil {
+			return err
+		}
+		if len(step.Damaged) > 0 {
+			return fmt.Errorf("the contents of entry %d are damaged", step.Damaged[0].Index())
+		}
+	}
+	return nil
+}
+
+func TestAFixtureWithADamagedStoreFails(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	tar(t, "-xzf", filepath.Join(fixtures, "first-release.tar.gz"), "-C", dir)
+	check(t, readStores(dir))
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "node-2", deploy.DataDir, "store", "*"))) {
+		table := slices.MaxFunc(must(filepath.Glob(filepath.Join(path, "*.sst"))), func(a, b string) int { return len(read(a)) - len(read(b)) })
+		flipByte(t, table, 10)
+		if err := readStores(dir); !errors.Is(err, store.ErrCorrupt) {
+			t.Errorf("with %s damaged, the check gives %v", table, err)
+		}
+		flipByte(t, table, 10)
+	}
+}
+
+func flipByte(t *testing.T, path string, offset int64) {
+	t.Helper()
+	f, b := must(os.OpenFile(path, os.O_RDWR, 0)), make([]byte, 1)
+	must(f.ReadAt(b, offset))
+	must(f.WriteAt([]byte{^b[0]}, offset))
+	check(t, f.Close())
 }
 
 // same requires the verdict that the fixture's release gave, whose proof must still verify.
