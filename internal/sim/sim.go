@@ -52,6 +52,7 @@ type sim struct {
 	reshaping
 	copies
 	disaster
+	decay
 	watchers
 }
 
@@ -61,6 +62,7 @@ func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s.collectEagerly()
 	s.begin()
 	s.startFaults()
+	s.startDecay()
 	s.startOfficer()
 	s.startReshaper()
 	s.RunFor(s.storm)
