@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
@@ -58,6 +59,9 @@ type partReport struct {
 	// whose commits are yet to be decided, and may make more objects.
 	LoggedCommits int `json:"logged_commits"`
 	LoggedObjects int `json:"logged_objects"`
+	// LostContents counts the versions whose contents no replica could read, and Unread names the copies that may hold more.
+	LostContents int      `json:"lost_contents"`
+	Unread       []string `json:"unread,omitempty"`
 }
 
 // verifyBackup checks a backup, and prints what it holds.
@@ -68,11 +72,15 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 	}
 	report := backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
 	var t table
+	var gaps string
 	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
 	for _, part := range b.Parts {
 		c, failure := rescue.Verify(dir, part)
-		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects}
+		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, part.Unread}
 		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
+		if gaps += describeGaps(part, c); !part.Current && p.Index == 0 {
+			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d.\n", p.Shard)
+		}
 		t.row(p.Shard, p.Index, upTo(p.Objects, p.LoggedObjects), upTo(p.Receipts, p.LoggedCommits), p.Closures, p.Bytes,
 			map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
 	}
@@ -80,10 +88,24 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 		return err
 	}
 	text := fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken))
+	if gaps != "" {
+		text = fmt.Sprintf("%s\n%sThe backup of cluster %s, begun at %s, is incomplete. What it holds passes every check.", &t, harmless(gaps), report.Cluster, date(report.Taken))
+	}
 	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.LoggedCommits > 0 }) {
 		text += "\n\"Up to\" counts the commits that are still in a log. Any that was a retry, or was closed, makes no receipt."
 	}
 	return f.print(cmd, report, text)
+}
+
+// describeGaps has a line for each thing that a salvage could not read.
+func describeGaps(part *pb.Part, c rescue.Census) (lines string) {
+	if c.Lost > 0 {
+		lines = fmt.Sprintf("DAMAGED: shard %d lacks the contents of %s, which no replica could read.\n", part.Shard.GetId(), plural(c.Lost, "version"))
+	}
+	for _, unread := range part.Unread {
+		lines += fmt.Sprintf("NOT READ: a copy of shard %d that may hold more: %s\n", part.Shard.GetId(), unread)
+	}
+	return lines
 }
 
 // upTo is a count, to which the log may add.
@@ -104,7 +126,7 @@ that was given before the command began. Contents stay sealed: keep the root key
 	}
 	f, scope := addClientFlags(cmd), new(rescue.Scope)
 	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
-	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve, take the best log that is left")
+	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve or is damaged, take all that is left")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
 			dir, err := host.OpenDir(args[0])

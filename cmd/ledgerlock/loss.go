@@ -16,7 +16,7 @@ import (
 
 const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.
 Every session is fenced. A client with proof of a lost version gets an error that its application must acknowledge.
-This cannot be undone, even if a good disk turns up.`
+This cannot be undone, even if a good disk turns up. The nodes keep the old shard's files until you delete them.`
 
 func acceptLossCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -99,6 +99,7 @@ func describePlan(p *rescue.Plan) string {
 	} else {
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
+	b.WriteString(describeGaps(p.Part, p.Census))
 	if kept == 0 {
 		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
 	} else if !p.Part.Current {

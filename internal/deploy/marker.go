@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -57,6 +58,9 @@ func claimData(folder string, owner *pki.Credentials, log *slog.Logger) (io.Clos
 	if err != nil {
 		return nil, err
 	}
+	if onReadOnlyDisk(folder) {
+		dir = ReadOnly(dir.String())
+	}
 	lock, err := dir.Lock()
 	if err != nil {
 		return nil, fmt.Errorf("the data directory %w", err)
@@ -90,7 +94,10 @@ func mark(dir host.Dir, want Marker, log *slog.Logger) error {
 	default:
 		return nil
 	}
-	return host.WriteFile(dir, MarkerFile, want.Bytes())
+	if err := host.WriteFile(dir, MarkerFile, want.Bytes()); !errors.Is(err, syscall.EROFS) { // A salvage needs no marker.
+		return err
+	}
+	return nil
 }
 
 // markLevel raises the feature level in the marker of a data directory that this process has claimed.

@@ -73,6 +73,9 @@ func Serve(ctx context.Context, path, metrics string) error {
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, DataDir, storeDir),
 		MarkLevel: func(level uint32) error { return markLevel(filepath.Join(path, DataDir), f.credentials, level) },
 	}
+	if onReadOnlyDisk(path) {
+		return offerReadOnly(ctx, path, config)
+	}
 	if config.LogDir, err = host.OpenDir(filepath.Join(path, DataDir, logDir)); err != nil {
 		return err
 	}

@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
@@ -30,6 +27,7 @@ type hosting struct {
 	disk     *wal.Log
 	stores   store.Config
 	replicas []*hosted
+	keeping
 }
 
 type hosted struct {
@@ -44,12 +42,18 @@ type hosted struct {
 // host claims an incarnation, starts the replicas, and then follows the map.
 func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Config) error {
 	n.disk, n.stores = disk, stores
+	if n.ReadOnly {
+		n.Logger.Error("the disk is read-only, so this node only offers it for a salvage")
+		n.offerDisk(n.ctx, logs)
+		return nil
+	}
 	record, err := n.join(logs)
 	if err != nil {
 		return err
 	}
 	n.Logger.Info("node has joined its anchors", "incarnation", record.Version.Incarnation, "replicas", len(record.Promises))
 	n.behind.Store(record.MapVersion)
+	n.firstMap = record.MapVersion
 	for _, shard := range slices.Sorted(maps.Keys(logs)) {
 		if !slices.ContainsFunc(record.Promises, logs[shard].Promise.SameReplica) {
 			disk.Drop(shard)
@@ -73,6 +77,8 @@ func (n *node) host(disk *wal.Log, logs map[uint32]*wal.Record, stores store.Con
 				return err
 			}
 			anchored = m.Version
+		} else if n.undecided {
+			n.discardStores(record.Promises)
 		}
 	}
 	return nil
@@ -107,6 +113,7 @@ func (n *node) reshape(m *pb.ClusterMap) error {
 		if g := n.group(h.first.Shard); goes(h) {
 			n.Logger.Info("deleted a replica", "shard", g.Id)
 			g.replica.Store(nil)
+			n.disk.Pins(keeper).PinAll() // until discardStores has decided
 			n.disk.Drop(g.Id)
 		}
 	}
@@ -120,9 +127,7 @@ func (n *node) reshape(m *pb.ClusterMap) error {
 
 // startReplicas starts those that don't run yet, and discards the stores of all others.
 func (n *node) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record) {
-	if err := n.discardStores(promises); err != nil { // no replica will ever use it, and the next change of the map tries again
-		n.Logger.Error("cannot delete the store of a replica that is gone", "error", err)
-	}
+	n.discardStores(promises)
 	// The control group needs next to nothing.
 	n.shares.Store(int64(max(len(slices.DeleteFunc(slices.Clone(promises), func(p *pb.Promise) bool { return p.Shard == control.Group })), 1)))
 	n.failures.expect(len(promises))
@@ -141,7 +146,7 @@ func (n *node) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 
 // openHosted opens a replica. A store that does not open may point into any segment, so they all stay until the next start.
 func (n *node) openHosted(h *hosted) error {
-	r, err := n.open(h.group, h.first, h.log)
+	r, err := replica.Open(n.replicaConfig(h.group, h.first), h.first, h.log)
 	if err != nil {
 		n.disk.Pins(h.first.Shard).PinAll()
 		return err
@@ -151,15 +156,15 @@ func (n *node) openHosted(h *hosted) error {
 	return nil
 }
 
-func (n *node) open(g *group, promise *pb.Promise, log *wal.Record) (*replica.Replica, error) {
+func (n *node) replicaConfig(g *group, promise *pb.Promise) replica.Config {
 	stores := n.stores
 	stores.Dir, stores.Logger, stores.Log = n.StoreFS.PathJoin(n.StoreDir, storeName(promise)), n.Logger.With("shard", g.Id), n.disk.Pins(g.Id)
-	return replica.Open(replica.Config{
+	return replica.Config{
 		Runtime: n.clock, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Timeout: n.timeout, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled, Ready: g.reportReady,
 		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
 		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate,
-	}, promise, log)
+	}
 }
 
 func (n *node) run(h *hosted, opening error) {
@@ -183,21 +188,6 @@ func storeName(p *pb.Promise) string {
 		return fmt.Sprintf("shard-%d-v%d", p.Shard, added)
 	}
 	return fmt.Sprint("shard-", p.Shard)
-}
-
-// discardStores deletes the stores that no promise is about, as after a crash or on a restored disk.
-func (n *node) discardStores(promises []*pb.Promise) error {
-	names, err := n.StoreFS.List(n.StoreDir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		stem, _, _ := strings.Cut(name, ".")
-		if strings.HasPrefix(name, "shard-") && !slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }) {
-			err = errors.Join(err, n.StoreFS.RemoveAll(n.StoreFS.PathJoin(n.StoreDir, name)))
-		}
-	}
-	return err
 }
 
 // awaitReplicas returns once they have all stopped.

@@ -41,6 +41,8 @@ type Config struct {
 	LogDir   host.Dir
 	StoreFS  vfs.FS
 	StoreDir string
+	// ReadOnly says that the disk can't be written. The node then only offers it for a salvage.
+	ReadOnly bool
 	Logger   *slog.Logger
 	Monitor  Monitor // may be nil
 	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.

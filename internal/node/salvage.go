@@ -2,38 +2,39 @@ package node
 
 import (
 	"context"
-	"maps"
+	"errors"
+	"io/fs"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
-// salvage lets an admin copy the disk of a node whose anchors may be gone for good. The disk may be an old one,
+// salvage lets an admin copy the disk of a node whose anchors may be gone for good, or whose disk is read-only. The disk may be an old one,
 // but what it calls committed is. These replicas never run, and no node is offered them.
 type salvage struct {
 	sought  host.Signal
 	offered atomic.Pointer[map[uint32]*replica.Replica] // nil until it is known
 }
 
-// offerDisk opens the replicas that the log names, if an admin asks before ctx ends. It has closed them when it returns.
+// offerDisk opens the replicas that the disk has, if an admin asks before ctx ends. It has closed them when it returns.
 func (n *node) offerDisk(ctx context.Context, logs map[uint32]*wal.Record) {
 	defer n.offered.Store(new(map[uint32]*replica.Replica))
 	if !n.sought.Wait(ctx, host.Forever) {
 		return
 	}
 	opened := map[uint32]*replica.Replica{}
-	for _, shard := range slices.Sorted(maps.Keys(logs)) {
-		g := n.group(shard)
-		if g == nil {
+	for _, g := range n.groups() {
+		shard, promise := g.Id, n.replicaOnDisk(g.Id)
+		if promise == nil {
 			continue
 		}
-		// Each store pins its own segments again when its replica starts.
-		defer n.disk.Pins(shard).UnpinAllBut(func(wal.SegmentID) bool { return false })
-		r, err := n.open(g, logs[shard].Promise, logs[shard])
+		r, err := replica.OpenForSalvage(n.replicaConfig(g, promise), promise, logs[shard])
 		if err != nil {
 			n.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)
 			continue
@@ -43,6 +44,22 @@ func (n *node) offerDisk(ctx context.Context, logs map[uint32]*wal.Record) {
 	}
 	n.offered.Store(&opened)
 	n.Runtime.NewSignal().Wait(ctx, host.Forever)
+}
+
+// replicaOnDisk names the replica of a shard that the log or a store has anything of, or returns nil.
+func (n *node) replicaOnDisk(shard uint32) *pb.Promise {
+	if fragments := n.disk.Fragments(shard); len(fragments) > 0 {
+		return fragments[len(fragments)-1].Promise
+	}
+	names, err := n.StoreFS.List(n.StoreDir)
+	for _, p := range n.Map().FirstPromises(n.ID) {
+		hasStore := slices.ContainsFunc(names, func(name string) bool { return name == storeName(p) || strings.HasPrefix(name, storeName(p)+".") })
+		// If the directory can't be listed, opening the store says why.
+		if p.Shard == shard && (hasStore || err != nil && !errors.Is(err, fs.ErrNotExist)) {
+			return p
+		}
+	}
+	return nil
 }
 
 // salvaged returns a shard's replica as the disk has it, or nil.

@@ -145,14 +145,18 @@ type offer struct {
 	*pb.Offer
 }
 
-// ask asks a replica for its log, which it sends only if that is committed up to an index.
-func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, shard uint32, committed uint64) (*peer, *pb.Offer, error) {
+// committedTo is a promise that a log keeps only if it is committed up to an index.
+func committedTo(shard uint32, index uint64) *pb.Promise {
+	return &pb.Promise{Shard: shard, LastIndex: index, LastTerm: math.MaxUint64}
+}
+
+// ask asks a replica for its log, which it sends only if that keeps the request's promise.
+func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, request *pb.TransferRequest) (*peer, *pb.Offer, error) {
 	p, err := a.dial(ctx, node, pb.Hello_TRANSFER)
 	if err != nil {
 		return nil, nil, err
 	}
-	wanted := &pb.Promise{Shard: shard, LastIndex: committed, LastTerm: math.MaxUint64}
-	p.Send(&pb.TransferRequest{Promise: wanted, Unhurried: committed != math.MaxUint64})
+	p.Send(request)
 	var frame pb.Transfer // a node that waits for its anchors has to open its stores first
 	if err = p.receive(&frame); err == nil && frame.Offer == nil {
 		err = wire.ErrProtocol
@@ -167,7 +171,7 @@ func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, shard uint32, commit
 // offers returns those of the replicas that answer, the most committed first.
 func (a *Admin) offers(ctx context.Context, m *pb.ClusterMap, shard *pb.ShardInfo) (offers []offer) {
 	for _, member := range shard.Members {
-		if p, log, err := a.ask(ctx, m.Node(member.Node), shard.Id, math.MaxUint64); err == nil {
+		if p, log, err := a.ask(ctx, m.Node(member.Node), &pb.TransferRequest{Promise: committedTo(shard.Id, math.MaxUint64)}); err == nil {
 			p.close()
 			offers = append(offers, offer{m.Node(member.Node), log})
 		}
@@ -178,7 +182,7 @@ func (a *Admin) offers(ctx context.Context, m *pb.ClusterMap, shard *pb.ShardInf
 
 func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.ShardInfo, salvage bool) (*pb.Part, error) {
 	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: v.Map.Settings.FirstEpoch, Shard: shard}
-	for now, silent := v, 0; ; {
+	for now, silent, failures := v, 0, 0; ; {
 		offers, failure := a.offers(ctx, now.Map, now.Map.Shard(shard.Id)), errors.New("its leader does not answer")
 		// The node that has committed an entry since the backup began knows of all before, if it still leads.
 		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
@@ -186,18 +190,24 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // which has enough to do
 				part.Current, part.Halted = v.doubt(shard.Id) == "", false
 				var saved *pb.Part
-				if saved, failure = a.copyFrom(ctx, dir, o.node, part, offers[led].Commit); !errors.As(failure, new(sourceError)) {
+				var others *mender
+				if salvage {
+					others = a.newMender(shard.Id, offers, o)
+				}
+				if saved, failure = a.copyFrom(ctx, dir, o, part, offers[led].Commit, others); !errors.As(failure, new(sourceError)) {
 					return saved, failure
 				}
 			}
 		}
-		for i := 0; salvage && i < len(offers); i++ {
-			was := v.replica(offers[i].node.Id, shard.Id)
-			part.Current, part.Halted = false, was.GetFigures().GetHalted() && offers[i].Commit >= was.GetApplied()
+		if salvage {
+			offers = a.withAsides(ctx, now, now.Map.Shard(shard.Id), offers)
+		}
+		if salvage && len(offers) > 0 {
 			var saved *pb.Part
-			if saved, failure = a.copyFrom(ctx, dir, offers[i].node, part, offers[i].Commit); !errors.As(failure, new(sourceError)) {
+			if saved, failure = a.salvageBest(ctx, dir, v, part, offers, failures >= silentLooks); !errors.As(failure, new(sourceError)) {
 				return saved, failure
 			}
+			failures++
 		}
 		if len(offers) > 0 {
 			silent = 0
@@ -225,10 +235,11 @@ func (v view) whyNoOffer(shard *pb.ShardInfo) error {
 type sourceError struct{ error }
 
 // copyFrom saves a replica's log as far as it is known to be committed. An entry beyond that may have been replaced
-// by one that closed its IDs, and must never be applied.
-func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, part *pb.Part, committed uint64) (*pb.Part, error) {
-	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", node.Name, err)} }
-	p, log, err := a.ask(ctx, node, part.Shard.Id, committed)
+// by one that closed its IDs, and must never be applied. Damaged contents fail the copy, unless there are others to mend them with.
+func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, source offer, part *pb.Part, committed uint64, others *mender) (*pb.Part, error) {
+	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
+	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
+	p, log, err := a.ask(ctx, source.node, request)
 	if err != nil {
 		return nil, failed(err)
 	}
@@ -243,8 +254,14 @@ func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, p
 		if err := p.receive(frame); err != nil {
 			return failed(err)
 		}
-		if frame.Damaged {
+		switch {
+		case frame.Damaged && others == nil:
+			return failed(errors.New("its store is damaged; --salvage takes what is left"))
+		case frame.Damaged:
 			return failed(errors.New("its store is damaged"))
+		case others != nil:
+			others.mend(ctx, frame.Rows)
+			p.alive()
 		}
 		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
 		for _, e := range frame.Entries {
@@ -254,7 +271,7 @@ func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, node *pb.NodeInfo, p
 			store.NoteValue(values, row)
 		}
 		size += p.Received()
-		a.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, node.Name))
+		a.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, source))
 		return nil
 	})
 	if err != nil {

@@ -92,12 +92,14 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
 	}
-	offers := a.offers(ctx, v.Map, lost)
+	offers := a.withAsides(ctx, v, lost, a.offers(ctx, v.Map, lost))
 	for _, m := range lost.Members {
 		status := v.replica(m.Node, shard)
 		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
-		if i := slices.IndexFunc(offers, func(o offer) bool { return o.node.Id == m.Node }); i >= 0 {
-			r.Committed, p.Promised = offers[i].Commit, max(p.Promised, offers[i].LastIndex, offers[i].Unkept.GetLastIndex())
+		for _, o := range offers {
+			if o.node.Id == m.Node {
+				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
+			}
 		}
 		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.Shard.Id == shard {
 			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -40,6 +41,7 @@ type cluster struct {
 	issuer         *pki.Issuer
 	nodes, anchors []*server
 	a, b, c        *server
+	sizes          replica.Sizes // for the nodes that start from now on, if not zero
 }
 
 // server is a node or an anchor. Nothing starts it again but the script.
@@ -54,6 +56,7 @@ type server struct {
 	// tableErr, if set, is why a node can't write a table for shard 1, and openErr why it can't open that store.
 	tableErr, openErr atomic.Pointer[error]
 	main              func(*server, *machine.Process) error
+	readErr           error // if set, why a node can't open a file of its log for reading
 	process           *machine.Process
 	err               error // with which it ended
 }
@@ -123,9 +126,9 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 	return func(s *server, p *machine.Process) error {
 		return node.Run(p.Context(), node.Config{
 			ID: info.Id, Map: first, Credentials: c.issue(s.identity), Signer: signer, RootKeys: s.roots,
-			Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: p.Dir(s.disk), Logger: quiet,
+			Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: watchedDir{p.Dir(s.disk), s}, Logger: quiet,
 			StoreFS: watchedFS{s.store, s}, StoreDir: "store",
-			Sizes:     replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10},
+			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			TuneStore: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20 },
 		})
 	}

@@ -1,13 +1,22 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
+	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/replica"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 )
 
 // unreadable counts the versions, up to one, whose contents the cluster does not give.
@@ -38,4 +47,257 @@ func (s *server) move(from, to string) {
 		dir := must.Get(s.store.OpenDir(s.store.PathDir(path)))
 		must.Do(errors.Join(dir.Sync(), dir.Close()))
 	}
+}
+
+// versionsInLogs commits large versions, and returns a piece of each one's ciphertext. It makes the cluster first, with
+// room for all of them in one segment, and no checkpoint until one is due by the clock.
+func versionsInLogs(t *testing.T, count int) (*cluster, [][]byte) {
+	c := newCluster(t)
+	c.sizes = replica.Sizes{Segment: 512 << 10, Checkpoint: 8 << 20, Keep: 2 << 10}
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	return c, c.commitSealed(count, 30<<10)
+}
+
+// A damage strikes the batch that holds a piece of ciphertext, which is at an offset of its segment.
+type damage func(segment []byte, at int) []byte
+
+func batchAround(at int) int { return at / host.BlockSize * host.BlockSize } // The piece is in its first block.
+
+var (
+	flipContents damage = func(b []byte, at int) []byte { b[at] ^= 1; return b }
+	flipLength   damage = func(b []byte, at int) []byte { b[batchAround(at)+6] ^= 0x40; return b }
+	zeroBlock    damage = func(b []byte, at int) []byte { clear(b[batchAround(at):][:host.BlockSize]); return b }
+	flipFirst    damage = func(b []byte, _ int) []byte { b[20] ^= 1; return b }
+	cutThere     damage = func(b []byte, at int) []byte { return b[:at] }
+	emptyFile    damage = func([]byte, int) []byte { return nil }
+	deleteFile   damage
+)
+
+func (s *server) strike(piece []byte, d damage) {
+	for _, name := range s.disk.Names() {
+		if at := bytes.Index(s.disk.Durable(name), piece); at >= 0 && d == nil {
+			s.disk.Delete(name)
+			return
+		} else if at >= 0 {
+			s.disk.Damage(name, func(b []byte) []byte { return d(b, at) })
+			return
+		}
+	}
+	s.cluster.t.Fatal("no segment holds the piece")
+}
+
+func TestDifferentDamageInEveryNewestSegmentLosesNothing(t *testing.T) {
+	for when, before := range map[string]func(*cluster){
+		"before a checkpoint": func(*cluster) {},
+		"after a checkpoint":  func(c *cluster) { c.RunFor(30 * time.Second) },
+		"no longer replayed": func(c *cluster) {
+			c.RunFor(30 * time.Second)
+			each(c.nodes, (*server).restart)
+			c.awaitLeader(c.a)
+		},
+		"after one node's checkpoint": func(c *cluster) {
+			each([]*server{c.b, c.c}, (*server).kill)
+			c.RunFor(30 * time.Second)
+		},
+	} {
+		for kind, damages := range map[string][3]damage{
+			"contents":    {flipContents, flipContents, flipContents},
+			"headers":     {flipLength, zeroBlock, flipLength},
+			"first batch": {flipFirst, flipContents, flipFirst},
+			"cut":         {flipContents, zeroBlock, cutThere},
+			"gone":        {deleteFile, flipContents, flipLength},
+			"emptied":     {flipContents, emptyFile, flipFirst},
+		} {
+			t.Run(when+"/"+kind, func(t *testing.T) {
+				c, pieces := versionsInLogs(t, 12)
+				before(c)
+				each(c.nodes, (*server).kill)
+				for i, s := range c.nodes {
+					s.strike(pieces[2+3*i], damages[i])
+				}
+				each(c.nodes, (*server).start)
+				each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })
+				must.Equal(t, c.unreadable(12), 0)
+				c.fill(13, 13)
+				c.RunFor(30 * time.Second)
+				c.eachHasAll(12)
+			})
+		}
+	}
+}
+
+// Its promise is all that tells of the entry, so nothing may be put in its place.
+func TestAnEntryThatIsDamagedInEveryLogStopsTheShard(t *testing.T) {
+	c, pieces := versionsInLogs(t, 6)
+	each(c.nodes, (*server).kill)
+	each(c.nodes, func(s *server) { s.strike(pieces[3], flipContents) })
+	each(c.nodes, (*server).start)
+	c.refuses()
+
+	each(c.nodes, (*server).restart) // The control group has written since, and nothing after the damage may have gone.
+	c.RunFor(patience)
+	c.b.kill()
+	for _, name := range c.b.disk.Names() {
+		c.b.disk.Damage(name, flipping(append([]byte{pieces[3][0] ^ 1}, pieces[3][1:]...), new(bool)))
+	}
+	c.b.strike(pieces[5], flipContents)
+	c.b.start()
+	must.Equal(t, c.unreadable(6), 0)
+}
+
+// The others have lost their stores, and would let go of the segments that hold the only good copy.
+func TestContentsAreRecoveredFromSegmentsThatNoStorePointsTo(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	each(c.nodes, (*server).kill)
+	c.a.rotInLog(pieces[3])
+	for _, s := range []*server{c.b, c.c} {
+		s.move("store/shard-1", "gone")
+		s.start()
+	}
+	c.RunFor(patience) // Their control group rejoins, and collects.
+	c.a.start()
+	must.Equal(t, c.unreadable(12), 0)
+}
+
+// The only copy of a version is in the store that is given up.
+func TestContentsAreRecoveredFromAStoreThatIsAside(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 1500)
+	c.c.restore(c.empty())
+	must.Equal(t, c.c.joins(), true)
+	each(c.nodes, (*server).kill)
+	c.c.data = c.empty()
+	c.a.rotInStore(pieces[5])
+	c.b.rotInStore(pieces[30])
+	each([]*server{c.a, c.b}, (*server).start)
+	c.RunFor(5 * time.Minute)
+	c.c.start()
+	must.Equal(t, c.c.joins(), true)
+	must.Equal(t, c.unreadable(40), 0)
+}
+
+func TestAFollowerCatchesUpPastContentsThatNoPeerHas(t *testing.T) {
+	c := newCluster(t)
+	c.c.kill()
+	pieces := c.sealedVersions(12, 14<<10)
+	each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+	c.c.start()
+	goal := c.a.replica().Applied
+	must.Equal(t, c.eventually(func() bool { return c.c.replica().GetApplied() >= goal }), true)
+	must.Equal(t, c.eventually(func() bool { return c.c.replica().GetStore().GetUnmended() == 1 }), true)
+	must.Equal(t, c.unreadable(12), 1)
+}
+
+func (d *desk) census(b *pb.Backup) (census rescue.Census) {
+	d.Do(adminID, patience, func(p *machine.Process) { census = must.Get(rescue.Verify(p.Dir(d.disk), b.Parts[0])) })
+	return census
+}
+
+func TestASalvageReadsAndMergesStoresThatAreAside(t *testing.T) {
+	for lost := range 2 {
+		c := newCluster(t)
+		pieces := c.sealedVersions(12, 14<<10)
+		each(c.servers(), (*server).kill)
+		for i, s := range c.nodes {
+			s.rotInLog(pieces[2+3*i])
+			if lost > 0 {
+				s.rotInLog(pieces[11])
+			}
+			s.move("store/shard-1", "store/shard-1.damaged")
+			s.start()
+		}
+		d := c.newDesk()
+		b := d.backUp(true)
+		census := d.census(b)
+		must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, lost})
+		each(c.nodes, func(s *server) { must.Equal(t, len(s.tables("store/shard-1.damaged")) > 0, true) })
+		c.switchTo(c.writeFolders(d, b))
+		must.Equal(t, c.unreadable(12), lost)
+	}
+}
+
+// lastCopyAside returns a cluster whose only copy of the shard is in a store that does not open.
+func lastCopyAside(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.sealedVersions(12, 14<<10)
+	c.a.kill()
+	table := c.a.tables("store/shard-1")[0] // It holds no record, and at most one version's contents.
+	c.a.move("store/shard-1/"+table, "table")
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
+	c.a.start()
+	c.refuses()
+	return c
+}
+
+func TestASalvageReadsAStoreThatTheNodeCannotOpen(t *testing.T) {
+	c := lastCopyAside(t)
+	d := c.newDesk()
+	census := d.census(d.backUp(true))
+	must.Equal(t, census.Receipts == 12 && census.Lost <= 1, true)
+	must.Do(d.acceptLoss())
+	must.Equal(t, c.unreadable(12), census.Lost)
+}
+
+func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
+	c := lastCopyAside(t)
+	c.a.kill()
+	for _, name := range must.Get(c.a.store.List("store/shard-1.damaged")) {
+		if strings.HasPrefix(name, "MANIFEST") {
+			c.a.move("store/shard-1.damaged/"+name, name)
+		}
+	}
+	c.a.start()
+	c.RunFor(patience)
+	d := c.newDesk()
+	if unread := d.backUp(true).Parts[0].Unread; len(unread) != 1 || !strings.HasPrefix(unread[0], "a's store that is aside") {
+		t.Errorf("the salvage says that it could not read %q", unread)
+	}
+	segments, tables := c.a.disk.Names(), c.a.tables("store/shard-1.damaged")
+	must.Do(d.acceptLoss())
+	for round := range 2 {
+		c.fill(1+40*round, 40+40*round)
+		c.RunFor(30 * time.Second)
+		must.Equal(t, slices.Equal(c.a.tables("store/shard-1.damaged"), tables), true)
+		must.Equal(t, slices.ContainsFunc(segments, func(name string) bool { return !slices.Contains(c.a.disk.Names(), name) }), false)
+		c.a.restart()
+	}
+	if now := len(c.a.disk.Names()); now > len(segments)+6 {
+		t.Errorf("%d segments stay, and only %d are older than the loss", now, len(segments))
+	}
+
+	c.a.kill()
+	c.a.move("store/shard-1.damaged", "deleted-1")
+	c.a.move("store/shard-1", "deleted-2")
+	c.a.start()
+	c.fill(81, 81)
+	c.RunFor(30 * time.Second)
+	must.Equal(t, slices.Contains(c.a.disk.Names(), segments[2]), false)
+}
+
+type watchedDir struct {
+	host.Dir
+	server *server
+}
+
+func (d watchedDir) Open(name string) (host.File, error) {
+	if err := d.server.readErr; err != nil {
+		return nil, err
+	}
+	return d.Dir.Open(name)
+}
+
+func TestAFailedReadMakesNoReplicaForgetDamage(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
+	must.Equal(t, c.unreadable(4), 1)
+	c.a.readErr = syscall.EMFILE
+	c.RunFor(patience)
+	must.Equal(t, c.a.replica().Store.Unmended, 1)
+
+	c.b.rotInLog(append([]byte{pieces[3][0] ^ 1}, pieces[3][1:]...)) // which undoes it
+	c.a.readErr = nil
+	must.Equal(t, c.eventually(func() bool { return c.a.replica().Store.Mended == 1 }), true)
 }

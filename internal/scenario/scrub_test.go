@@ -15,8 +15,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/must"
 )
 
-// sealedVersions commits versions of one size, and returns a piece of each one's ciphertext.
-func (c *cluster) sealedVersions(count, size int) (pieces [][]byte) {
+// sealedVersions is commitSealed, and then waits for a checkpoint.
+func (c *cluster) sealedVersions(count, size int) [][]byte {
+	defer c.RunFor(30 * time.Second)
+	return c.commitSealed(count, size)
+}
+
+// commitSealed commits versions of one size, and returns a piece of each one's ciphertext.
+func (c *cluster) commitSealed(count, size int) (pieces [][]byte) {
 	k := c.newClient()
 	for version := range uint64(count) {
 		c.ends(k.put(strings.Repeat("x", size)), fmt.Sprint("v", version+1))
@@ -25,7 +31,6 @@ func (c *cluster) sealedVersions(count, size int) (pieces [][]byte) {
 		pieces = append(pieces, c.send(applianceID, c.a, read).wait().Contents[0].Transaction.Ciphertext[100:132])
 	}
 	k.process.Kill()
-	c.RunFor(30 * time.Second) // for a checkpoint
 	return pieces
 }
 

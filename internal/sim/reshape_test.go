@@ -56,8 +56,17 @@ func TestARestoredDiskRevivesNoReplica(t *testing.T) {
 		before := old.data.copy()
 		s.replaceNode(old.Name)
 		s.mustReach("its replicas are deleted", func() bool { return len(old.incarnation.anchored.Promises) == 0 })
-		s.isolate(old, s.programs(pki.Node))
+		meetPeers := s.isolate(old, s.programs(pki.Node))
 		s.restartOn(old, before)
+		s.RunFor(10 * s.election)
+		if promises := old.incarnation.anchored.GetPromises(); len(promises) > 0 {
+			s.failf("it has the replicas %v", promises)
+		}
+		// Only a newer map says whether its shards were moved or lost, and so whether its stores may be the last copies.
+		if stores, _ := old.data.store.List(storeDir); len(stores) != 2 {
+			s.failf("it has only the stores %v", stores)
+		}
+		meetPeers()
 		s.RunFor(10 * s.election)
 		if stores, _ := old.data.store.List(storeDir); len(stores) > 0 {
 			s.failf("it keeps the stores %v", stores)

@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"io/fs"
-	"maps"
-	"slices"
 )
 
 // A fragment is an unbroken run of entries of a log that a replica once had, with the promise at which it ends.
@@ -46,13 +44,6 @@ func (l *Log) ForgetFragments(shard uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.fragments, shard)
-}
-
-// FragmentedShards lists the shards that have fragments.
-func (l *Log) FragmentedShards() []uint32 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Sorted(maps.Keys(l.fragments))
 }
 
 // Segments lists the log's segments, oldest first.

@@ -59,7 +59,7 @@ func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) 
 			more = visit(b, afterGap)
 			at, afterGap = at.Plus(wholeBlocks(length)), false
 		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // which is a bad sector
-			at, err = skipDamage(f, size, at, length)
+			at, err = skipDamage(f, size, at)
 			afterGap = true
 		default:
 			err = failure
@@ -72,14 +72,8 @@ func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) 
 }
 
 // skipDamage returns the next place after a damaged batch at which another may start, or the end of the file.
-// If the length that the batch claims leads to another, its inside is not searched, since clients chose those bytes.
-func skipDamage(f io.ReaderAt, size int64, at Place, length int) (Place, error) {
-	if length > 0 {
-		next := at.Plus(wholeBlocks(length))
-		if _, _, err := readBatch(f, size, next); err == nil {
-			return next, nil
-		}
-	}
+// The batch's length may be what is damaged, so it tries every block. A checksum covers its batch's place.
+func skipDamage(f io.ReaderAt, size int64, at Place) (Place, error) {
 	window := make([]byte, min(size, 256*host.BlockSize))
 	for at = at.Plus(host.BlockSize); at.Offset < size; {
 		n, err := f.ReadAt(window, at.Offset)
@@ -100,7 +94,6 @@ func skipDamage(f io.ReaderAt, size int64, at Place, length int) (Place, error) 
 	return at, nil
 }
 
-// readBatch also returns the batch's length, which is only a claim if there is an error.
 func readBatch(f io.ReaderAt, size int64, at Place) (batch, int, error) {
 	var header [batchHeader]byte
 	if at.Offset+batchHeader > size {
@@ -115,7 +108,7 @@ func readBatch(f io.ReaderAt, size int64, at Place) (batch, int, error) {
 	}
 	data := make([]byte, length)
 	if _, err := f.ReadAt(data, at.Offset); err != nil {
-		return batch{}, len(data), err
+		return batch{}, 0, err
 	}
 	b, err := decode(data, at)
 	return b, len(data), err
