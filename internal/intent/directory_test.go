@@ -182,29 +182,43 @@ func TestTheNextStepIsTakenOnlyForASaveThatSucceeds(t *testing.T) {
 	}
 }
 
-func TestDamageLosesOnlyWhatFollowsIt(t *testing.T) {
+func TestDamageLosesOnlyTheRecordsThatItTouches(t *testing.T) {
 	w := machine.NewWorld(t, 1)
 	run(t, w, func(p *machine.Process) {
 		disk := w.NewDisk("state")
 		d := open(p, disk)
-		check(t, d.Save(ctx, object, id(1), request(1, 5)))
-		check(t, d.Save(ctx, object, id(2), request(2, 5)))
+		for n := 1; n <= 3; n++ {
+			check(t, d.Save(ctx, object, id(n), request(n, 5)))
+		}
 		check(t, d.Close())
+		expectAfter := func(damage func([]byte) []byte, want string) {
+			damaged := disk.Copy()
+			damaged.Damage(fileName, damage)
+			check(t, open(p, damaged).Save(ctx, object, id(4), request(4, 5)))
+			expectUnsettled(t, open(p, damaged), want)
+		}
 		record := recordOverhead + len(object) + idSize + 5
-		for at := range headerSize + 2*record {
-			for _, damage := range []func([]byte) []byte{
-				func(b []byte) []byte { return b[:at] },
-				func(b []byte) []byte { b[at] ^= 0x80; return b },
-			} {
-				damaged, want := disk.Copy(), "[3]"
-				if damaged.Damage(fileName, damage); at >= headerSize+record {
-					want = "[1 3]"
-				}
-				check(t, open(p, damaged).Save(ctx, object, id(3), request(3, 5)))
-				expectUnsettled(t, open(p, damaged), want)
+		for at := range headerSize + 3*record {
+			cut, flipped := "[4]", "[4]"
+			if n := (at - headerSize) / record; at >= headerSize {
+				cut, flipped = []string{"[4]", "[1 4]", "[1 2 4]"}[n], []string{"[2 3 4]", "[1 3 4]", "[1 2 4]"}[n]
+			}
+			expectAfter(func(b []byte) []byte { return b[:at] }, cut)
+			for bit := range 8 {
+				expectAfter(func(b []byte) []byte { b[at] ^= 1 << bit; return b }, flipped)
 			}
 		}
+		expectAfter(func(b []byte) []byte { clear(b[headerSize+20 : headerSize+record+20]); return b }, "[3 4]")
 	})
+}
+
+// Other clients choose objects' names, and an audit stores those here.
+func TestARecordInsideANameIsNotRead(t *testing.T) {
+	inner := appendRecord(nil, kindSettled, object, make([]byte, idSize))
+	log := appendRecord(nil, kindHeads, "site/"+string(inner), make([]byte, headsSize))
+	for cut := range len(log) {
+		scan(log[:cut], func(kind, string, []byte) { t.Errorf("a log that was torn at %d has a record", cut) })
+	}
 }
 
 func TestLogOfAnotherFormatOrClusterIsRefused(t *testing.T) {

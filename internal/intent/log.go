@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 // Format numbers the log's layout. Every format starts with the same header:
@@ -71,19 +72,24 @@ func appendRecord(b []byte, k kind, object string, fields ...[]byte) []byte {
 	return b
 }
 
-// scan calls apply for each record up to the first that is torn or damaged, and returns the size of those before it.
-func scan(data []byte, apply func(k kind, object string, fields []byte)) (intact int) {
-	for {
-		rest := data[intact:]
-		if len(rest) < recordOverhead {
-			return intact
-		}
+// scan calls apply for each intact record, and returns where the last one ends. It goes on past damage,
+// since a later intent is what keeps a repeated command from committing twice.
+func scan(data []byte, apply func(k kind, object string, fields []byte)) (end int) {
+	for at := 0; len(data)-at >= recordOverhead; {
+		rest := data[at:]
 		size := 8 + int64(binary.BigEndian.Uint32(rest[4:]))
 		fields := recordOverhead + int64(binary.BigEndian.Uint16(rest[9:]))
-		if size > int64(len(rest)) || fields > size || crc32.Checksum(rest[4:size], castagnoli) != binary.BigEndian.Uint32(rest) {
-			return intact
+		fits := fields <= min(size, recordOverhead+proof.MaxObjectName)
+		switch {
+		case fits && size <= int64(len(rest)) && crc32.Checksum(rest[4:size], castagnoli) == binary.BigEndian.Uint32(rest):
+			apply(kind(rest[8]), string(rest[recordOverhead:fields]), rest[fields:size])
+			at += int(size)
+			end = at
+		case fits && at == end: // this record's name is passed over, since whoever chose it could have spelled a record in it
+			at += int(fields)
+		default:
+			at++
 		}
-		apply(kind(rest[8]), string(rest[recordOverhead:fields]), rest[fields:size])
-		intact += int(size)
 	}
+	return end
 }
