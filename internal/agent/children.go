@@ -17,8 +17,17 @@ import (
 // must not die of a broken pipe then, so the relay goes on with the agent's standard error, and at last with nothing.
 const relayScript = `cat || cat >&2 || while read -r line; do :; done`
 
+// watchdogScript reads a command's process ID, and then waits for a line that says that the command has ended.
+// If its input ends first, the agent has died, and the command must not go on beside the next agent's.
+const watchdogScript = `read -r pid && { read -r ended || kill -s KILL -- "-$pid" "$pid"; }`
+
 // runScript runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
 func runScript(script string, env []string, output io.Writer, timeout time.Duration) error {
+	watchdog, err := startWatchdog()
+	if err != nil {
+		return err
+	}
+	defer watchdog.Close()
 	relay, copied, err := startRelay(output)
 	if err != nil {
 		return err
@@ -30,11 +39,13 @@ func runScript(script string, env []string, output io.Writer, timeout time.Durat
 	}
 	defer func() { _ = cmd.Process.Release() }()
 	pid := cmd.Process.Pid
+	_, _ = fmt.Fprintln(watchdog, pid) // a watchdog that has been killed is no reason to fail the command
 	timer := time.AfterFunc(timeout, func() {
 		_ = syscall.Kill(-pid, syscall.SIGKILL)
 		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have left its group
 	})
 	status, err := waitFor(pid)
+	_, _ = fmt.Fprintln(watchdog, "ended")
 	timedOut := !timer.Stop()
 	select { // so that its output usually comes before what the agent says about it
 	case <-copied:
@@ -55,6 +66,22 @@ func shell(script string) *exec.Cmd {
 	cmd := exec.Command("/bin/sh", "-c", script)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd
+}
+
+// startWatchdog returns the input of a shell that runs watchdogScript.
+func startWatchdog() (io.WriteCloser, error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	cmd := shell(watchdogScript)
+	cmd.Stdin = output
+	if err := cmd.Start(); err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	_ = cmd.Process.Release() // it is reaped like an orphan
+	return input, nil
 }
 
 // startRelay returns a pipe to output that always has a reader. The channel is closed once its last writer has gone.
