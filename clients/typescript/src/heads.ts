@@ -18,7 +18,6 @@ export class Heads {
   readonly #known = new Map<string, Proven>();
 
   constructor(directory: string, trust: Trust) {
-    mkdirSync(directory, { recursive: true, mode: 0o700 });
     this.#directory = directory;
     this.#trust = trust;
   }
@@ -42,11 +41,12 @@ export class Heads {
     // A copy, because the proof's fields are views of its whole reply.
     this.#known.set(object, { statement: proven.statement, proof: fromBinary(ProofSchema, exported) });
     try {
+      mkdirSync(this.#directory, { recursive: true, mode: 0o700 });
       const temporary = join(this.#directory, `${randomUUID()}.tmp`);
       writeFileSync(temporary, exported, { mode: 0o600 });
       renameSync(temporary, this.#path(object));
     } catch {
-      // The head is still in memory, and a full disk must not hide a proven verdict.
+      // The head is still in memory, and a full or read-only disk must not hide a proven verdict.
     }
   }
 

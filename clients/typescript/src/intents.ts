@@ -15,20 +15,29 @@ export interface Intent {
 /** A file holds H(body) ‖ body, where the body is field(object) ‖ transaction. */
 export class Intents {
   readonly #directory: string;
+  /** Set if the directory could not be made, because its place is read-only. */
+  #unmade = false;
 
   private constructor(directory: string) {
     this.#directory = directory;
   }
 
-  /** `directory` is absolute. */
+  /** `directory` is absolute. If it is read-only, only saving fails, so that reads work. */
   static async open(directory: string): Promise<Intents> {
-    const firstMade = await mkdir(directory, { recursive: true, mode: 0o700 });
-    for (let made = directory; made.length >= (firstMade ?? directory).length; made = dirname(made)) await sync(dirname(made));
-    return new Intents(directory);
+    const intents = new Intents(directory);
+    try {
+      await makeDurably(directory);
+    } catch (error) {
+      if (!["EROFS", "EACCES", "EPERM"].includes(codeOf(error))) throw error;
+      intents.#unmade = true;
+    }
+    return intents;
   }
 
   /** Returns once the intent is durable. */
   async save({ object, transaction }: Intent): Promise<void> {
+    if (this.#unmade) await makeDurably(this.#directory);
+    this.#unmade = false;
     const body = concat(field(object), toBinary(TransactionSchema, transaction));
     const temporary = join(this.#directory, `${randomUUID()}.tmp`);
     try {
@@ -54,7 +63,11 @@ export class Intents {
 
   async list(): Promise<Subject[]> {
     const subjects: Subject[] = [];
-    for (const name of (await readdir(this.#directory)).sort()) {
+    const names = await readdir(this.#directory).catch((error: unknown) => {
+      if (this.#unmade && codeOf(error) === "ENOENT") return [];
+      throw error;
+    });
+    for (const name of names.sort()) {
       const intent = name.endsWith(".intent") ? await read(join(this.#directory, name)) : undefined;
       if (intent) subjects.push({ object: intent.object, id: Buffer.from(intent.transaction.id) });
     }
@@ -71,7 +84,7 @@ async function read(path: string): Promise<Intent | undefined> {
   try {
     file = await readFile(path);
   } catch (error) {
-    if ((error as NodeJS.ErrnoException).code === "ENOENT") return undefined;
+    if (codeOf(error) === "ENOENT") return undefined;
     throw error;
   }
   const body = file.subarray(32);
@@ -80,6 +93,15 @@ async function read(path: string): Promise<Intent | undefined> {
   }
   const end = 2 + body.readUInt16BE();
   return { object: body.toString("utf8", 2, end), transaction: fromBinary(TransactionSchema, body.subarray(end)) };
+}
+
+function codeOf(error: unknown): string {
+  return (error as NodeJS.ErrnoException).code ?? "";
+}
+
+async function makeDurably(directory: string): Promise<void> {
+  const firstMade = await mkdir(directory, { recursive: true, mode: 0o700 });
+  for (let made = directory; made.length >= (firstMade ?? directory).length; made = dirname(made)) await sync(dirname(made));
 }
 
 async function sync(directory: string): Promise<void> {

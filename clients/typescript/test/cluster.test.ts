@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import fs, { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { basename, join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -509,4 +510,27 @@ test("a paused node, and then a killed one, cost only time", async (t) => {
     expectOutcome(await client.commit(object, TWO), "committed");
     await expectHead(client, object, 2n, TWO);
   }
+});
+
+test("reads work where the state directory can't be made, and a commit sends nothing", async (t) => {
+  const object = "app/no-state";
+  await proven((await openClient(t, cluster.profile)).commit(object, ONE), "committed");
+  // Permissions would not stop root.
+  const readOnly = Object.assign(new Error("EROFS: read-only file system"), { code: "EROFS" });
+  t.mock.method(fs.promises, "mkdir", () => Promise.reject(readOnly));
+  t.mock.method(fs, "mkdirSync", () => {
+    throw readOnly;
+  });
+  syncBuiltinESMExports();
+  t.after(() => {
+    t.mock.restoreAll();
+    syncBuiltinESMExports();
+  });
+  const client = await openClient(t, cluster.profile);
+  assert.deepEqual(await client.pending(), []);
+  const id = await client.newId(object);
+  assert.match(expectOutcome(await client.commit(object, TWO, { id }), "unknown").cause, /EROFS/);
+  const head = await client.get(object);
+  assert.deepEqual(head.status === "found" && head.contents, ONE);
+  assert.match((await cluster.run(["lookup", object, id], 4)).toString(), /^unknown/);
 });
