@@ -21,7 +21,7 @@ func enrollCommand() *cobra.Command {
 		Long: `Write the profile of a new client. It needs admin.toml and ca.key, and a running cluster only for --readmit.
 With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
-A prefix is plain text: fleet/a1 also covers fleet/a10, so end it with a separator.
+A prefix is plain text. One such as fleet/a1, which would cover fleet/a10 too, needs --open-prefix.
 The empty prefix covers every object. In prefixes and paths, {name} stands for the client's name.
 
 With --role admin the holder may do all but issue certificates. With --role operator it may only run
@@ -43,6 +43,7 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
 	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "let a revoked name back in; its old certificates stay revoked, and a request must be for a new key")
 	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin or operator")
+	addOpenPrefixFlag(cmd, &e.OpenPrefix)
 	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))

@@ -22,7 +22,7 @@ const maxObjectList = 256 << 20
 // objectChoice is the flags that choose a rollout's objects and their contents.
 type objectChoice struct {
 	prefix, match, objects, from string
-	create                       bool
+	create, openPrefix           bool
 	contents                     *contentsFlags
 }
 
@@ -41,6 +41,7 @@ func checkPrefix(prefix string) error {
 func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	addPrefixFlag(cmd, &o.prefix)
+	addOpenPrefixFlag(cmd, &o.openPrefix)
 	flags.StringVar(&o.match, "match", "", "only the objects whose whole names match this `pattern`, such as 'fleet/*/config'")
 	flags.StringVar(&o.objects, "objects", "", "only the objects that this `file` names, one a line")
 	flags.BoolVar(&o.create, "create", false, "let --objects name objects that don't exist yet")
@@ -71,6 +72,9 @@ func (o *objectChoice) given(cmd *cobra.Command) []string {
 	if o.create {
 		flags = append(flags, "--create")
 	}
+	if o.openPrefix {
+		flags = append(flags, "--open-prefix")
+	}
 	if o.contents.allowEmpty {
 		flags = append(flags, "--allow-empty")
 	}
@@ -100,9 +104,14 @@ func (o *objectChoice) choose(c *conversation, list string) ([]string, error) {
 			return nil, fmt.Errorf("no object under %s matches %s", quote(o.prefix), quote(o.match))
 		}
 	case o.from != "":
-		return o.withFiles(c.cmd, existing)
+		if existing, err = o.withFiles(c.cmd, existing); err != nil {
+			return nil, err
+		}
 	}
-	return existing, nil
+	if o.openPrefix {
+		return existing, nil
+	}
+	return existing, checkReach(o.prefix, existing)
 }
 
 // listed returns the objects of --objects. A name that was mistyped must not make a new object by accident.

@@ -84,6 +84,8 @@ contents, 4 some object has no proof yet, 3 some object could not be put back, a
 	r := addReportFlags(cmd, revertStates)
 	var rate float64
 	addRateFlag(cmd, &rate)
+	var openPrefix bool
+	addOpenPrefixFlag(cmd, &openPrefix)
 	newID := cmd.Flags().String("id", "", "the revert's own `ID`, from ledgerlock id")
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -92,6 +94,11 @@ contents, 4 some object has no proof yet, 3 some object could not be put back, a
 			return err
 		}
 		return r.run(args[0], func(c *conversation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+			if !openPrefix {
+				if err := c.checkRevertReach(q.Prefix); err != nil {
+					return ledgerlock.RolloutReport{}, err
+				}
+			}
 			return c.RevertRollout(c.ctx, q, r.revertID, rate)
 		})
 	}

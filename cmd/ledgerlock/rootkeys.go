@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,12 @@ func rootNewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "new", Short: "Print a new root key, as a line for the file root-keys", Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// A shell has made that file, usually for all to read.
+			if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+				if err := os.Stdout.Chmod(0o600); err != nil {
+					note(cmd, "others may be able to read the key's file: %v", err)
+				}
+			}
 			key := seal.NewRootKey()
 			note(cmd, "the new root key's ID is %s", key.ID())
 			// The line end before it keeps it apart from a last line that has none.

@@ -51,10 +51,13 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	if err := t.checkMachines(); err != nil {
 		return nil, err
 	}
+	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
+	if err := t.checkAliases(anchors...); err != nil {
+		return nil, err
+	}
 	if _, err := r.Change(ctx, change); err != nil {
 		return nil, err
 	}
-	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
 	for i := range anchors {
 		if err := c.install(dir, pki.Anchor, &anchors[i]); err != nil {
 			return nil, fmt.Errorf("%w\nThe set is in the map. Write each missing folder with: ledgerlock anchor replace NAME", err)
@@ -117,7 +120,11 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
 	if err := t.checkMachines(); err != nil {
 		return err
 	}
-	*a = t.Anchors[i]
+	if *a = t.Anchors[i]; a.Address != old.Address {
+		if err := t.checkAliases(*a); err != nil {
+			return err
+		}
+	}
 	if err := putAside(dir, a.Name); err != nil {
 		return err
 	}

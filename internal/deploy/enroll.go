@@ -44,6 +44,8 @@ type Enrolment struct {
 	Registrar *Registrar
 	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
 	Readmit bool
+	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
+	OpenPrefix bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
 	Request, KeyFile string
@@ -114,6 +116,9 @@ func (e *Enrolment) profile(name string) (*profile.Profile, error) {
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	p, err := e.profile(name)
 	if err != nil {
+		return err
+	}
+	if err := e.checkPrefixes([]string{name}); err != nil {
 		return err
 	}
 	old, err := earlierProfile(path, p)

@@ -25,6 +25,12 @@ import (
 // Init makes a new cluster in dir: a folder for each machine, the CA's certificate and key,
 // and the first admin's profile. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
 func Init(dir string, t *Topology) (*profile.Profile, error) {
+	if err := t.complete(); err != nil {
+		return nil, err
+	}
+	if err := t.checkAliases(slices.Concat(t.Nodes, t.Anchors)...); err != nil {
+		return nil, err
+	}
 	return create(dir, t, func(string) (newCluster, error) {
 		issuer, err := pki.NewIssuer(time.Now())
 		return newCluster{issuer: issuer, clusterMap: t.clusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err

@@ -230,7 +230,9 @@ func completeNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 		return nil, fmt.Errorf("the cluster's nodes have zones, such as %q: give --zone", m.Nodes[0].Zone)
 	}
 	t.Nodes = append(t.Nodes, *node)
-	err = t.checkMachines()
+	if err = t.checkMachines(); err == nil {
+		err = t.checkAliases(t.Nodes[len(t.Nodes)-1])
+	}
 	*node = t.Nodes[len(t.Nodes)-1]
 	return &pb.NodeInfo{Name: node.Name, Address: node.Address, Zone: node.Zone, Anchors: t.anchorSet(node.AnchorSet)}, err
 }

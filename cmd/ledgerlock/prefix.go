@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+)
+
+func addOpenPrefixFlag(cmd *cobra.Command, open *bool) {
+	cmd.Flags().BoolVar(open, "open-prefix", false, "let a prefix such as site/1 cover site/10 too")
+}
+
+// inWord takes the results of decoding a character.
+func inWord(r rune, _ int) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+
+// checkRevertReach is checkReach for all objects under a prefix. It lists them only if the prefix could be refused.
+func (c *conversation) checkRevertReach(prefix string) error {
+	if !inWord(utf8.DecodeLastRuneInString(prefix)) {
+		return nil
+	}
+	c.timer.Reset(c.timeout)
+	objects, err := c.objectsUnder(prefix)
+	if err != nil {
+		return err
+	}
+	return checkReach(prefix, objects)
+}
+
+// checkReach refuses a prefix that is a whole word in some of these names, and only the start of one in others,
+// as site/1 is in site/1/config and site/10/config. The names all start with it.
+func checkReach(prefix string, objects []string) error {
+	goesOn := func(object string) bool { return inWord(utf8.DecodeRuneInString(strings.TrimPrefix(object, prefix))) }
+	longer := slices.IndexFunc(objects, goesOn)
+	whole := slices.IndexFunc(objects, func(object string) bool { return !goesOn(object) })
+	if !inWord(utf8.DecodeLastRuneInString(prefix)) || longer < 0 || whole < 0 {
+		return nil
+	}
+	return fmt.Errorf("the prefix %q covers %q, and also covers %q: end it with a separator, such as /. If both are meant, add --open-prefix",
+		prefix, objects[whole], objects[longer])
+}
