@@ -4,6 +4,6 @@ package replica
 // as at a start. The replica then rejoins as a stale one does, usually with its own log.
 func (r *Replica) Reopen() error {
 	r.Close()
-	r.fresh = false
+	r.fresh, r.reopened = false, true
 	return r.openStore()
 }

@@ -80,6 +80,7 @@ type Replica struct {
 	promise   *pb.Promise
 	diskStamp *pb.Stamp
 	fresh     bool // the disk had an unbroken log that keeps that promise
+	reopened  bool // it has failed since the start, so neither says anything about its disk now
 	damage
 	ownDisk
 	scrubber
@@ -152,7 +153,7 @@ func (r *Replica) Close() {
 // Run keeps the replica in its group until ctx ends. An error means that the node must stop.
 func (r *Replica) Run(ctx context.Context) error {
 	fresh := r.fresh && !r.newcomer() && !r.unborn()
-	if r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
+	if !r.reopened && r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
 		r.Logger.Warn("its disk is behind its anchored promise, as after a restore, a wipe or damage", "promised_index", r.promise.LastIndex)
 	}
 	var behind behindError
