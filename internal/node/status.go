@@ -27,6 +27,10 @@ func (n *node) status() *pb.NodeStatus {
 func (n *node) health() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.clock.Skew().Milliseconds()}
 	n.anchors.Describe(status)
+	absent := "it waits for its node's anchors"
+	if n.ReadOnly {
+		status.Problem, absent = "its disk is read-only, so it only offers that for a salvage", "its node's disk is read-only"
+	}
 	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
 	}
@@ -40,7 +44,7 @@ func (n *node) health() *pb.NodeStatus {
 			replica.Problem = cmp.Or(n.failures.problem(g.Id), replica.Problem)
 			status.Replicas = append(status.Replicas, replica)
 		} else if g.hosted() {
-			problem := cmp.Or(n.failures.problem(g.Id), "it waits for its node's anchors")
+			problem := cmp.Or(n.failures.problem(g.Id), absent)
 			status.Replicas = append(status.Replicas, &pb.ReplicaStatus{Shard: g.Id, Problem: problem, Figures: &pb.ReplicaFigures{New: g.isNew()}})
 		}
 	}
