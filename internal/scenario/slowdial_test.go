@@ -28,6 +28,8 @@ func TestClusterStartsHoweverSlowItsDialsAre(t *testing.T) {
 			c.c.restore(empty) // so that it needs a transfer too
 			c.RunFor(8 * slowness)
 			must.Equal(t, c.c.joins(), true)
+			each(c.nodes, func(s *server) { c.send(applianceID, s, readRequest()) }) // a node dials when it first forwards
+			c.RunFor(2 * slowness)
 			c.holds(40)
 			status := c.send(adminID, c.a, statusRequest())
 			if slowness > patience/4 { // the first status gives up on such a dial, and the next uses its connection
