@@ -36,6 +36,7 @@ func allFaults() (all []fault) {
 	add("partition", (*sim).partition, node, node, anchor, client)
 	add("cut from the other nodes", (*sim).cutFromNodes, node, node)
 	add("one link cut", (*sim).cutLink, node, node, anchor)
+	add("slow dials", (*sim).slowDials, node, client)
 	add("reset", (*sim).reset, node, anchor, client)
 	add("black hole", (*sim).blackHole, node, anchor, client)
 	add("stream held", (*sim).hold, node, anchor, client, client)
@@ -69,7 +70,8 @@ type faults struct {
 	longest         float64       // that a fault lasts, in election time-outs
 	undo            []func()
 	last            *program      // the latest victim
-	maxSkew         time.Duration // of any node's clock
+	maxSkew         time.Duration // of any node's clock, unless there is a skewed one
+	skewed          *program      // the only node whose clock is ever wrong, or nil
 	victims         []*member     // the nodes whose disks may be damaged
 	rotting         *member       // the one node whose damage may show only later, or nil
 	recorded        []recording
@@ -86,6 +88,7 @@ func (s *sim) startFaults() {
 		s.victims = append(s.victims, s.nodes[i])
 	}
 	s.rotting = s.victims[0]
+	s.drawSkewed()
 	s.After(s.elections(0.01, 4), s.nextFault)
 	s.After(s.election, s.nextSnapshot)
 }
@@ -159,8 +162,8 @@ func (s *sim) stopFaults() {
 		undo()
 	}
 	for _, p := range s.everyone() {
-		// An ID from a clock that ran ahead gets no verdict until its date has come, so let it come.
-		if p.Role == pki.Node {
+		// If most clocks ran ahead, some IDs get no verdict until their date has come, so let it come.
+		if p.Role != pki.Client && p != s.skewed {
 			p.machine.Skew = s.maxSkew
 		}
 		s.start(p)
@@ -197,15 +200,6 @@ func (s *sim) pause(p *program, _ scene) bool {
 		s.until(s.downtime(), p.process.Pause())
 	}
 	return p.alive()
-}
-
-func (s *sim) jumpClock(p *program, _ scene) bool {
-	const decade = 10 * 365 * 24 * time.Hour
-	p.machine.Skew = time.Duration(pick(s, -1, 1)) * s.Between(time.Millisecond, pick(s, time.Minute, decade))
-	if p.Role == pki.Node {
-		s.maxSkew = max(s.maxSkew, p.machine.Skew)
-	}
-	return true
 }
 
 // cut separates two groups, in one direction or both.

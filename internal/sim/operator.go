@@ -41,7 +41,7 @@ func (s *sim) recover(c *caller) bool {
 			for start := s.Now(); ctx.Err() == nil; host.Sleep(ctx, c.process, s.election) {
 				if latest, err := c.Status(ctx); err == nil {
 					first, status = cmp.Or(first, latest), latest
-					s.recovered = status.Healthy() && s.reshaped() && s.caughtUp(first, status)
+					s.recovered = status.Healthy() && s.namesWrongClocks(status) && s.reshaped() && s.caughtUp(first, status)
 					if p, good = s.diskToReturn(status); s.recovered || p != nil && s.Now()-start > 6*s.election {
 						return
 					}
