@@ -102,7 +102,7 @@ for (const size of [0, 100, 1 << 20]) {
     await proven(client.commit(object, ours), "committed", ours);
     assert.ok((await cluster.run(["get", object])).equals(ours));
 
-    const verdict = verify((await cluster.run(["commit", object, newFile(theirs), "--json"])).toString(), caOf(cluster));
+    const verdict = verify((await cluster.run(["commit", object, newFile(theirs), "--json", "--allow-empty"])).toString(), caOf(cluster));
     assert.ok(verdict.outcome === "committed" && matchesContents(verdict, theirs));
     assert.ok(!matchesContents(verdict, ONE));
     await expectHead(client, object, 2n, theirs);
