@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -111,13 +112,18 @@ func (f *clientFlags) connect(cmd *cobra.Command, e *deploy.Enrolment) error {
 	return e.Registrar.Connect(cmd.Context(), f.timeout)
 }
 
+// anyListens gives each address a few seconds, counted from the end of its name's lookup.
 func anyListens(ctx context.Context, addresses []string) bool {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
 	answers := make(chan bool, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			dialer := net.Dialer{Control: func(string, string, syscall.RawConn) error {
+				time.AfterFunc(3*time.Second, cancel)
+				return nil
+			}}
+			conn, err := dialer.DialContext(ctx, "tcp", address)
 			answers <- err == nil && conn.Close() == nil
 		}()
 	}

@@ -80,10 +80,15 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 	if err != nil {
 		return err
 	}
-	err = anchor.Introduce(ctx, anchor.SetConfig{
-		Runtime: host.Real, Network: wire.TLS{Credentials: credentials},
-		Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Timeout: 5 * time.Second,
-	})
+	for _, timeout := range []time.Duration{5 * time.Second, 15 * time.Second, wire.MaxDial} {
+		err = anchor.Introduce(ctx, anchor.SetConfig{
+			Runtime: host.Real, Network: wire.TLS{Credentials: credentials},
+			Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Timeout: timeout,
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // only a slow dial is worth a longer try
+			break
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("cannot register %s: %w", node.Name, err)
 	}
