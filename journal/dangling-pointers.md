@@ -31,6 +31,12 @@ We found nothing wrong in readers (a release waits for those under way), mending
 The simulator had retentions, dense segments and copies, but drew them independently, and its copies took milliseconds.
 Worse, a replica that misses a segment is mended by its peers, so the history stayed right and the checker had nothing to say.
 
-It now fails a run as soon as a node with an undamaged disk opens a segment that is not there. And some runs combine a retention of about one election time-out
-with copies that hold their snapshots open, and a writer that pauses for a retention and then fills a segment.
-Without that writer, 300 seeds (about an eighth of them such runs) found nothing in the old code. With it, 1 of 60 such runs did.
+It now fails a run as soon as a node with an undamaged disk opens a segment that is not there. Reaching the first fault took three tries:
+
+| Workload, with the fault in the code | Runs that failed |
+|---|--:|
+| A short retention, and copies that stay open at random times | 0 of about 35 |
+| And a writer that pauses for a retention, and then fills a segment | 1 of 60, and 0 of 60 once collection no longer waited for checkpoints |
+| **One admin who bursts, holds copies open over a sweep, writes once more, and closes them** | 7 of 40 |
+
+We had expected the right ingredients to be enough. But four events must fall in order within one segment's life, so they have to be aimed.

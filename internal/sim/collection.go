@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"strings"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -13,56 +12,56 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
-// collectEagerly makes some runs drop contents almost at once, from segments that stores point into, while slow
-// backups and repairs read those stores. Drawn one by one, these conditions would hardly ever meet.
+// collectEagerly makes some runs drop contents soon, from segments that stores point into, while slow backups
+// read those stores and the storm forces repairs. Drawn one by one, these conditions would hardly ever meet.
 func (s *sim) collectEagerly() {
-	if s.maxContents > 24<<10 || !s.Chance(0.04) {
-		return
+	if s.maxContents <= 24<<10 && s.Chance(0.04) {
+		s.retainBriefly()
 	}
-	s.minContents, s.maxContents = 12<<10, 24<<10
-	s.sizes.Segment, s.sizes.Checkpoint = pick(s, 64, 128)<<10, pick(s, 256, 1024)
-	s.retention, s.think = s.elections(0.5, 2), s.elections(4, 10)
-	s.After(s.election, s.startSlowCopier)
-	s.After(s.election, s.startBurstWriter)
 }
 
-// startBurstWriter pauses for about a retention, so that the log's current segment is swept, and then fills that segment.
-func (s *sim) startBurstWriter() {
-	s.startAsAdmin("burst-writer", func(c *caller) {
-		for !s.calm {
-			for range 4 {
-				host.Sleep(c.process.Context(), c.process, s.Between(s.retention/4, s.retention/2))
-				c.within(s.election, func(ctx context.Context) { s.read(ctx, c) })
-			}
-			for n := 2 + s.Rand.IntN(8); n > 0 && !s.calm; n-- {
+func (s *sim) retainBriefly() {
+	s.minContents, s.maxContents, s.shards = 16<<10, 24<<10, pick(s, 1, 1, 2)
+	s.sizes.Segment, s.sizes.Checkpoint = pick(s, 128, 192)<<10, 16<<10
+	s.retention, s.think, s.keepHistory = s.elections(1, 3), s.elections(8, 30), 0
+	s.After(s.election, s.startSlowBackups)
+}
+
+// startSlowBackups writes in bursts. Between two, it holds a copy of each store open for long enough that sweeps
+// release the log's current segment, and then writes a little more into that segment.
+func (s *sim) startSlowBackups() {
+	s.startAsAdmin("slow-backup", func(c *caller) {
+		write := func(times int) {
+			for ; times > 0 && !s.calm; times-- {
 				c.within(2*s.election, func(ctx context.Context) { s.write(ctx, c) })
 			}
 		}
-	})
-}
-
-// startSlowCopier copies stores all through the storm, and keeps each source's snapshot open for a while.
-func (s *sim) startSlowCopier() {
-	s.NewMachine("copier").Start(s.nodes[0].Identity, func(p *machine.Process) {
-		for host.Sleep(p.Context(), p, s.elections(0.2, 2)) && !s.calm {
-			shard := pick(s, s.current.Shards...)
-			for _, member := range shard.Members {
-				p.Go(func() { s.copySlowlyFrom(p, s.nodes[member.Node-1], shard.Id) })
+		for !s.calm {
+			write(4 + s.Rand.IntN(8))
+			copies := s.beginCopies(c.process)
+			host.Sleep(c.process.Context(), c.process, s.retention+s.elections(2, 5))
+			write(1 + s.Rand.IntN(2))
+			host.Sleep(c.process.Context(), c.process, s.elections(0.1, 0.5))
+			for _, conn := range copies {
+				conn.Close()
 			}
-			host.Sleep(p.Context(), p, 4*s.election)
 		}
 	})
 }
 
-func (s *sim) copySlowlyFrom(p *machine.Process, node *member, shard uint32) {
-	conn, err := wire.DialMachine(context.Background(), p, p, node.Name, node.Identity, pb.Hello_TRANSFER, time.Second)
-	if err != nil {
-		return
+// beginCopies asks every replica for its store. Each keeps its snapshot until the connection is closed.
+func (s *sim) beginCopies(p *machine.Process) (copies []*wire.Conn) {
+	for _, shard := range s.current.Shards[1:] {
+		for _, member := range shard.Members {
+			node := s.nodes[member.Node-1]
+			if conn, err := wire.DialMachine(context.Background(), p, p, node.Name, node.Identity, pb.Hello_TRANSFER, s.election); err == nil {
+				conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: shard.Id, Parent: shard.Id}})
+				copies = append(copies, conn)
+				s.counts["slow copies"]++
+			}
+		}
 	}
-	defer conn.Close()
-	conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: shard, Parent: shard}})
-	s.counts["slow copies"]++
-	host.Sleep(p.Context(), p, s.elections(1, 4))
+	return copies
 }
 
 // watchedLog fails the run if a node reads a segment that it has deleted itself. Its peers would mend the loss, and hide it.
