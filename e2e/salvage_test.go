@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -77,5 +78,48 @@ func TestASeedIsRefusedToAUserWhoseFilesTheNodeCouldNotRead(t *testing.T) {
 		if left := must(filepath.Glob(filepath.Join(data, "*"))); len(left) > 0 {
 			t.Errorf("it left %v", left)
 		}
+	}
+}
+
+// onReadOnlyDisk returns a wrapper that runs a command with dir mounted read-only.
+func onReadOnlyDisk(t *testing.T, dir string) []string {
+	t.Helper()
+	wrapper := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" "$0" && mount -o remount,bind,ro "$0" && exec "$@"`, dir}
+	if out, err := exec.Command(wrapper[0], append(wrapper[1:], "true")...).CombinedOutput(); err != nil {
+		t.Skipf("a read-only disk needs Linux's user and mount namespaces: %v %s", err, out)
+	}
+	return wrapper
+}
+
+func TestASalvageReadsAStoreThatIsAsideOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 1})
+	admin, wrapper := c.admin(), onReadOnlyDisk(t, c.DataDir("node-1"))
+	for i := range 5 {
+		admin.put(fmt.Sprint("site/", i), "kept")
+	}
+	admin.run(ok, "backup", "create", t.TempDir()) // For that, the node writes a checkpoint.
+	c.each(c.Nodes(), c.Kill)
+	store := filepath.Join(c.DataDir("node-1"), "store", "shard-1")
+	check(t, os.Rename(store, store+".damaged"))
+	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove) // so that nothing else has the objects
+
+	check(t, c.Restart("node-1", wrapper...))
+	eventually(t, "status names the disk", func() bool { return admin.run(failed, "status").said("read-only") })
+	var report struct {
+		Parts []struct{ Objects int }
+	}
+	check(t, json.Unmarshal([]byte(admin.run(ok, "backup", "create", t.TempDir(), "--salvage", "--json").stdout.String()), &report))
+	if p := report.Parts[0]; p.Objects != 5 {
+		t.Errorf("%+v, want 5 objects", p)
+	}
+
+	check(t, c.Kill("node-1"))
+	for _, manifest := range must(filepath.Glob(filepath.Join(store+".damaged", "MANIFEST-*"))) {
+		check(t, os.Remove(manifest))
+	}
+	check(t, c.Restart("node-1", wrapper...))
+	if salvage := admin.run(ok, "backup", "create", t.TempDir(), "--salvage"); salvage.says("NOT READ", "node-1's store that is aside", "incomplete").said("intact") {
+		t.Errorf("it passes for whole: %s", salvage)
 	}
 }

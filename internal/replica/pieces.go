@@ -103,24 +103,26 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 	}
 	stored, all := r.store.Load().Stored(), pieces{}
 	all.add(r.ownPieces(stored, stored.Index))
-	var furthest uint64 // among the peers' stores
-	var furthestNode uint32
+	var stores, asides []storeSource
 	for _, m := range r.Shard().Members {
 		if m.Replica == r.id {
 			continue
 		}
-		if index := r.fetchPieces(ctx, m.Node, stored.Index, all); index > furthest {
-			furthest, furthestNode = index, m.Node
+		if index, answers := r.fetchPieces(ctx, m.Node, stored.Index, all); answers {
+			stores, asides = append(stores, storeSource{m.Node, 0, index}), append(asides, storeSource{m.Node, 1, math.MaxUint64})
 		}
 	}
+	// What no log has may be in a peer's store, or even in one that it has put aside since some table is missing.
 	entries, missing, ok := all.splice(stored, r.promise)
-	if !ok && stored.Index < furthest && missing <= furthest {
-		if err := r.copyStore(ctx, furthestNode); errors.As(err, new(sourceError)) {
-			return false, nil
-		} else if err != nil {
+	for _, source := range append(stores, asides...) {
+		if ok || source.index < missing || source.index <= stored.Index {
+			continue
+		}
+		if err := r.copyStore(ctx, source); err != nil && !errors.As(err, new(sourceError)) {
 			return false, err
 		}
-		entries, _, ok = all.splice(r.store.Load().Stored(), r.promise)
+		stored = r.store.Load().Stored()
+		entries, missing, ok = all.splice(stored, r.promise)
 	}
 	if ok {
 		r.adopt(&pb.Offer{LastIndex: r.promise.LastIndex, LastTerm: r.promise.LastTerm}, entries)
@@ -130,18 +132,18 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 }
 
 // fetchPieces adds all that a peer sends of its entries after an index, and returns where its store ends.
-func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64) {
+func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64, answers bool) {
 	// No log keeps this promise, so a peer of the first release sends its offer alone.
 	unkept := &pb.Promise{Shard: r.shard, LastIndex: math.MaxUint64, LastTerm: math.MaxUint64}
 	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkept, Applied: after, Pieces: true})
 	if err != nil {
-		return 0
+		return 0, false
 	}
 	defer source.close()
 	for frame := new(pb.Transfer); source.next(frame) == nil && !frame.End; frame = new(pb.Transfer) {
 		into.add(frame.Pieces)
 	}
-	return source.first.Offer.GetStoreIndex()
+	return source.first.Offer.GetStoreIndex(), true
 }
 
 // servePieces answers fetchPieces.
@@ -167,17 +169,24 @@ func (r *Replica) servePieces(conn *wire.Conn, request *pb.TransferRequest, send
 	return sendLast(conn, &pb.Transfer{End: true})
 }
 
+// storeSource is a peer's store, or one that it may have put aside.
+type storeSource struct {
+	node, aside uint32
+	index       uint64 // beyond which it holds nothing
+}
+
 // copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.
-func (r *Replica) copyStore(ctx context.Context, node uint32) error {
+func (r *Replica) copyStore(ctx context.Context, from storeSource) error {
 	s := r.store.Load()
-	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, PastDamage: true})
+	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.aside, PastDamage: true}
+	source, err := r.ask(ctx, from.node, request)
 	if err != nil {
 		return err
 	}
 	defer source.close()
-	if source.first.Offer == nil {
-		return sourceError{wire.ErrProtocol}
+	if source.first.Offer.GetStoreIndex() <= request.Applied {
+		return sourceError{store.ErrBehind}
 	}
-	_, err = r.receive(ctx, s.Import(), source.first.Offer, fmt.Sprint("node ", node), source.next)
+	_, err = r.receive(ctx, s.Import(), source.first.Offer, fmt.Sprint("node ", from.node), source.next)
 	return err
 }

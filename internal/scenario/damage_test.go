@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,6 +40,11 @@ func (c *cluster) unreadable(versions int) (count int) {
 func (s *server) tables(dir string) []string {
 	names := slices.Sorted(slices.Values(must.Get(s.store.List(dir))))
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+}
+
+// manifest names the file that lists them.
+func (s *server) manifest(dir string) string {
+	return slices.Max(slices.DeleteFunc(must.Get(s.store.List(dir)), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
 }
 
 // move durably renames a file or a directory of a stopped node's stores.
@@ -218,38 +225,70 @@ func TestASalvageReadsAndMergesStoresThatAreAside(t *testing.T) {
 	}
 }
 
-// lastCopyAside returns a cluster whose only copy of the shard is in a store that does not open.
-func lastCopyAside(t *testing.T) *cluster {
-	c := newCluster(t)
-	c.sealedVersions(12, 14<<10)
-	c.a.kill()
-	table := c.a.tables("store/shard-1")[0] // It holds no record, and at most one version's contents.
-	c.a.move("store/shard-1/"+table, "table")
-	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
-	c.a.start()
-	c.refuses()
-	return c
+// tableWith returns the path of a table that holds a piece of some row.
+func (s *server) tableWith(piece []byte) string {
+	for _, name := range s.tables("store/shard-1") {
+		if path := "store/shard-1/" + name; bytes.Contains(must.Get(io.ReadAll(must.Get(s.store.Open(path)))), piece) {
+			return path
+		}
+	}
+	panic("no table holds the piece")
 }
 
-func TestASalvageReadsAStoreThatTheNodeCannotOpen(t *testing.T) {
-	c := lastCopyAside(t)
+func TestADifferentMissingTableOnEveryReplicaLosesNothing(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	for i, s := range c.nodes {
+		s.move(s.tableWith(pieces[5+12*i]), "gone")
+	}
+	each(c.nodes, (*server).start)
+	c.RunFor(5 * time.Minute)
+	c.eachHasAll(40)
+}
+
+// No placeholder can stand for a record, so the copy has to go on from the other peer.
+func TestAStoreIsPutTogetherFromPeersWithDamagedRecords(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	var bindings [][]byte // Only a record holds its binding.
+	for version := 1; version <= 40; version++ {
+		binding := c.ends(k.put(strings.Repeat("x", 1500)), fmt.Sprint("v", version)).Receipt.Binding
+		bindings = append(bindings, binding[:])
+	}
+	c.RunFor(30 * time.Second)
+	each(c.nodes, (*server).kill)
+	c.a.rotInStore(bindings[5])
+	c.b.rotInStore(bindings[30])
+	c.c.data = c.empty()
+	each(c.nodes, (*server).start)
+	must.Equal(t, c.c.joins(), true)
+}
+
+func TestASalvageGoesPastAMissingTable(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	c.a.move(c.a.tableWith(pieces[5]), "gone")
+	c.a.move("store/shard-1", "store/shard-1.damaged")
+	each(c.anchors, (*server).kill)
+	c.a.start()
 	d := c.newDesk()
-	census := d.census(d.backUp(true))
-	must.Equal(t, census.Receipts == 12 && census.Lost <= 1, true)
-	must.Do(d.acceptLoss())
-	must.Equal(t, c.unreadable(12), census.Lost)
+	b := d.backUp(true)
+	census := d.census(b)
+	must.Equal(t, census.Receipts == 40 && census.Lost > 0 && census.Lost < 10, true)
+	c.switchTo(c.writeFolders(d, b))
+	must.Equal(t, c.unreadable(40), census.Lost)
 }
 
 func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
-	c := lastCopyAside(t)
+	c := newCluster(t)
+	c.sealedVersions(12, 14<<10)
 	c.a.kill()
-	for _, name := range must.Get(c.a.store.List("store/shard-1.damaged")) {
-		if strings.HasPrefix(name, "MANIFEST") {
-			c.a.move("store/shard-1.damaged/"+name, name)
-		}
-	}
+	c.a.move("store/shard-1/"+c.a.manifest("store/shard-1"), "gone")
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
 	c.a.start()
-	c.RunFor(patience)
+	c.refuses()
 	d := c.newDesk()
 	if unread := d.backUp(true).Parts[0].Unread; len(unread) != 1 || !strings.HasPrefix(unread[0], "a's store that is aside") {
 		t.Errorf("the salvage says that it could not read %q", unread)

@@ -175,7 +175,7 @@ func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
 	}
 }
 
-// A table that is missing at a start gets the whole store put aside. Its segments must stay.
+// A manifest that is missing at a start gets the whole store put aside. Its segments must stay.
 func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
 	c := newCluster(t)
 	k := c.newClient()
@@ -183,15 +183,15 @@ func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
 	}
 	c.a.kill()
-	table := c.a.tables("store/shard-1")[0]
-	c.a.move("store/shard-1/"+table, "table")
+	manifest := c.a.manifest("store/shard-1")
+	c.a.move("store/shard-1/"+manifest, "manifest")
 	c.b.restore(c.empty())
 	c.c.restore(c.empty())
 	c.a.restart()
 	c.refuses()
 
 	c.a.kill()
-	c.a.move("table", "store/shard-1.damaged/"+table)
+	c.a.move("manifest", "store/shard-1.damaged/"+manifest)
 	c.a.restart()
 	c.awaitLeader(c.a)
 	for version := range ledgerlock.Version(12) {

@@ -243,3 +243,27 @@ func TestOnlyAReplacementDeletesAStoreThatIsAside(t *testing.T) {
 	must.Do(r.DropAside(r.config))
 	must.Equal(t, len(must.Get(store.Asides(r.config))), 0)
 }
+
+func TestAStoreIsReadOnlyAsOfOneCheckpointWhereverItsManifestIsCut(t *testing.T) {
+	r := storedThrough(t, 5)
+	r.restart() // which starts a new manifest, with a list of the tables so far
+	r.apply(8)
+	r.checkpoint()
+	r.crash()
+	names := slices.DeleteFunc(must.Get(r.fs.List("shard")), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })
+	path := "shard/" + slices.Max(names)
+	manifest, refused := must.Get(io.ReadAll(must.Get(r.fs.Open(path)))), 0
+	r.config.FS = r.fs
+	for size := 1; size <= len(manifest); size += 7 {
+		must.Get(must.Get(r.fs.Create(path, vfs.WriteCategoryUnspecified)).Write(manifest[:size]))
+		s, err := store.OpenReadOnly(r.config)
+		if err != nil {
+			must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+			refused++
+			continue
+		}
+		must.Equal(t, s.Stored().Index == 5 || s.Stored().Index == 8, true)
+		must.Do(s.Close())
+	}
+	must.Equal(t, refused > 0, true)
+}

@@ -12,6 +12,7 @@
 //	find.go, list.go                     look-ups
 //	collect.go, sweep.go                 dropping records, and contents
 //	snapshot.go, split.go, import.go     sending rows to another store, and taking them
-//	scrub.go, mend.go, aside.go          damage
+//	scrub.go, mend.go, lost.go           finding damage, mending contents, and going on without them
+//	aside.go, readonly.go                damaged stores, and reading them
 //	check.go                             verifying a backup's rows
 package store

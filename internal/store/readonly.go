@@ -24,13 +24,27 @@ func OpenReadOnly(c Config) (*Store, error) {
 	}
 	s := &Store{db: d, log: c.Log, active: newTable(seed{})}
 	err = d.use(func(p *pebble.DB) (err error) {
-		s.stored, err = readApplied(p)
+		if err = checkSequenceReadOnly(p); err == nil {
+			s.stored, err = readApplied(p)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	return s, nil
+}
+
+// checkSequenceReadOnly is checkSequence without a write, and without a look at any table's file.
+// A reader would otherwise see only the rows whose numbers a compaction has cleared, which are of no one time.
+func checkSequenceReadOnly(p *pebble.DB) error {
+	const firstSequence = 10 // Pebble's
+	snapshot := p.NewSnapshot()
+	defer snapshot.Close()
+	if m := p.Metrics(); m.Snapshots.EarliestSeqNum <= firstSequence && m.Total().TablesCount > 0 {
+		return corrupt("its manifest is cut short")
+	}
+	return nil
 }
 
 // lockIfAble lets Pebble do without its lock file, which it must write to. The node has locked the whole data directory.
