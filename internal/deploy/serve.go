@@ -70,6 +70,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 	config := node.Config{
 		ID: f.clusterMap.Nodes[i].Id, Map: f.clusterMap, Credentials: f.credentials, Signer: f.signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
+		NewPoller: wire.NewSystemPoller, Loops: eventLoops(), Poison: raceDetector,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, DataDir, storeDir),
 		MarkLevel: func(level uint32) error { return markLevel(filepath.Join(path, DataDir), f.credentials, level) },
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -31,3 +32,6 @@ func (f *folder) setThreads() {
 	}
 	runtime.GOMAXPROCS(threads)
 }
+
+// eventLoops is how many a node runs. Under a full load, reading and replying take about half of its processor time.
+func eventLoops() int { return host.Knob("LL_LOOPS", (runtime.GOMAXPROCS(0)+1)/2) }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -38,12 +37,20 @@ type Gate struct {
 // the log. That is nil for a request that changes nothing: it only waits for a new entry.
 // An error is never a verdict.
 func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
-	if request.GetCommit() != nil {
-		return l.admitCommit(request, gate)
+	return l.AdmitWith(new(Scratch), request, gate)
+}
+
+// AdmitWith is Admit without allocation for a commit or a read. Its result is valid until the scratch space is used again.
+func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, gate *Gate) (*pb.Request, error) {
+	switch call := request.Call.(type) {
+	case *pb.Request_Commit:
+		return l.admitCommit(scratch, request, gate)
+	case *pb.Request_Read:
+		return nil, checkNonce(call.Read.GetNonce())
 	}
 	logged := &pb.Request{Object: request.Object, Call: request.Call}
-	if request.Seen != nil {
-		logged.Seen, logged.SeenEpoch = proof.HeadOf(request.Seen).Message(), request.SeenEpoch
+	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {
+		logged.Seen, logged.SeenEpoch = seen.Message(), request.SeenEpoch
 	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Resolve:
@@ -69,18 +76,19 @@ func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
 	case *pb.Request_Lookup:
 		_, err := proof.IDOf(call.Lookup.GetId())
 		return nil, err
-	case *pb.Request_Read:
-		return nil, checkNonce(call.Read.GetNonce())
 	case *pb.Request_Probe:
 		return nil, nil
 	}
 	return nil, errors.New("a shard does not answer this call")
 }
 
-// plaintexts are scratch space for opening contents, which are only checked.
-var plaintexts = sync.Pool{New: func() any { return new([]byte) }}
+// Scratch is the memory that admitting a commit needs. The zero value is ready.
+type Scratch struct {
+	admission
+	opened []byte // The contents are opened only to be checked.
+}
 
-// admission is a commit as it enters the log, in one allocation.
+// admission is a commit as it enters the log.
 type admission struct {
 	request           pb.Request
 	seen              pb.Head
@@ -93,7 +101,7 @@ type admission struct {
 }
 
 // admitCommit checks that the wrap for the active generation opens the contents, and keeps that wrap alone.
-func (l *Ledger) admitCommit(request *pb.Request, gate *Gate) (*pb.Request, error) {
+func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) (*pb.Request, error) {
 	object, t := request.Object, request.GetCommit()
 	if err := checkShape(t); err != nil {
 		return nil, err
@@ -101,7 +109,8 @@ func (l *Ledger) admitCommit(request *pb.Request, gate *Gate) (*pb.Request, erro
 	if err := l.checkID(object, t.Id, gate); err != nil {
 		return nil, err
 	}
-	s, a := l.state.Load(), new(admission)
+	s, a := l.state.Load(), &scratch.admission
+	a.request = pb.Request{}
 	active, admitted := s.generation(), &a.transaction
 	*admitted = pb.Transaction{
 		Id: t.Id, Attempt: t.Attempt, Digest: t.Digest, Change: t.Change, Expected: t.Expected,
@@ -126,10 +135,8 @@ func (l *Ledger) admitCommit(request *pb.Request, gate *Gate) (*pb.Request, erro
 	if seal.WrapFor(t, active) == nil {
 		return nil, ErrAhead
 	}
-	scratch := plaintexts.Get().(*[]byte)
-	defer plaintexts.Put(scratch)
-	opened, err := seal.Open((*scratch)[:0], t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
-	*scratch = opened
+	opened, err := seal.Open(scratch.opened[:0], t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
+	scratch.opened = opened
 	return &a.request, err
 }
 

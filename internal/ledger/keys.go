@@ -76,17 +76,7 @@ func (l *Ledger) stepToward(s *state, later *pb.Keyring) (step *pb.Keyring, err 
 }
 
 // Keys returns an object's keys, or nil before the first rotation.
-func (l *Ledger) Keys(object string, now time.Time) *pb.Keys {
-	s := l.state.Load()
-	if s.Keyring == nil {
-		return nil
-	}
-	secret, active, next := s.secret.ObjectSecret(object), s.active.ObjectKey(object), s.next.ObjectKey(object)
-	return &pb.Keys{
-		Secret: secret[:], Active: s.Keyring.Active, ActiveKey: active[:], Next: s.Keyring.Next, NextKey: next[:],
-		TimeMs: now.UnixMilli(),
-	}
-}
+func (l *Ledger) Keys(object string, now time.Time) *pb.Keys { return l.Snapshot().Keys(object, now) }
 
 // oldKey is a retired generation's key, unwrapped for reading.
 type oldKey struct {

@@ -78,12 +78,15 @@ type Result struct {
 	Committed bool
 	// Readmit is set if the keys rotated, or the shard split, after the request was admitted. Nothing was decided.
 	Readmit bool
+	// Shard is the shard as the request left it.
+	Shard Snapshot
 }
 
 // Apply answers a request at its position. Encoded is the request as it stands in the log, if it is there.
 // An error means that this replica can't go on; it never decides differently from its peers.
 func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result *Result) (err error) {
 	*result = Result{}
+	defer func() { result.Shard = l.Snapshot() }()
 	if loss := l.info.Loss; loss != nil {
 		if early, err := l.enter(loss, l.info.Id, l.info.First, l.info.AsMade().Last, at.Index, encoded != nil); early || err != nil {
 			result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
@@ -158,7 +161,7 @@ func (s *state) owns(object string) bool {
 // Hint answers a Prepare from what this replica has applied, which may be behind.
 func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
 	s := l.state.Load()
-	result.Readmit = s.disowns(request)
+	result.Readmit, result.Shard = s.disowns(request), Snapshot{l, s}
 	if s.Epoch < l.info.Loss.GetEpoch() {
 		result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
 	} else if result.Status, result.Detail = s.refuses(request); result.Status == pb.Reply_OK {
@@ -167,6 +170,9 @@ func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
 	}
 	return err
 }
+
+// InMemory reports whether Hint would answer for an object without the disk.
+func (l *Ledger) InMemory(object string) bool { return l.store.InMemory(object) }
 
 // Alarm is why the shard has halted, or empty.
 func (l *Ledger) Alarm() string { return l.state.Load().Alarm }

@@ -94,10 +94,7 @@ func (s *state) floorMillis() int64 {
 }
 
 // Earliest is the date that new IDs should at least have, in milliseconds, so that they stay above the floor for a while.
-func (l *Ledger) Earliest() int64 {
-	s := l.state.Load()
-	return max(s.floorMillis(), s.Retention.GetClockMs())
-}
+func (l *Ledger) Earliest() int64 { return l.Snapshot().Earliest() }
 
 // Retention is what the shard keeps, or nil if it has never had a retention. It must not be changed.
 func (l *Ledger) Retention() *pb.Retention { return l.state.Load().Retention }

@@ -15,7 +15,7 @@ func (n *node) rotateKeys(c *call, rotate *pb.RotateKeys) {
 				RotatedMs: state.RotatedMs, RetiredBelow: state.RetiredBelow,
 			}
 		}
-		c.answer(answer)
+		c.Answer(answer)
 	}
 	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
 		if keyring := reply.Control.GetKeyring(); keyring != nil && keyring.Active == rotate.GetFrom() {
@@ -48,14 +48,14 @@ func (n *node) changeMap(change *pb.MapChange, done func(*pb.Reply)) {
 // useRoot has the control group change the root key. The admin has checked that every node has it.
 func (n *node) useRoot(c *call, use *pb.UseRoot) {
 	finish := func(reply *pb.Reply) {
-		c.answer(statusOnly(reply))
+		c.Answer(statusOnly(reply))
 	}
 	n.ask(control.Request(new(pb.ControlCall)), func(reply *pb.Reply) {
 		keyring := reply.Control.GetKeyring()
 		if keyring == nil || keyring.Revision != use.GetRevision() {
 			finish(reply)
 		} else if change, err := control.RootChange(keyring, n.RootKeys.Current(), use.GetRoot()); err != nil {
-			c.fail(pb.Reply_INVALID, "%v", err)
+			c.Fail(pb.Reply_INVALID, "%v", err)
 		} else {
 			n.ask(control.Request(change), finish)
 		}

@@ -74,7 +74,7 @@ func (s *subscriber) flush() {
 
 func (s *subscriber) release(with *pb.Followed) {
 	if s.waiting != nil {
-		s.waiting.answer(&pb.Reply{Followed: with})
+		s.waiting.Answer(&pb.Reply{Followed: with})
 		s.waiting = nil
 	}
 }
@@ -87,14 +87,14 @@ func (g *group) serveFollow(c *call, follow *pb.Follow) {
 	s := g.subscriber(follow.Token)
 	switch {
 	case s == nil:
-		c.answer(&pb.Reply{Followed: new(pb.Followed)})
+		c.Answer(&pb.Reply{Followed: new(pb.Followed)})
 	case !follow.Wait:
 		for _, id := range follow.Remove {
 			b.remove(s.interests[id])
 		}
 		g.node.tasks.Go(func() { g.addInterests(c, s, follow.Add) })
 	case follow.Taken-s.taken > uint64(len(s.reports)): // a late copy
-		c.answer(&pb.Reply{Followed: &pb.Followed{Token: s.token}})
+		c.Answer(&pb.Reply{Followed: &pb.Followed{Token: s.token}})
 	default:
 		s.release(&pb.Followed{Token: s.token})
 		s.reports, s.taken = s.reports[follow.Taken-s.taken:], follow.Taken
@@ -134,7 +134,7 @@ func (g *group) addInterests(c *call, s *subscriber, add []*pb.Follow_Interest) 
 	g.board.mu.Lock()
 	defer g.board.mu.Unlock()
 	s.flush()
-	c.answer(&pb.Reply{Followed: &pb.Followed{Token: s.token}})
+	c.Answer(&pb.Reply{Followed: &pb.Followed{Token: s.token}})
 }
 
 // add reads the head under the lock, so a commit either shows in that head or finds the interest.

@@ -2,12 +2,11 @@
 //
 // A request's way:
 //
-//	serve.go, permit.go, revoked.go   its connection, and whether the caller may make it
+//	serve.go, handler.go, permit.go, revoked.go   its connection, and whether the caller may make it
 //	call.go, router.go, forward.go    on to the node that leads its shard
 //	group.go                          admitted and proposed
 //	machine.go                        decided, once its entry is committed
 //	readers.go, recent.go, list.go    completed from the store
-//	signer.go                         signed and answered
 //
 // Watches: watch.go, feed.go and board.go. Other news for clients: notices.go.
 //

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -16,7 +17,7 @@ const (
 	maxInterests = 1024 // in one Follow
 	maxFetching  = 256  // reads under way for one feed
 	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
-	followPause = retryAfterMillis * time.Millisecond
+	followPause = frontend.RetryAfter
 )
 
 // feed follows one shard for this node's cohorts. It has a task for as long as it has any.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/meter"
@@ -43,17 +42,13 @@ func (g *group) decided(result *ledger.Result, index uint64) {
 	}
 }
 
-// timed counts how long a client's commit took. Its deadline tells when it arrived, and the caller has read the clock.
-func (n *node) timed(c *call, reply *pb.Reply, now time.Duration) {
-	if c.deadline != 0 && reply.Status == pb.Reply_OK && c.request.GetCommit() != nil {
-		n.figures.commit.Observe(now - (c.deadline - n.patience()))
-	}
-}
-
-// answered counts a reply to a client, if it is a failure.
-func (n *node) answered(c *call, reply *pb.Reply) {
-	if reply.Status != pb.Reply_OK && c.deadline != 0 && uint(reply.Status) < uint(len(n.figures.failures)) {
-		n.figures.failures[reply.Status].Add(1)
+// countReply counts a reply to a client if it is a failure, and times it if it answers a commit.
+func (n *node) countReply(c *call) {
+	switch status := c.Reply.Status; {
+	case status == pb.Reply_OK && c.Request.GetCommit() != nil:
+		n.figures.commit.Observe(n.Runtime.Elapsed() - c.Arrived)
+	case status != pb.Reply_OK && uint(status) < uint(len(n.figures.failures)):
+		n.figures.failures[status].Add(1)
 	}
 }
 

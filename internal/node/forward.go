@@ -12,7 +12,7 @@ import (
 
 // forward sends a call to the peer, unless the link is down or silent.
 func (p *peer) forward(c *call) bool {
-	n, r := p.node, c.request
+	n, r := p.node, c.Request
 	now := n.Runtime.Elapsed()
 	p.mu.Lock()
 	conn := p.requests.conn
@@ -24,13 +24,13 @@ func (p *peer) forward(c *call) bool {
 	p.tag++
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
-		ForAdmin: c.forAdmin(),
+		ForAdmin: forAdmin(c),
 	}
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)
-	n.routed.Add(int64(c.weight()))
+	n.routed.Add(int64(c.Weight()))
+	conn.Send(forwarded) // This encodes it under the lock, since the call may be recalled, answered and reused at any time after.
 	p.mu.Unlock()
-	conn.Send(forwarded)
 	return true
 }
 
@@ -57,7 +57,7 @@ func (p *peer) recall(now time.Duration, cutOff bool) {
 		return
 	}
 	p.node.parked.Put(p.takeForwarded(func(c *call) bool { // they stay counted as routed
-		g := c.group
+		g := p.node.groupOf(c)
 		scout := !p.scouted[g]
 		p.scouted[g] = true
 		return scout || cutOff || cmp.Or(g.knownLeader(), g.served.Load(), p.Id) != p.Id
@@ -76,8 +76,8 @@ func (p *peer) takeForwarded(wanted func(*call) bool) (calls []*call) {
 
 // reroute parks a forwarded call that the peer did not serve.
 func (p *peer) reroute(c *call, named uint32) {
-	p.node.routed.Add(-int64(c.weight()))
-	c.group.missed(p.Id, named)
+	p.node.routed.Add(-int64(c.Weight()))
+	p.node.groupOf(c).missed(p.Id, named)
 	p.node.park(c)
 }
 
@@ -100,27 +100,25 @@ func (p *peer) receiveReplies(conn *wire.Conn) error {
 		c := p.forwarded[reply.Tag]
 		delete(p.forwarded, reply.Tag)
 		p.requests.owed, p.requests.pinged, p.requests.heard = len(p.forwarded) > 0, false, n.Runtime.Elapsed()
-		now := p.requests.heard
-		p.answered = now
+		p.answered = p.requests.heard
 		p.mu.Unlock()
 		switch {
 		case c == nil:
 		case reply.Status == pb.Reply_NOT_LEADER:
-			if c.request.Object != "" { // otherwise the call named the shard, born or not
+			if c.Request.Object != "" { // otherwise the call named the shard, born or not
 				n.noteBorn(reply.Route.GetShard())
 			}
-			c.group.named.Store(reply.Route.GetNode())
+			n.groupOf(c).named.Store(reply.Route.GetNode())
 			p.reroute(c, reply.Route.GetNode())
 		default:
-			n.routed.Add(-int64(c.weight()))
-			g := c.group
+			n.routed.Add(-int64(c.Weight()))
+			g := n.groupOf(c)
 			g.guess.Store(p.Id)
 			g.served.Store(p.Id)
 			info := g.Info()
 			reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: p.Address}, nil
-			c.hideAlarm(reply)
-			n.timed(c, reply, now)
-			c.answer(reply)
+			hideAlarm(c, reply)
+			c.Answer(reply)
 		}
 	}
 }

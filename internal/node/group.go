@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,51 +62,52 @@ func (g *group) send(to uint32, m *raftpb.Message) {
 }
 
 // submit admits a call on the node that leads its group.
-func (g *group) submit(c *call) {
+func (g *group) submit(c *call, b *batch) {
 	r := g.replica.Load()
 	switch {
 	case r == nil: // it has just been deleted
-		c.Drop()
+		g.node.park(c)
 	case g.unvouched(c):
-	case g.undated(c.request):
-		c.wait(undatedDetail)
-	case c.request.GetPrepare() != nil:
+	case g.undated(c.Request):
+		c.Unavailable(undatedDetail)
+	case c.Request.GetPrepare() != nil:
 		g.prepare(c)
-	case c.request.GetList() != nil:
+	case c.Request.GetList() != nil:
 		g.list(c)
-	case c.request.GetFollow() != nil && g.Id != control.Group:
-		g.serveFollow(c, c.request.GetFollow())
-	case g.premature(c.request.GetSplit()):
-		c.answer(new(pb.Reply))
-	case g.hasty(c.request.GetInstallKeys(), r):
-		c.wait("shard %d first serves those who waited for its new leader", g.Id)
-	case !c.fits(r.Backlog(), maxQueued):
-		c.busy("the shard is overloaded")
-	case c.request.GetCommit() != nil && g.overdue():
-		c.wait("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
+	case c.Request.GetFollow() != nil && g.Id != control.Group:
+		g.serveFollow(c, c.Request.GetFollow())
+	case g.premature(c.Request.GetSplit()):
+		c.Answer(new(pb.Reply))
+	case g.hasty(c.Request.GetInstallKeys(), r):
+		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
+	case !c.Fits(r.Backlog(), maxQueued):
+		c.Busy("the shard is overloaded")
+	case c.Request.GetCommit() != nil && g.overdue():
+		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
-		var err error
-		switch c.logged, err = g.admit(c.request, r); {
+		switch logged, err := g.admit(c.Request, r, &b.scratch); {
 		case errors.Is(err, ledger.ErrAhead):
-			c.busy(err.Error())
+			c.Busy(err.Error())
 		case errors.As(err, new(noRoomError)):
-			c.wait("%v", err)
+			c.Unavailable("%v", err)
 		case err != nil:
-			c.fail(pb.Reply_INVALID, "%v", err)
+			c.Fail(pb.Reply_INVALID, "%v", err)
 		default:
-			if c.size = c.logged.SizeVT(); !r.Submit(c) {
-				c.Drop()
-			}
+			size := logged.SizeVT()
+			c.Entry = slices.Grow(c.Entry[:0], size)[:size]
+			_, _ = logged.MarshalToSizedBufferVT(c.Entry) // It has room, so it can't fail.
+			c.Checksum = store.Checksum(c.Entry)
+			b.add(g, c)
 		}
 	}
 }
 
-func (g *group) admit(request *pb.Request, r *replica.Replica) (*pb.Request, error) {
+func (g *group) admit(request *pb.Request, r *replica.Replica, scratch *ledger.Scratch) (*pb.Request, error) {
 	if g.Id != control.Group {
 		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
 			return g.admitWithoutRoom(request, lacking)
 		}
-		return g.ledger.Load().Admit(request, &g.node.gate)
+		return g.ledger.Load().AdmitWith(scratch, request, &g.node.gate)
 	}
 	if control.Changes(request.GetControl()) {
 		return &pb.Request{Call: request.Call}, nil
@@ -135,15 +137,23 @@ func (g *group) overdue() bool {
 	return g.node.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*g.node.period()+time.Minute
 }
 
+// prepare answers a Prepare. It leaves an object that is not in memory to the disk's readers.
 func (g *group) prepare(c *call) {
-	var result ledger.Result
 	l := g.ledger.Load()
-	if err := l.Hint(c.request, &result); err != nil {
-		g.readFailed(c, err)
-	} else if result.Readmit {
-		c.Drop()
+	answer := func() {
+		if err := l.Hint(c.Request, &c.Result); err != nil {
+			g.readFailed(c, err)
+		} else if c.Result.Readmit {
+			g.node.park(c)
+		} else {
+			g.node.replyTo(c)
+			c.Answer(c.Reply)
+		}
+	}
+	if l.InMemory(c.Request.Object) {
+		answer()
 	} else {
-		c.answer(g.replyTo(c, l, &result))
+		g.node.reads.add(c, answer)
 	}
 }
 
@@ -156,5 +166,5 @@ func (g *group) readFailed(c *call, err error) {
 	} else if !errors.Is(err, store.ErrClosed) {
 		g.node.Logger.Error("cannot read the store", "shard", g.Id, "error", err)
 	}
-	c.Drop()
+	g.node.park(c)
 }

@@ -17,23 +17,23 @@ import (
 const publicAlarm = ledger.AlarmPrefix + "a client has proof of a version that it lacks. An admin can see which with `ledgerlock shard evidence`"
 
 // forAdmin reports whether the answer to a call goes to an admin. Only a node's word for that counts.
-func (c *call) forAdmin() bool {
-	if from, ok := c.from.(*client); ok && from.who.Role != pki.Node {
+func forAdmin(c *call) bool {
+	if from := clientOf(c); from != nil && from.who.Role != pki.Node {
 		return from.who.Role == pki.Admin
 	}
-	return c.request.ForAdmin
+	return c.Request.ForAdmin
 }
 
 // hideAlarm is called where a reply is made, and where a forwarded one arrives, since either node may be of the first release.
-func (c *call) hideAlarm(reply *pb.Reply) {
-	if reply.Status == pb.Reply_HALTED && !c.forAdmin() {
+func hideAlarm(c *call, reply *pb.Reply) {
+	if reply.Status == pb.Reply_HALTED && !forAdmin(c) {
 		reply.Detail = publicAlarm
 	}
 }
 
 // hideAlarms takes all alarms and their evidence out of a status, unless it is for an admin.
-func (c *call) hideAlarms(status *pb.ClusterStatus) *pb.ClusterStatus {
-	if c.forAdmin() {
+func hideAlarms(c *call, status *pb.ClusterStatus) *pb.ClusterStatus {
+	if forAdmin(c) {
 		return status
 	}
 	status = status.CloneVT()

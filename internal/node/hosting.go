@@ -162,7 +162,7 @@ func (n *node) replicaConfig(g *group, promise *pb.Promise) replica.Config {
 	return replica.Config{
 		Runtime: n.clock, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Timeout: n.timeout, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled, Ready: g.reportReady,
-		Machine: g.openMachine, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
+		Machine: g.openMachine, Drop: func(c replica.Call) { n.park(c.(*call)) }, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
 		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate,
 	}
 }

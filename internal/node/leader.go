@@ -78,7 +78,8 @@ func (g *group) missed(node, named uint32) {
 
 // confirm has this node's own replica commit a new entry. If the reply is OK, it has applied all that was committed before.
 func (g *group) confirm(done func(*pb.Reply)) {
-	g.node.route(&call{request: &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, from: callback(done), group: g})
+	n := g.node
+	n.dispatchAlone(n.frontend.NewCall(&pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, done))
 }
 
 // leadsWith reports whether this node leads the group, and its replica has been in it ever since it opened that ledger.

@@ -13,7 +13,7 @@ func (g *group) list(c *call) {
 	n, l := g.node, g.ledger.Load()
 	if n.reads.lists.Add(1) > maxLists {
 		n.reads.lists.Add(-1)
-		c.busy("too many listings are under way")
+		c.Busy("too many listings are under way")
 		return
 	}
 	g.confirm(func(confirmed *pb.Reply) {
@@ -21,11 +21,11 @@ func (g *group) list(c *call) {
 			defer n.reads.lists.Add(-1)
 			switch {
 			case confirmed.Status == pb.Reply_NOT_LEADER:
-				c.Drop()
+				g.node.park(c)
 			case confirmed.Status != pb.Reply_OK:
-				c.answer(confirmed)
-			case c.from.backlog() > 2*maxUnread:
-				c.busy("the connection has too many replies to read")
+				c.Answer(confirmed)
+			case c.Conn.Overdrawn():
+				c.Busy("the connection has too many replies to read")
 			default:
 				g.answerList(c, l)
 			}
@@ -34,14 +34,14 @@ func (g *group) list(c *call) {
 }
 
 func (g *group) answerList(c *call, l *ledger.Ledger) {
-	switch listing, err := l.List(c.request.GetList()); {
+	switch listing, err := l.List(c.Request.GetList()); {
 	case err != nil:
 		g.readFailed(c, err)
 	case !g.leadsWith(l):
-		c.Drop()
+		g.node.park(c)
 	case listing == nil:
-		c.wait("shard %d no longer owns those objects", g.Id)
+		c.Unavailable("shard %d no longer owns those objects", g.Id)
 	default:
-		c.answer(&pb.Reply{Listing: listing})
+		c.Answer(&pb.Reply{Listing: listing})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
@@ -21,7 +22,7 @@ type machine struct {
 	// Reused:
 	decoder pb.RequestDecoder
 	result  ledger.Result
-	toSign  []*call
+	answers []*call
 	names   [][]byte
 	touched byte
 }
@@ -48,14 +49,15 @@ func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
 func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
+	m.node.rounds.Count(max(len(requests), len(calls)))
 	m.warm(requests)
 	for err == nil && (len(requests) > 0 || len(calls) > 0) {
 		var c *call
 		if len(calls) > 0 {
 			c = calls[0].(*call)
 		}
-		if c != nil && c.logged == nil {
-			err = m.apply(c.request, nil, at, c)
+		if c != nil && len(c.Entry) == 0 {
+			err = m.apply(c.Request, nil, at, c)
 		} else {
 			err = m.applyLogged(requests[0], at, c)
 			requests = requests[1:]
@@ -65,13 +67,11 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		}
 	}
 	for _, c := range calls {
-		c.Drop()
+		m.node.park(c.(*call))
 	}
-	if len(m.toSign) > 0 {
-		m.node.signing.Put(m.toSign...)
-		clear(m.toSign)
-		m.toSign = m.toSign[:0]
-	}
+	frontend.Decided(m.answers)
+	clear(m.answers)
+	m.answers = m.answers[:0]
 	return err
 }
 
@@ -117,7 +117,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		n.learn(state.Map)
 		n.scheduler.Wake.Notify()
 		if c != nil {
-			c.answer(&pb.Reply{Control: state})
+			c.Answer(&pb.Reply{Control: state})
 		}
 		return nil
 	}
@@ -147,49 +147,17 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	switch {
 	case c == nil:
 	case m.result.Readmit:
-		c.Drop()
+		n.park(c)
 		n.moved.Notify()
+	case request.GetInstallKeys() != nil:
+		c.Result = m.result
+		n.replyTo(c)
+		_, c.Reply.LastOwned = m.ledger.Range()
+		noteRevision(m.ledger, c.Reply)
+		c.Attest()
 	default:
 		m.decided(&m.result, at.Index)
-		c.reply = m.replyTo(c, m.ledger, &m.result)
-		history := c.reply.Status == pb.Reply_OK && request.GetRead().GetLimit() > 0
-		if !history || n.reads.add(read{c, m.ledger, m.result.Object.Head}) {
-			m.toSign = append(m.toSign, c)
-		}
+		c.Result, m.answers = m.result, append(m.answers, c)
 	}
 	return nil
-}
-
-// replyTo makes the reply for a result, with its statement still to be signed.
-func (g *group) replyTo(c *call, l *ledger.Ledger, result *ledger.Result) *pb.Reply {
-	n, request := g.node, c.request
-	all := new(struct { // in one allocation
-		reply  pb.Reply
-		proof  pb.Proof
-		proofs [1]*pb.Proof
-	})
-	reply := &all.reply
-	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(l.Generation())
-	c.hideAlarm(reply)
-	if request.GetInstallKeys() != nil {
-		_, reply.LastOwned = l.Range()
-		noteRevision(l, reply)
-	}
-	if result.Status == pb.Reply_TOO_OLD || request.KeyGeneration != reply.KeyGeneration {
-		reply.EarliestMs = l.Earliest()
-	}
-	if request.Object == "" || result.Status != pb.Reply_OK {
-		return reply
-	}
-	if result.Statement.Kind != 0 {
-		all.proof.Statement, all.proofs[0], reply.Proofs = result.Statement.Encode(n.gate.Cluster), &all.proof, all.proofs[:]
-	}
-	if !result.Committed {
-		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
-	}
-	if request.KeyGeneration != reply.KeyGeneration {
-		reply.Keys = l.Keys(request.Object, n.clock.Now())
-		reply.Keys.PeriodMs = n.Map().Settings.RotateEveryMs
-	}
-	return reply
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/clock"
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -53,6 +54,14 @@ type Config struct {
 
 	Sizes     replica.Sizes         // zero means the defaults
 	TuneStore func(*pebble.Options) // may be nil
+
+	// These are for the event loops, as in frontend.Config. The zero values mean one loop that works anywhere.
+	NewPoller wire.NewPoller
+	Loops     int
+	Limits    frontend.Limits
+	Poison    bool
+	// PaceStep is as for host.NewPace.
+	PaceStep int
 }
 
 // What all of a node's stores may keep in memory, and open.
@@ -75,7 +84,8 @@ type node struct {
 	timekeeping
 	mapping
 	router
-	signing     *host.Mailbox[*call]
+	frontend    *frontend.Server
+	rounds      *host.Pace
 	reads       readers
 	watches     watches
 	quotas      quotas
@@ -117,6 +127,14 @@ func Run(ctx context.Context, c Config) error {
 	defer n.closeReplicas()
 	defer n.stop(nil)
 	n.showToMonitor()
+	n.frontend, err = frontend.Start(n.ctx, n.tasks, frontend.Config{
+		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: cmp.Or(c.Limits, frontend.DefaultLimits), Pace: n.rounds,
+		NewHandler: func() frontend.Handler { return &handler{node: n} },
+		Signer:     n.signer, Certificate: n.gate.Verifier.Certificate, Poison: c.Poison,
+	})
+	if err != nil {
+		return err
+	}
 	n.reads.start(n)
 	n.start(func() error { return n.host(disk, logs, stores) })
 	n.tasks.Go(n.measurePace)
@@ -124,7 +142,6 @@ func Run(ctx context.Context, c Config) error {
 	n.tasks.Go(n.keepTime)
 	n.tasks.Go(n.releaseHeirs)
 	n.tasks.Go(n.retry)
-	n.tasks.Go(n.sign)
 	n.tasks.Go(n.retain)
 	n.tasks.Go(n.date)
 	n.tasks.Go(n.scrub)
@@ -160,13 +177,14 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
 		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
-		signing:  host.NewMailbox[*call](rt), rotated: rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
+		rotated:  rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
 		salvage: salvage{sought: rt.NewSignal()},
 	}
 	n.clock, n.gate.LatestID = clock.New(rt), n.latestID
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
+	n.rounds = host.NewPace(rt, c.PaceStep)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	if err := n.loadMap(); err != nil {
 		return nil, err

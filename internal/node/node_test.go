@@ -44,16 +44,6 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 	}
 }
 
-func TestCallsThatEndDoubtAreShedLast(t *testing.T) {
-	commit := func(size int) *call {
-		return &call{request: &pb.Request{Call: &pb.Request_Commit{Commit: &pb.Transaction{Ciphertext: make([]byte, size)}}}}
-	}
-	large, small, resolve := commit(1<<20), commit(1<<10), &call{request: &pb.Request{Call: &pb.Request_Resolve{}}}
-	for queued, want := range map[int][3]bool{0: {true, true, true}, 60: {false, true, true}, 100: {false, false, true}, 200: {}} {
-		must.Equal(t, [3]bool{large.fits(queued, 100), small.fits(queued, 100), resolve.fits(queued, 100)}, want)
-	}
-}
-
 func encodeRaftFrame(group uint32, m *raftpb.Message) []byte {
 	f := must.Get(newRaftFrame(group, proto.CloneOf(m)))
 	b := make([]byte, f.SizeVT())

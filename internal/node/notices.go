@@ -40,7 +40,7 @@ func (n *node) announceRotations() {
 			if told == 0 || told >= generation || !c.told.CompareAndSwap(told, 0) {
 				return false
 			}
-			c.conn.Send(&pb.Reply{KeyGeneration: generation})
+			c.push(&pb.Reply{KeyGeneration: generation}, nil)
 			return true
 		})
 	}
@@ -54,12 +54,12 @@ func (n *node) announceNodes(old, latest *pb.ClusterMap) {
 }
 
 func (c *client) tellNodes() (sent bool) {
-	if c.who.Role == pki.Node || !c.serving.Load() {
+	if c.who.Role == pki.Node || c.served.Load() == nil {
 		return false
 	}
 	nodes := c.node.nodeList()
 	if sent = c.edition.Swap(nodes.Edition) != nodes.Edition; sent {
-		c.conn.Send(&pb.Reply{Nodes: nodes})
+		c.push(&pb.Reply{Nodes: nodes}, nil)
 	}
 	return sent
 }

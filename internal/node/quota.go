@@ -132,11 +132,11 @@ func (all *quotas) deadWatcher(beside *client, now time.Duration) *client {
 
 // admitList counts a listing against the caller's name until it is answered, or else answers it.
 func (c *client) admitList(call *call) bool {
-	if call.request.GetList() == nil || c.who.Role == pki.Admin || c.who.Role == pki.Node {
+	if call.Request.GetList() == nil || c.who.Role == pki.Admin || c.who.Role == pki.Node {
 		return true
 	}
-	if call.listing = true; c.quota.lists.Add(1) > maxListsOfName {
-		call.busy("too many listings of this name are under way")
+	if call.Listing = true; c.quota.lists.Add(1) > maxListsOfName {
+		call.Busy("too many listings of this name are under way")
 		return false
 	}
 	return true

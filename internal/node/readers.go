@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
 const (
@@ -13,30 +11,25 @@ const (
 	maxReads    = 1 << 15
 )
 
-// readers fetch receipts and contents from the disk, so that no replica waits for that.
+// readers do the work of calls that need the disk, so that no replica or event loop waits for that.
 type readers struct {
-	queues  [readerTasks]*host.Mailbox[read]
+	node    *node
+	queues  [readerTasks]*host.Mailbox[func()]
 	next    atomic.Uint64
 	waiting atomic.Int64
 	recent  recentHeads
 	lists   atomic.Int64 // under way, each in a task of its own
 }
 
-// read is a call that has its fresh statement, and still needs history up to that head.
-type read struct {
-	*call
-	ledger *ledger.Ledger
-	head   proof.Head
-}
-
 func (r *readers) start(n *node) {
+	r.node = n
 	for i := range r.queues {
-		queue := host.NewMailbox[read](n.Runtime)
+		queue := host.NewMailbox[func()](n.Runtime)
 		r.queues[i] = queue
 		n.tasks.Go(func() {
 			for queue.Wait(n.ctx, host.Forever) && n.ctx.Err() == nil {
 				for _, read := range queue.Take() {
-					read.run(n)
+					read()
 					r.waiting.Add(-1)
 				}
 			}
@@ -44,34 +37,38 @@ func (r *readers) start(n *node) {
 	}
 }
 
-// add takes a read over, unless it can complete it at once.
-func (r *readers) add(read read) (complete bool) {
-	switch {
-	case asksForHead(read.request.GetRead()) && !read.unread() && r.recent.complete(read):
-		return true
-	case r.waiting.Load() >= maxReads:
-		read.busy("too many reads are waiting for the disk")
-	default:
-		r.waiting.Add(1)
-		r.queues[r.next.Add(1)%readerTasks].Put(read)
+// add takes a call over. Read has to answer it.
+func (r *readers) add(c *call, read func()) {
+	if r.waiting.Load() >= maxReads {
+		c.Busy("too many reads are waiting for the disk")
+		return
 	}
+	r.waiting.Add(1)
+	r.queues[r.next.Add(1)%readerTasks].Put(read)
+}
+
+// addHistory is for a read that has its fresh statement, and still needs history up to that head.
+// It takes the call over, unless it can complete it at once.
+func (r *readers) addHistory(c *call) (complete bool) {
+	if asksForHead(c.Request.GetRead()) && r.recent.complete(c) {
+		return true
+	}
+	r.add(c, func() { r.readHistory(c) })
 	return false
 }
 
-// unread reports whether the caller is too far behind with its replies to be given contents.
-func (r read) unread() bool { return r.from.backlog() > 2*maxUnread }
-
-func (r read) run(n *node) {
-	if r.unread() {
-		r.busy("the connection has too many replies to read")
-	} else if err := r.ledger.History(n.gate.Cluster, r.request.Object, r.request.GetRead(), r.head.Version, r.reply); err != nil {
-		r.group.readFailed(r.call, err)
-	} else if err := r.ledger.Rotations(n.gate.Cluster, r.request, r.reply); err != nil {
-		r.group.readFailed(r.call, err)
+func (r *readers) readHistory(c *call) {
+	n, request, l := r.node, c.Request, c.Result.Shard.Ledger
+	if c.Conn.Overdrawn() {
+		c.Busy("the connection has too many replies to read")
+	} else if err := l.History(n.gate.Cluster, request.Object, request.GetRead(), c.Result.Object.Head.Version, c.Reply); err != nil {
+		n.groupOf(c).readFailed(c, err)
+	} else if err := l.Rotations(n.gate.Cluster, request, c.Reply); err != nil {
+		n.groupOf(c).readFailed(c, err)
 	} else {
-		if asksForHead(r.request.GetRead()) {
-			n.reads.recent.note(r)
+		if asksForHead(request.GetRead()) {
+			r.recent.note(c)
 		}
-		n.signing.Put(r.call)
+		c.Attest()
 	}
 }

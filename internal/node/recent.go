@@ -30,8 +30,8 @@ type recentHead struct {
 func asksForHead(read *pb.Read) bool { return read.From == 0 && read.Contents && !read.Rotations }
 
 // complete adds the head to a read's reply, if it has that.
-func (c *recentHeads) complete(r read) bool {
-	object := r.request.Object
+func (c *recentHeads) complete(r *call) bool {
+	object := r.Request.Object
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.young[object]
@@ -40,24 +40,24 @@ func (c *recentHeads) complete(r read) bool {
 			c.keep(object, h)
 		}
 	}
-	if h == nil || h.head != r.head {
+	if h == nil || h.head != r.Result.Object.Head {
 		return false
 	}
-	r.reply.Proofs, r.reply.Contents = append(r.reply.Proofs, &pb.Proof{Statement: h.receipt}), h.contents
+	r.Reply.Proofs, r.Reply.Contents = append(r.Reply.Proofs, &pb.Proof{Statement: h.receipt}), h.contents
 	return true
 }
 
 // note takes the head from a reply that has been completed from the store.
-func (c *recentHeads) note(r read) {
+func (c *recentHeads) note(r *call) {
 	const overhead = 1 << 10
-	if len(r.reply.Proofs) != 2 || len(r.reply.Contents) != 1 || r.reply.Contents[0].SizeVT() > maxRecentHead {
+	if len(r.Reply.Proofs) != 2 || len(r.Reply.Contents) != 1 || r.Reply.Contents[0].SizeVT() > maxRecentHead {
 		return
 	}
-	sealed := r.reply.Contents[0].CloneVT() // or it would keep its whole entry in memory
-	h := &recentHead{r.head, r.reply.Proofs[1].Statement, []*pb.Sealed{sealed}, sealed.SizeVT() + overhead}
+	sealed := r.Reply.Contents[0].CloneVT() // or it would keep its whole entry in memory
+	h := &recentHead{r.Result.Object.Head, r.Reply.Proofs[1].Statement, []*pb.Sealed{sealed}, sealed.SizeVT() + overhead}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keep(r.request.Object, h)
+	c.keep(r.Request.Object, h)
 }
 
 func (c *recentHeads) keep(object string, h *recentHead) {

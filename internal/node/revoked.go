@@ -37,12 +37,12 @@ func (c *client) vouch(call *call) bool {
 	m := c.node.Map()
 	if c.checked != m.Version+1 {
 		if revoked(m, &c.who) {
-			call.answer(c.denial())
+			call.Answer(c.denial())
 			return false
 		}
 		c.checked = m.Version + 1
 	}
-	call.request.Checked = c.checked
+	call.Request.Checked = c.checked
 	return c.who.Role == pki.Client || !c.vouchStaff(call)
 }
 
@@ -62,11 +62,11 @@ func (n *node) forWatchers(read *pb.Request) *pb.Request {
 // unvouched answers a client's call that a revocation may concern.
 func (g *group) unvouched(c *call) bool {
 	l := g.ledger.Load()
-	if c.request.Checked == 0 || l == nil || c.request.Checked > l.Revocations() {
+	if c.Request.Checked == 0 || l == nil || c.Request.Checked > l.Revocations() {
 		return false
 	}
 	// The map is on its way, and seldom more than a moment behind.
-	c.answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
+	c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
 	return true
 }
 

@@ -35,58 +35,68 @@ func (n *node) ask(request *pb.Request, done func(*pb.Reply)) {
 }
 
 func (n *node) askWithin(patience time.Duration, request *pb.Request, done func(*pb.Reply)) {
-	n.dispatch(&call{request: request, from: callback(done), deadline: n.Runtime.Elapsed() + patience})
+	c := n.frontend.NewCall(request, done)
+	c.Deadline = n.Runtime.Elapsed() + patience
+	n.dispatchAlone(c)
+}
+
+// dispatchAlone is dispatch for a call that is not part of a round.
+func (n *node) dispatchAlone(c *call) {
+	var b batch
+	n.dispatch(c, &b)
+	b.flush()
 }
 
 // dispatch answers the calls that are for this node, and routes the rest.
-func (n *node) dispatch(c *call) {
-	switch request := c.request.Call.(type) {
+func (n *node) dispatch(c *call, b *batch) {
+	switch request := c.Request.Call.(type) {
 	case *pb.Request_Ping:
-		if c.deadline != 0 && n.cutOff() {
-			c.fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
+		if c.Deadline != 0 && n.cutOff() {
+			c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		} else {
 			n.pong(c)
 		}
 	case *pb.Request_NodeStatus:
-		c.answer(&pb.Reply{NodeStatus: n.status()})
+		n.Runtime.Go(func() { c.Answer(&pb.Reply{NodeStatus: n.status()}) })
 	case *pb.Request_ClusterStatus:
-		n.Runtime.Go(func() { c.answer(&pb.Reply{ClusterStatus: c.hideAlarms(n.clusterStatus())}) })
+		n.Runtime.Go(func() { c.Answer(&pb.Reply{ClusterStatus: hideAlarms(c, n.clusterStatus())}) })
 	case *pb.Request_Watch:
 		n.watch(c, request.Watch)
 	case *pb.Request_Unwatch:
-		n.watches.unwatch(c.from.(*client), c.request.Tag)
+		n.watches.unwatch(clientOf(c), c.Request.Tag)
+		c.Answer(nil)
 	case *pb.Request_List:
-		c.group = n.shardAt(request.List.GetFirst())
-		n.route(c)
+		c.Shard = n.shardAt(request.List.GetFirst()).Id
+		n.route(c, b)
 	case *pb.Request_RotateKeys:
 		n.rotateKeys(c, request.RotateKeys)
 	case *pb.Request_UseRoot:
 		n.useRoot(c, request.UseRoot)
 	case *pb.Request_ChangeMap:
-		n.changeMapIfRoom(request.ChangeMap, c.answer)
+		n.changeMapIfRoom(request.ChangeMap, c.Answer)
 	default:
-		if c.request.Object != "" {
-			c.group = n.owner(c.request.Object)
-		} else if c.group = n.group(c.request.Shard); c.group == nil {
-			c.wait("node %d knows of no shard %d", n.ID, c.request.Shard)
+		if c.Request.Object != "" {
+			c.Shard = n.owner(c.Request.Object).Id
+		} else if c.Shard = c.Request.Shard; n.groupOf(c) == nil {
+			c.Unavailable("node %d knows of no shard %d", n.ID, c.Request.Shard)
 			return
 		}
-		n.route(c)
+		n.route(c, b)
 	}
 }
 
 // route passes a call to its group's leader, or parks it.
-func (n *node) route(c *call) {
-	g := c.group
+func (n *node) route(c *call, b *batch) {
+	g := n.groupOf(c)
 	switch {
-	case g.leads() && c.request.Object != "" && !n.knowsTime():
-		c.wait(unknownTime)
+	case g.leads() && c.Request.Object != "" && !n.knowsTime():
+		c.Unavailable(unknownTime)
 	case g.leads():
-		g.submit(c)
-	case c.deadline == 0:
+		g.submit(c, b)
+	case c.Deadline == 0:
 		n.park(c)
-	case !c.fits(int(n.routed.Load()), maxRouted):
-		c.busy("this node has too many requests waiting for other nodes")
+	case !c.Fits(int(n.routed.Load()), maxRouted):
+		c.Busy("this node has too many requests waiting for other nodes")
 	default:
 		leader := g.likelyLeader()
 		if leader == 0 {
@@ -103,24 +113,24 @@ func (n *node) route(c *call) {
 // park takes a call that found no leader.
 func (n *node) park(c *call) {
 	n.regroup(c)
-	g := c.group
+	g := n.groupOf(c)
 	switch {
-	case c.deadline == 0:
-		c.answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.knownLeader(), Shard: g.Id}})
-	case n.Runtime.Elapsed() > c.deadline, n.outlastedElection(c) && n.cutOff():
+	case c.Deadline == 0:
+		c.Answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.knownLeader(), Shard: g.Id}})
+	case n.Runtime.Elapsed() > c.Deadline, n.outlastedElection(c) && n.cutOff():
 		if g.leaderless(n.patience()) && !n.cutOff() {
-			c.wait("shard %d has no leader", g.Id)
+			c.Unavailable("shard %d has no leader", g.Id)
 		} else {
-			c.fail(pb.Reply_UNAVAILABLE, unreachedLeader, g.Id, n.ID)
+			c.Fail(pb.Reply_UNAVAILABLE, unreachedLeader, g.Id, n.ID)
 		}
 	default:
 		held := &holdUp{g.Id, n.Runtime.Elapsed()}
-		if from, ok := c.from.(*client); ok {
+		if from := clientOf(c); from != nil {
 			from.heldUp.Store(held)
 		} else {
 			n.heldUp.Store(held)
 		}
-		n.routed.Add(int64(c.weight()))
+		n.routed.Add(int64(c.Weight()))
 		n.parked.Put(c)
 	}
 }
@@ -135,9 +145,9 @@ type holdUp struct {
 
 // holdingUp says why a caller's requests wait, if they do, since it may give up before the router does.
 // An admin's calls wait for this node's own.
-func (n *node) holdingUp(from caller) string {
+func (n *node) holdingUp(c *client) string {
 	var held []*holdUp
-	if c, ok := from.(*client); ok {
+	if c != nil {
 		if held = append(held, c.heldUp.Load()); c.who.Role == pki.Admin {
 			held = append(held, n.heldUp.Load())
 		}
@@ -152,30 +162,32 @@ func (n *node) holdingUp(from caller) string {
 
 // regroup follows a split that has taken effect since the call was routed.
 func (n *node) regroup(c *call) {
-	if c.request.Object == "" {
+	if c.Request.Object == "" {
 		return
 	}
-	if l := c.group.ledger.Load(); l != nil {
+	if l := n.groupOf(c).ledger.Load(); l != nil {
 		n.noteBorn(l.Heir())
 	}
-	c.group = n.owner(c.request.Object)
+	c.Shard = n.owner(c.Request.Object).Id
 }
 
 // outlastedElection reports whether a client's call has waited so long that a new leader could have been elected.
 func (n *node) outlastedElection(c *call) bool {
-	return n.Runtime.Elapsed() > c.deadline-n.patience()+n.election
+	return n.Runtime.Elapsed() > c.Deadline-n.patience()+n.election
 }
 
 // retry routes the parked calls again, and watches the links to other nodes.
 func (n *node) retry() {
+	var b batch
 	for n.ctx.Err() == nil {
 		if n.parked.Wait(n.ctx, n.election/10) {
 			n.moved.Wait(n.ctx, reroutePause)
 		}
 		for _, c := range n.parked.Take() {
-			n.routed.Add(-int64(c.weight()))
-			n.route(c)
+			n.routed.Add(-int64(c.Weight()))
+			n.route(c, &b)
 		}
+		b.flush()
 		cutOff := n.cutOff()
 		for _, p := range n.peers() {
 			p.checkSilence(cutOff)

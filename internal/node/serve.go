@@ -3,17 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
-
-// maxUnread is how far a connection may fall behind with reading its replies before its requests wait.
-const maxUnread = 8 << 20
 
 // accept serves one connection.
 func (n *node) accept(stream wire.Stream) {
@@ -26,8 +22,11 @@ func (n *node) accept(stream wire.Stream) {
 	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: now, EarliestMs: n.earliest.Load(), Nodes: nodes})
 	c := &client{node: n, conn: conn, who: who, untimed: now == 0}
 	c.edition.Store(nodes.Edition)
-	defer n.conns.Add(conn, c)()
-	defer n.enter(c)()
+	forget, leave := n.conns.Add(conn, c), n.enter(c)
+	c.release = func() {
+		leave()
+		forget()
+	}
 	hello, err := conn.ReceiveHello()
 	from := n.peerWho(who)
 	switch {
@@ -37,7 +36,9 @@ func (n *node) accept(stream wire.Stream) {
 	case who.Role == pki.Node && from == nil, n.peer(n.ID) == nil: // one of the two was removed, or lacks the newest map
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // it has been put back to an older release
 	case hello.Purpose == pb.Hello_REQUESTS:
-		err = c.serve()
+		if err = c.serve(stream); err == nil {
+			return
+		}
 	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:
 		err = from.receiveRaft(conn)
 	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || c.mayCopy()):
@@ -52,17 +53,19 @@ func (n *node) accept(stream wire.Stream) {
 		conn.Send(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()})
 		conn.Linger(n.ctx)
 	}
+	c.release()
 }
 
 // client is a connection that carries requests, from a client, an admin or a node that forwards.
 type client struct {
 	node    *node
-	conn    *wire.Conn
+	conn    *wire.Conn                    // Once the Hellos are exchanged, this is only for closing.
+	served  atomic.Pointer[frontend.Conn] // This is nil until an event loop has the connection.
+	release func()
 	who     pki.Identity
 	untimed bool          // its Hello had no time
 	told    atomic.Uint64 // the last key generation that a reply named, or 0 after a notice
 	edition atomic.Uint64 // of the last list of nodes that it was sent
-	serving atomic.Bool   // its Hello has asked for that
 	heldUp  atomic.Pointer[holdUp]
 	heard   atomic.Int64 // when its last request came
 	quota   *quota       // of its name
@@ -70,67 +73,21 @@ type client struct {
 	watches     map[uint64]*watcher // by tag; guarded by the node's watches
 	mostWatches int                 // that the map has had
 	checked     uint64              // what its requests are vouched for with
-
-	mu      sync.Mutex // keeps a certificate ahead of the replies that need it
-	signers []uint64   // whose certificates it has been sent
 }
 
-func (c *client) serve() error {
+// serve hands the connection to an event loop, which releases it in the end.
+func (c *client) serve(stream wire.Stream) error {
 	n := c.node
-	c.serving.Store(true)
-	c.tellNodes() // if they changed during the greeting
+	if err := c.conn.Drain(n.ctx, 0); err != nil {
+		return err
+	}
 	n.clients.Add(1)
-	defer n.clients.Add(-1)
-	defer n.watches.unwatchAll(c)
-	for next := new(arrival); ; *next = (arrival{}) {
-		if err := c.conn.Receive(next, wire.MaxRequest); err != nil {
-			return err
-		}
-		call, request := next.call, next.request
-		if call.from = c; c.who.Role != pki.Node {
-			now := n.Runtime.Elapsed()
-			c.heard.Store(int64(now))
-			call.deadline = now + n.patience()
-		}
-		if status, err := permit(c.who, request); err != nil {
-			call.fail(status, "%v", err)
-		} else if err := checkSize(request, c.conn.Received()); err != nil {
-			call.fail(pb.Reply_INVALID, "%v", err)
-		} else if c.vouch(call) && c.admitList(call) {
-			n.dispatch(call)
-		}
-		if c.conn.Backlog() > maxUnread {
-			if err := c.conn.Drain(n.ctx, maxUnread); err != nil {
-				return err
-			}
-		}
-	}
+	served := n.frontend.NewConn(stream, c)
+	c.served.Store(served)
+	served.Serve()
+	c.tellNodes() // They may have changed during the greeting.
+	return nil
 }
 
-func (c *client) backlog() int { return c.conn.Backlog() }
-
-func (c *client) answer(call *call, reply *pb.Reply) {
-	n := c.node
-	reply.Tag = call.request.Tag
-	if n.answered(call, reply); call.listing {
-		c.quota.lists.Add(-1)
-	}
-	if generation := reply.KeyGeneration; generation != 0 && call.deadline != 0 {
-		c.told.Store(generation)
-		n.noteGeneration(generation)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.introduce(reply, reply.Proofs)
-	c.conn.Send(reply)
-}
-
-// introduce adds the certificates that proofs need, and that the connection has not carried. The caller holds the lock.
-func (c *client) introduce(reply *pb.Reply, proofs []*pb.Proof) {
-	for _, p := range proofs {
-		if !slices.Contains(c.signers, p.Signer) {
-			c.signers = append(c.signers, p.Signer)
-			reply.Certificates = append(reply.Certificates, c.node.gate.Verifier.Certificate(p.Signer))
-		}
-	}
-}
+// push sends a reply that answers no call.
+func (c *client) push(reply *pb.Reply, news *frontend.News) { c.served.Load().Push(reply, news) }

@@ -15,7 +15,7 @@ import (
 // vouchStaff takes over a call that passes no shard, and reports whether it has.
 func (c *client) vouchStaff(call *call) bool {
 	n := c.node
-	switch request := call.request; {
+	switch request := call.Request; {
 	case request.Object != "" || request.GetList() != nil || request.GetPing() != nil || request.GetUnwatch() != nil:
 		return false
 	case request.GetClusterStatus() != nil:
@@ -23,9 +23,9 @@ func (c *client) vouchStaff(call *call) bool {
 	default:
 		c.recheck(func(reply *pb.Reply) {
 			if reply.Status == pb.Reply_OK {
-				n.dispatch(call)
+				n.dispatchAlone(call)
 			} else {
-				call.answer(reply)
+				call.Answer(reply)
 			}
 		})
 	}
@@ -59,14 +59,14 @@ func (c *client) answerStatus(call *call) {
 	m := c.node.Map()
 	switch {
 	case revoked(m, &c.who):
-		call.answer(c.denial())
+		call.Answer(c.denial())
 	case status.Keyring == nil && slices.ContainsFunc(status.Nodes, func(other *pb.NodeStatus) bool { return other.MapVersion > m.Version }):
-		call.busy("this node has not heard of the latest map")
+		call.Busy("this node has not heard of the latest map")
 	default:
 		if c.who.Role == pki.Operator {
 			status.Map = status.Map.CloneVT()
 			status.Map.Values = slices.DeleteFunc(status.Map.Values, register.Owns)
 		}
-		call.answer(&pb.Reply{ClusterStatus: call.hideAlarms(status)})
+		call.Answer(&pb.Reply{ClusterStatus: hideAlarms(call, status)})
 	}
 }

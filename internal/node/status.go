@@ -65,7 +65,7 @@ func (n *node) clusterStatus() *pb.ClusterStatus {
 	nodes, groups := make([]*pb.Reply, len(layout.peers)), make([]*pb.Reply, len(layout.groups))
 	var mu sync.Mutex
 	missing, arrived := len(nodes)+len(groups), n.Runtime.NewSignal()
-	into := func(slot **pb.Reply) callback {
+	into := func(slot **pb.Reply) func(*pb.Reply) {
 		return func(reply *pb.Reply) {
 			mu.Lock()
 			defer mu.Unlock()

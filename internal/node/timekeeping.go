@@ -159,14 +159,14 @@ func (n *node) timeFor(who *pki.Identity) int64 {
 
 // pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
 func (n *node) pong(c *call) {
-	reply := &pb.Reply{Detail: n.holdingUp(c.from)}
-	if from, ok := c.from.(*client); ok && from.untimed {
+	reply := &pb.Reply{Detail: n.holdingUp(clientOf(c))}
+	if from := clientOf(c); from != nil && from.untimed {
 		if reply.Keys = (&pb.Keys{TimeMs: n.timeFor(&from.who)}); reply.Keys.TimeMs == 0 {
-			c.fail(pb.Reply_UNAVAILABLE, unknownTime)
+			c.Fail(pb.Reply_UNAVAILABLE, unknownTime)
 			return
 		}
 	}
-	c.answer(reply)
+	c.Answer(reply)
 }
 
 // expired reports whether a certificate's end has passed. A fast clock refuses nobody before the first survey.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -60,24 +61,24 @@ type watcher struct {
 
 // watch holds a call until its object's head moves. Nothing that it keeps points into the request's frame.
 func (n *node) watch(c *call, m *pb.Watch) {
-	from, tag := c.from.(*client), c.request.Tag
-	v := vantage{c.request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest()}
+	from, tag := clientOf(c), c.Request.Tag
+	v := vantage{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest()}
 	w := &n.watches
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.withdraw(from.watches[tag])
 	switch {
 	case v.head.Version == 0 && !v.head.Hash.IsZero():
-		c.fail(pb.Reply_INVALID, "version 0 has no hash")
+		c.Fail(pb.Reply_INVALID, "version 0 has no hash")
 		return
 	case len(from.watches) >= maxWatchesOfOne:
-		c.fail(pb.Reply_INVALID, "one connection may have %d watches", maxWatchesOfOne)
+		c.Fail(pb.Reply_INVALID, "one connection may have %d watches", maxWatchesOfOne)
 		return
 	case from.quota.watches >= maxWatchesOfName && !n.reclaimWatches(from):
-		c.busy(fmt.Sprintf("%s has its limit of %d watches on this node", from.who, maxWatchesOfName))
+		c.Busy(fmt.Sprintf("%s has its limit of %d watches on this node", from.who, maxWatchesOfName))
 		return
 	case w.count >= maxWatches:
-		c.fail(pb.Reply_UNAVAILABLE, "this node has its limit of %d watches", maxWatches)
+		c.Fail(pb.Reply_UNAVAILABLE, "this node has its limit of %d watches", maxWatches)
 		return
 	case w.cohorts == nil:
 		w.cohorts, w.feeds = map[vantage]*cohort{}, map[*group]*feed{}
@@ -97,6 +98,7 @@ func (n *node) watch(c *call, m *pb.Watch) {
 	from.mostWatches = max(from.mostWatches, len(from.watches))
 	from.quota.watches++
 	w.count++
+	c.Answer(nil) // The answer is pushed, once there is one.
 }
 
 // reclaimWatches closes another connection of a client's name, which holds watches and seems to be dead.
@@ -211,20 +213,14 @@ func (k *cohort) news(read *pb.Reply) *pb.Reply {
 // tell sends watchers one reply. A connection that is behind with its reading gets none of the news,
 // and must come for it.
 func tell(watchers []*watcher, news *pb.Reply) {
-	encoded, _ := news.MarshalVT() // it has no field that can fail
+	shared := frontend.NewNews(news)
 	for _, w := range watchers {
-		switch c, reply := w.client, (&pb.Reply{Tag: w.tag}); {
-		case revoked(c.node.Map(), &c.who):
-			reply = c.denial()
+		if c := w.client; revoked(c.node.Map(), &c.who) {
+			reply := c.denial()
 			reply.Tag = w.tag
-			c.conn.Send(reply)
-		case c.backlog() > maxUnread && len(news.Proofs) > 0:
-			c.conn.Send(reply)
-		default:
-			c.mu.Lock()
-			c.introduce(reply, news.Proofs)
-			c.conn.SendShared(reply, encoded)
-			c.mu.Unlock()
+			c.push(reply, nil)
+		} else {
+			c.push(&pb.Reply{Tag: w.tag}, shared)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -29,13 +30,31 @@ func leafHash(statement []byte) tlog.Hash {
 }
 
 // Attest completes proofs that hold only their statements, with one signature for them all.
-func Attest(signer *pki.Credentials, proofs []*pb.Proof) {
+func Attest(signer *pki.Credentials, proofs []*pb.Proof) { new(Attester).Attest(signer, proofs) }
+
+// Attester is Attest with memory that is reused. The zero value is ready.
+type Attester struct {
+	level  []tlog.Hash
+	paths  []byte
+	signer *pki.Credentials
+	id     uint64 // of signer
+}
+
+// Reset reuses the memory of the proofs' paths so far.
+func (a *Attester) Reset() { a.paths = a.paths[:0] }
+
+// Attest completes proofs, whose paths are valid until Reset.
+func (a *Attester) Attest(signer *pki.Credentials, proofs []*pb.Proof) {
 	n, depth := len(proofs), bits.Len(uint(len(proofs)-1))
-	level := make([]tlog.Hash, n)
-	paths := make([]byte, n*depth*tlog.HashSize)
+	if a.signer != signer {
+		a.signer, a.id = signer, SignerID(signer.Certificate.Raw)
+	}
+	a.level, a.paths = slices.Grow(a.level[:0], n), slices.Grow(a.paths, n*depth*tlog.HashSize)
+	level := a.level[:n]
 	for i, p := range proofs {
 		level[i] = leafHash(p.Statement)
-		p.Path, paths = paths[:0:depth*tlog.HashSize], paths[depth*tlog.HashSize:]
+		start, end := len(a.paths), len(a.paths)+depth*tlog.HashSize
+		p.Path, a.paths = a.paths[start:start:end], a.paths[:end]
 	}
 	// Pairing neighbours, and carrying an odd last hash up, gives the tree of RFC 6962.
 	for height := range depth {
@@ -52,8 +71,8 @@ func Attest(signer *pki.Credentials, proofs []*pb.Proof) {
 		level = level[:(len(level)+1)/2]
 	}
 	root := level[0]
-	signature, id := ed25519.Sign(signer.Key, signed(uint32(n), root)), SignerID(signer.Certificate.Raw)
+	signature := ed25519.Sign(signer.Key, signed(uint32(n), root))
 	for i, p := range proofs {
-		p.Leaf, p.Leaves, p.Root, p.Signature, p.Signer = uint32(i), uint32(n), root[:], signature, id
+		p.Leaf, p.Leaves, p.Root, p.Signature, p.Signer = uint32(i), uint32(n), root[:], signature, a.id
 	}
 }

@@ -177,7 +177,12 @@ func ParseBody(body []byte) (s Statement, err error) {
 
 // Encode returns the bytes that a proof attests: the format, the cluster and the body.
 func (s *Statement) Encode(cluster pki.ClusterID) []byte {
-	return s.AppendBody(append(append(make([]byte, 0, 192+len(s.Object)), Format), cluster[:]...))
+	return s.Append(make([]byte, 0, 192+len(s.Object)), cluster)
+}
+
+// Append appends what Encode returns.
+func (s *Statement) Append(b []byte, cluster pki.ClusterID) []byte {
+	return s.AppendBody(append(append(b, Format), cluster[:]...))
 }
 
 // Parse reads what Encode wrote for this cluster.

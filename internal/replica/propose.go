@@ -7,17 +7,14 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
 // Call is a request that waits for an entry proposed after it arrived.
 type Call interface {
-	// Logged is what goes into that entry, and its encoded size. It is nil for a read.
-	Logged() (*pb.Request, int)
-	// Drop says that this replica won't answer. The request may still take effect.
-	Drop()
+	// Logged is the encoded request that goes into that entry, with its store.Checksum. It is empty for a read.
+	Logged() (request []byte, checksum uint32)
 }
 
 // Machine is the replicated state machine.
@@ -65,16 +62,19 @@ type proposal struct {
 	calls        []Call
 }
 
-// Submit hands a call to the replica, unless it is out of its group.
-func (r *Replica) Submit(c Call) bool {
+// Submit hands calls to the replica, unless it is out of its group.
+func (r *Replica) Submit(calls ...Call) bool {
 	r.door.RLock()
 	defer r.door.RUnlock()
 	if !r.joined {
 		return false
 	}
-	weight := weightOf(c)
+	var weight int64
+	for _, c := range calls {
+		weight += weightOf(c)
+	}
 	backlog := r.backlog.Add(weight)
-	r.calls.Put(c)
+	r.calls.Put(calls...)
 	if backlog >= fullEntry && backlog-weight < fullEntry || r.hungry.Load() && r.hungry.Swap(false) {
 		r.inbox.Notify()
 	}
@@ -85,8 +85,8 @@ func (r *Replica) Submit(c Call) bool {
 func (r *Replica) Backlog() int { return int(r.backlog.Load()) }
 
 func weightOf(c Call) int64 {
-	_, size := c.Logged()
-	return int64(size + callWeight)
+	request, _ := c.Logged()
+	return int64(len(request) + callWeight)
 }
 
 func (m *member) propose() {
@@ -101,16 +101,15 @@ func (m *member) propose() {
 		}
 		n, size := 0, 0
 		for ; n < len(m.queue) && n < maxCalls && size < fullEntry; n++ {
-			_, logged := m.queue[n].Logged()
-			size += logged
+			request, _ := m.queue[n].Logged()
+			size += len(request)
 		}
 		calls := slices.Clone(m.queue[:n])
 		m.queue = slices.Delete(m.queue, 0, n)
 		m.backlog.Add(-int64(size + n*callWeight))
 		m.serial++
 		m.proposals = append(m.proposals, proposal{m.term, m.serial, calls})
-		data, err := m.encode(calls)
-		if err != nil || m.raft.Propose(data) != nil {
+		if m.raft.Propose(m.encode(calls)) != nil {
 			m.dropCalls()
 		}
 	}
@@ -129,10 +128,10 @@ func (m *member) uncommitted() int {
 // listed is the size of a request's item in its entry's list.
 const listed = 8
 
-func (m *member) encode(calls []Call) ([]byte, error) {
+func (m *member) encode(calls []Call) []byte {
 	list := 0
 	for _, c := range calls {
-		if request, _ := c.Logged(); request != nil {
+		if request, _ := c.Logged(); len(request) > 0 {
 			list += listed
 		}
 	}
@@ -141,18 +140,15 @@ func (m *member) encode(calls []Call) ([]byte, error) {
 	item := len(data)
 	data = append(data, make([]byte, list)...)
 	for _, c := range calls {
-		if request, size := c.Logged(); request != nil {
-			data = slices.Grow(data, size)[:len(data)+size]
-			if _, err := request.MarshalToSizedBufferVT(data[len(data)-size:]); err != nil {
-				return nil, err
-			}
-			binary.BigEndian.PutUint32(data[item:], uint32(size))
-			binary.BigEndian.PutUint32(data[item+4:], store.Checksum(data[len(data)-size:]))
+		if request, checksum := c.Logged(); len(request) > 0 {
+			data = append(data, request...)
+			binary.BigEndian.PutUint32(data[item:], uint32(len(request)))
+			binary.BigEndian.PutUint32(data[item+4:], checksum)
 			item += listed
 		}
 	}
 	m.encoded = data
-	return data, nil
+	return data
 }
 
 // decode reads an entry whose data lies at a place, and returns its serial number.
@@ -180,12 +176,12 @@ func (e *Entry) decode(index uint64, data []byte, place wal.Place) (serial uint6
 func (m *member) dropCalls() {
 	for _, p := range m.proposals {
 		for _, c := range p.calls {
-			c.Drop()
+			m.Drop(c)
 		}
 	}
 	for _, c := range append(m.queue, m.calls.Take()...) {
 		m.backlog.Add(-weightOf(c))
-		c.Drop()
+		m.Drop(c)
 	}
 	m.proposals, m.queue = nil, nil
 }

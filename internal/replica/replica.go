@@ -54,6 +54,8 @@ type Config struct {
 	Timeout func() time.Duration
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
+	// Drop takes back a call that this replica won't answer. Its request may still take effect.
+	Drop func(Call)
 	// Send passes a message to a node, or drops it. It never waits.
 	Send func(node uint32, m *raftpb.Message)
 	// Dial connects to a node for a transfer. The caller calls release.

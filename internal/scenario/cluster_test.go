@@ -129,6 +129,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: watchedDir{p.Dir(s.disk), s}, Logger: quiet,
 			StoreFS: watchedFS{s.store, s}, StoreDir: "store",
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
+			Poison:    true,
 			TuneStore: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20 },
 		})
 	}

@@ -18,7 +18,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
 	shared = [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "wire"}, {"seal"}}
-	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"node"}}
+	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend"}, {"node"}}
 	client = [][]string{{"intent", "link", "profile"}, {"fleet", "setup", adminLibrary}, {library}}
 )
 

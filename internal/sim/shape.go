@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/check"
 	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
@@ -20,6 +21,8 @@ type shape struct {
 	mostNodes                           int // that it may grow to
 	shards, replicas, budget, objects   int
 	sizes                               replica.Sizes
+	loops, paceStep                     int
+	limits                              frontend.Limits
 	// Most times are drawn in proportion to the election time-out.
 	election, rotateEvery      time.Duration
 	storm                      time.Duration // how long faults go on
@@ -53,6 +56,10 @@ func (s *sim) drawShape() {
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 	s.copiesFiles = s.Chance(0.5)
+	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 10, 40)
+	if conn := pick(s, 0, 1500, 4<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
+		s.limits = frontend.Limits{Conn: conn, Name: conn * pick(s, 1, 2), Node: conn * pick(s, 2, 8), Floor: 1500, Stall: s.elections(40, 200)}
+	}
 }
 
 // elections draws a time between two multiples of the election time-out.

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -94,9 +94,9 @@ func (s *sim) frames(pipe *machine.Pipe, hello func(*pb.Hello), each func([]byte
 			b, partial = append(partial, b...), nil
 		}
 		for len(b) > 0 && !s.blind {
-			end := 4 + binary.BigEndian.Uint32(b)
-			if int(end) > len(b) { // its tail is shared, and comes in pieces
-				partial = slices.Grow(slices.Clip(b), int(end)-len(b))
+			end, _ := wire.FrameSize(b, math.MaxInt32)
+			if end == 0 || end > len(b) { // A long frame comes in pieces.
+				partial = slices.Grow(slices.Clip(b), max(end-len(b), 0))
 				break
 			}
 			if frame := b[4:end:end]; greeted {

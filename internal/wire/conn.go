@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -56,13 +57,12 @@ type Incoming interface{ UnmarshalVTUnsafe([]byte) error }
 type Conn struct {
 	rt      host.Runtime
 	stream  Stream
-	length  [4]byte
+	length  [FrameHeader]byte
 	patient bool          // it carries requests, which can wait a moment; every commit waits for the others
 	wroteAt time.Duration // flush's own
 
 	mu       sync.Mutex
 	queued   *[]byte       // nil if nothing waits
-	tails    tails         // of queued
 	inFlight int           // bytes in the write that is under way
 	gap      time.Duration // that the last message allows
 	writing  bool          // a task is running flush
@@ -85,10 +85,7 @@ func (c *Conn) Peer() pki.Identity { return c.stream.Peer() }
 func (c *Conn) Send(m Outgoing) { c.SendAfter(m, 0) }
 
 // SendAfter is Send for a message that can wait for others to share its write, until the last write is this old.
-func (c *Conn) SendAfter(m Outgoing, gap time.Duration) { c.send(m, nil, gap) }
-
-func (c *Conn) send(m Outgoing, shared []byte, gap time.Duration) {
-	size := m.SizeVT()
+func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err != nil {
@@ -97,18 +94,11 @@ func (c *Conn) send(m Outgoing, shared []byte, gap time.Duration) {
 	if c.queued == nil {
 		c.queued = c.buffers().Get().(*[]byte)
 	}
-	if len(*c.queued)+c.tails.size > maxBacklog {
+	if len(*c.queued) > maxBacklog {
 		c.closeLocked(errBacklog)
 		return
 	}
-	b := binary.BigEndian.AppendUint32(slices.Grow(*c.queued, 4+size), uint32(size+len(shared)))
-	if _, err := m.MarshalToSizedBufferVT(b[len(b) : len(b)+size]); err != nil {
-		c.closeLocked(err)
-		return
-	}
-	if *c.queued = b[:len(b)+size]; shared != nil {
-		c.splice(shared)
-	}
+	*c.queued = AppendFrame(*c.queued, m, 0)
 	if c.gap = gap; !c.writing {
 		c.writing = true
 		c.rt.Go(c.flush)
@@ -127,17 +117,27 @@ func (c *Conn) buffers() *sync.Pool {
 
 func (c *Conn) flush() {
 	if c.patient {
-		yield(c.stream) // on a busy machine, lets the tasks that are ready add their frames
+		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
 	}
 	c.gather()
-	for batch, tails := c.nextBatch(); batch != nil; batch, tails = c.nextBatch() {
-		if err := c.write(*batch, tails); err != nil {
+	for batch := c.nextBatch(); batch != nil; batch = c.nextBatch() {
+		if err := c.write(*batch); err != nil {
 			c.CloseWith(err)
 		}
 		*batch = (*batch)[:0]
 		c.buffers().Put(batch)
 		c.gather()
 	}
+}
+
+// write sends a batch in pieces, so that what TLS has encrypted stays in the processor's cache until it is sent.
+func (c *Conn) write(batch []byte) error {
+	for piece := range slices.Chunk(batch, 256<<10) {
+		if _, err := c.stream.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // gather waits for as long as the last message that is queued allows.
@@ -154,17 +154,17 @@ func (c *Conn) gather() {
 	c.wroteAt = c.rt.Elapsed()
 }
 
-func (c *Conn) nextBatch() (batch *[]byte, shared []tail) {
+func (c *Conn) nextBatch() (batch *[]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch, c.queued, c.inFlight = c.queued, nil, 0
 	if c.writing = batch != nil; c.writing {
-		c.inFlight, shared, c.tails = len(*batch)+c.tails.size, c.tails.list, tails{}
+		c.inFlight = len(*batch)
 	}
 	if c.drained != nil {
 		c.drained.Notify()
 	}
-	return batch, shared
+	return batch
 }
 
 // Backlog is the number of bytes that wait to be sent.
@@ -174,7 +174,7 @@ func (c *Conn) Backlog() int {
 	if c.queued == nil {
 		return c.inFlight
 	}
-	return c.inFlight + len(*c.queued) + c.tails.size
+	return c.inFlight + len(*c.queued)
 }
 
 // Drain waits until the backlog is at most limit. One task at a time may call it.
@@ -199,11 +199,11 @@ func (c *Conn) Receive(m Incoming, limit int) error {
 	if _, err := io.ReadFull(c.stream, c.length[:]); err != nil {
 		return c.cause(err)
 	}
-	size := binary.BigEndian.Uint32(c.length[:])
-	if uint64(size) > uint64(limit) {
-		return fmt.Errorf("%w: a frame of %d bytes is over the limit of %d", ErrProtocol, size, limit)
+	size, err := FrameSize(c.length[:], limit)
+	if err != nil {
+		return err
 	}
-	frame := make([]byte, size)
+	frame := make([]byte, size-FrameHeader)
 	if _, err := io.ReadFull(c.stream, frame); err != nil {
 		return c.cause(err)
 	}

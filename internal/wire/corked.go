@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 )
@@ -11,8 +12,8 @@ type corked struct {
 	net.Conn
 	// pass is set during a server's handshake, which holds a slot except while it reads.
 	pass *pass
-	// line is set after it, if the peer is a client.
-	line *line
+	// polled takes the place of Conn once a poller has the connection.
+	polled io.ReadWriter
 	// answered is called, and cleared, when a dialer reads its first byte.
 	answered func()
 	// promised means that the first byte of the next write has been sent ahead.
@@ -23,6 +24,9 @@ type corked struct {
 }
 
 func (c *corked) Read(p []byte) (int, error) {
+	if c.polled != nil {
+		return c.polled.Read(p)
+	}
 	if c.pass != nil {
 		c.pass.pause()
 		defer c.pass.resume()
@@ -31,9 +35,6 @@ func (c *corked) Read(p []byte) (int, error) {
 	if c.answered != nil && n > 0 {
 		c.answered()
 		c.answered = nil
-	}
-	if c.line != nil && c.line.long.Load() {
-		c.line.yield()
 	}
 	return n, err
 }
@@ -48,6 +49,9 @@ func (c *corked) promise() {
 }
 
 func (c *corked) Write(p []byte) (int, error) {
+	if c.polled != nil {
+		return c.polled.Write(p)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.promised {

@@ -67,7 +67,6 @@ type tlsListener struct {
 	log     *slog.Logger
 	sockets *sockets
 	gate    *gate
-	line    line
 	expired func(notAfter time.Time) bool
 }
 
@@ -119,9 +118,6 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	}
 	if s.peer, err = pki.IdentityOf(s.ConnectionState().PeerCertificates[0]); err != nil {
 		return nil, err
-	}
-	if s.peer.Role == pki.Client {
-		s.raw.line = &l.line
 	}
 	return s, raw.SetDeadline(time.Time{})
 }

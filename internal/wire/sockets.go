@@ -30,6 +30,7 @@ type socket struct {
 	stranger *list.Element
 	client   bool
 	closed   bool
+	shutdown func() // This ends the connection in place of Conn, once a poller has it.
 }
 
 func newSockets() (*sockets, error) {
@@ -88,7 +89,24 @@ func (c *socket) Close() error {
 			s.clients--
 		}
 	}
+	shutdown := c.shutdown
 	s.mu.Unlock()
+	if shutdown != nil {
+		shutdown()
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+// handOver closes Go's descriptor of the connection, which a poller has duplicated. It fails if the socket was closed meanwhile.
+func (c *socket) handOver(shutdown func()) error {
+	c.owner.mu.Lock()
+	c.shutdown = shutdown
+	closed := c.closed
+	c.owner.mu.Unlock()
+	if closed {
+		return net.ErrClosed
+	}
 	return c.Conn.Close()
 }
 

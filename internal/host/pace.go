@@ -1,0 +1,62 @@
+package host
+
+import (
+	"cmp"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Pace is a node's one rule for gathering work. Every stage of the commit path starts at most one batch in a round.
+//
+// A batch has a fixed cost, in wake-ups, system calls and syncs, that is far above the cost of one more request in it.
+// A node that started a batch whenever it could would spend all of its processors on those, at any load. So the round
+// grows with the load. It is zero on a quiet node, and a stage that has been idle for a round never waits.
+type Pace struct {
+	rt    Runtime
+	step  int // Each so many requests a second add a millisecond.
+	round atomic.Int64
+
+	mu       sync.Mutex
+	since    time.Duration // This is when the current measurement began.
+	requests int
+}
+
+const (
+	// DefaultPaceStep suits a server. journal/pacing.md has the measurements behind it and maxRound.
+	DefaultPaceStep = 10_000
+	paceWindow      = 50 * time.Millisecond
+)
+
+var maxRound = time.Duration(Knob("LL_MAX", 3)) * time.Millisecond
+
+// Knob is temporary.
+func Knob(name string, otherwise int) int {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return n
+	}
+	return otherwise
+}
+
+// NewPace returns a pace whose round grows by a millisecond for each step of requests a second. A step of 0 means the default.
+func NewPace(rt Runtime, step int) *Pace {
+	return &Pace{rt: rt, step: cmp.Or(step, Knob("LL_STEP", DefaultPaceStep))}
+}
+
+// Count notes requests that the node has applied, as a leader or a follower.
+func (p *Pace) Count(requests int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.requests += requests
+	if now := p.rt.Elapsed(); now-p.since >= paceWindow {
+		// Go's timers fire up to a millisecond late, so a shorter round would not be kept.
+		steps := time.Duration(p.requests) * time.Second / (now - p.since) / time.Duration(p.step)
+		p.round.Store(int64(min(steps*time.Millisecond, maxRound)))
+		p.since, p.requests = now, 0
+	}
+}
+
+// Round is the least time from the start of one batch of a stage to the start of its next.
+func (p *Pace) Round() time.Duration { return time.Duration(p.round.Load()) }
