@@ -73,7 +73,7 @@ func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Ent
 	_, entries, _ := r.tail.after(stored)
 	list := appendRun(nil, after, stored.Term, entries)
 	for _, fragment := range r.Log.wal.Fragments(r.shard) {
-		list = appendRun(list, after, 0, fragment.Entries)
+		list = appendRun(list, after, fragment.PreviousTerm, fragment.Entries)
 	}
 	return list
 }

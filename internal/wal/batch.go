@@ -36,7 +36,7 @@ const (
 	Append Kind = iota + 1
 	// Reset replaces all entries.
 	Reset
-	// carry repeats a promise at the start of a segment.
+	// carry repeats a promise at the start of a segment, and before the first entry of a term.
 	carry
 )
 
@@ -47,6 +47,8 @@ type Record struct {
 	Entries []*raftpb.Entry
 	// Places says where each entry's data lies. Write and Open fill it in.
 	Places []Place
+	// PreviousTerm is, in a fragment, the term of the entry before the first, or 0 if that is not known.
+	PreviousTerm uint64
 }
 
 func (r *Record) sizeBound() int {

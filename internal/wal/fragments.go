@@ -26,10 +26,32 @@ func (f *fragmentFinder) add(r *Record) {
 	shard := r.Promise.Shard
 	list := f.fragments[shard]
 	if last := len(list) - 1; f.open[shard] && (len(list[last].Entries) == 0 || kept(list[last], r) > 0) {
-		list[last] = replay(list[last], r)
+		before := list[last]
+		list[last] = replay(before, r)
+		list[last].PreviousTerm = before.PreviousTerm
+		if len(before.Entries) == 0 && len(r.Entries) > 0 && r.Kind == Append && r.Entries[0].GetIndex() == before.Promise.LastIndex+1 {
+			list[last].PreviousTerm = before.Promise.LastTerm
+		}
 		return
 	}
 	f.fragments[shard], f.open[shard] = append(list, replay(nil, r)), true
+}
+
+// withLinks repeats a shard's last promise before entries that start a new term. If the batch before is ever damaged,
+// nothing else may tell which entry they follow.
+func (l *Log) withLinks(records []*Record) []*Record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var links []*Record
+	for _, r := range records {
+		if last := l.promises[r.Promise.Shard]; last != nil && len(r.Entries) > 0 && r.Entries[0].GetTerm() != last.LastTerm {
+			links = append(links, &Record{Kind: carry, Promise: last})
+		}
+	}
+	if links == nil {
+		return records
+	}
+	return append(links, records...)
 }
 
 // Fragments returns all that Open found of a shard's log, oldest first. The result must not be changed.

@@ -82,3 +82,15 @@ func TestAllThatFollowsDamageIsKeptInFragments(t *testing.T) {
 		}
 	}
 }
+
+func TestAFragmentThatStartsATermSaysWhichEntryItFollows(t *testing.T) {
+	for next, want := range map[uint64]uint64{3: 2, 2: 0} { // If it replaces entry 2, the last promise says nothing of entry 1.
+		r := newRig(t, 1)
+		r.write(entries(1, 2, 1, 2), entries(1, 3, next, next))
+		r.disk.Damage(r.disk.Names()[0], func(b []byte) []byte { b[200] ^= 1; return b })
+		must.Do(r.run(time.Minute, func(l *Log, _ map[uint32]*Record) {
+			fragment := l.Fragments(1)[0]
+			must.Equal(t, [2]uint64{fragment.Entries[0].GetIndex(), fragment.PreviousTerm}, [2]uint64{next, want})
+		}))
+	}
+}

@@ -53,7 +53,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	b := batch{records: records}
+	b := batch{records: l.withLinks(records)}
 	size := b.sizeBound()
 	starts := size > l.room
 	if starts {
