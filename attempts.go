@@ -3,11 +3,9 @@ package ledgerlock
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
@@ -26,148 +24,284 @@ const (
 //   - A request is durable in the intent store before it is sent, and stays there until the ID is settled.
 //   - Once one may have been sent, there is no error, only Unknown, until a proof says more.
 //   - The ID never changes. A new attempt is made only with proof that the last can never commit.
+//
+// It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
+// The driver (driver.go) carries the actions out, for a blocking call and a Pipeline alike. The usual commit goes:
+//
+//	start, attempt, ready, seal, send, saved, answered, next, conclude
 type write struct {
 	call
-	id       ID   // zero until it is minted
-	named    bool // by the caller, so it may have a past
-	attempts int
+	kind     kind
+	id       ID   // It is zero until it is minted.
+	named    bool // The caller gave the ID, so it may have a past.
+	attempts int  // This is the most that it may make.
 
-	single   bool     // a plain commit: its one transaction is attempt 0
-	plain    []byte   // the contents, or an Update's description of its change
-	update   bool     // plain is the latter
-	prepared *Request // stands in for plain
+	plain    []byte   // These are the contents, or an Update's description of its change.
+	expected Head     // Every kind but a Put has one.
+	session  *Session // This is nil if each transaction is a session of its own.
+	prepared *Request // This stands in for plain, in a Submit. It is the result of a Prepare.
+	update   *update
 
-	stale     bool     // the view's head and fence are known to be old
-	abandoned bool     // the application has given the change up
-	sent      *Request // the last that may have left
+	single  bool          // Its transaction is attempt 0, whose closure is the ID's verdict.
+	stale   bool          // The view's head and fence are known to be old.
+	made    int           // This counts the attempts of this call.
+	number  uint32        // This is the number of the attempt that is being built.
+	began   time.Duration // That attempt began then.
+	sending *Request      // This is the request that is being saved.
+	sent    *Request      // This is the last that may have left.
+	last    *fact         // This is the latest answer for the ID.
+	mine    contents      // These are what that answer is compared with.
+	cause   error         // This is why the application has given the change up.
+
+	verdict Verdict // These are the results, once it has ended.
+	err     error
 }
 
-// run drives the write. build makes the request for an attempt.
-func (w *write) run(ctx context.Context, build func(attempt uint32) (*Request, error)) (Verdict, error) {
-	f, err := w.resume(ctx)
+// kind is the call that a write serves.
+type kind byte
+
+const (
+	kindPut kind = iota
+	kindPutAt
+	kindCommit
+	kindSession
+	kindPrepare
+	kindSubmit
+	kindUpdate
+)
+
+// action is what a write needs done before its next step. The zero action ends the write.
+type action struct {
+	do    verb
+	pause time.Duration
+	task  func(*write, context.Context) error
+	then  func(*write, result) action
+}
+
+type verb byte
+
+const (
+	doLoad    verb = iota + 1 // Load the ID's unsettled request.
+	doSave                    // Make the request that is being sent durable.
+	doSend                    // Send it, until a node answers.
+	doSettle                  // Drop the ID's request from the store.
+	doPrepare                 // Fetch the keys, head and fence.
+	doPause
+	doTask // Run a function that waits. The usual commit needs none.
+)
+
+// result is how an action went.
+type result struct {
+	facts []fact   // A reply has proven these.
+	saved *Request // The store had this.
+	err   error
+}
+
+func (w *write) start() action {
+	switch {
+	case w.err != nil:
+		return w.fail(w.err)
+	case w.named && w.kind != kindPrepare:
+		return action{do: doLoad, then: (*write).resume}
+	}
+	return w.attempt()
+}
+
+// resume finds out what has become of the caller's ID so far.
+// An unsettled request is sent again as it is, since it may have committed, or may yet.
+func (w *write) resume(r result) action {
+	switch {
+	case r.err != nil:
+		return w.fail(r.err)
+	case r.saved != nil:
+		return w.send(r.saved)
+	case w.kind == kindUpdate, len(w.plain) > maxBlindRetry:
+		return action{do: doTask, task: (*write).lookUpID, then: (*write).next}
+	}
+	return w.attempt()
+}
+
+func (w *write) lookUpID(ctx context.Context) (err error) {
+	if w.last, err = w.lookup(ctx, w.id); w.last != nil {
+		w.mine = w.identify(w.last.secret)
+	}
+	return err
+}
+
+// next ends the write if the latest answer allows, and otherwise makes an attempt.
+func (w *write) next(r result) action {
+	switch {
+	case r.err != nil:
+		return w.fail(r.err)
+	case w.last != nil && settles(w.last, w.mine):
+		return w.conclude()
+	}
+	return w.attempt()
+}
+
+// attempt starts to build a request, unless the write may make no more.
+func (w *write) attempt() action {
+	if w.number = 1; w.last != nil {
+		if w.number = w.last.Attempt + 1; w.single || w.made >= max(w.attempts, 1) || w.number == 0 {
+			return w.giveUp()
+		}
+	}
+	w.made, w.began = w.made+1, w.rt.Elapsed()
+	switch w.kind {
+	case kindSubmit:
+		return w.send(w.prepared)
+	case kindUpdate:
+		return action{do: doTask, task: (*write).compute, then: (*write).computed}
+	case kindCommit:
+		// There is no second attempt, so a fence that went with another head won't do.
+		w.stale = w.view.head.Version != w.expected.Version
+	case kindSession, kindPrepare:
+		if err := w.session.err(); err != nil {
+			return w.fail(err)
+		}
+	}
+	return w.freshenKeys()
+}
+
+func (w *write) computed(r result) action {
+	switch {
+	case w.cause != nil && w.sent != nil:
+		return w.giveUp()
+	case r.err != nil:
+		return w.fail(r.err)
+	}
+	w.stale = false // The read has brought the fence.
+	return w.freshenKeys()
+}
+
+func (w *write) freshenKeys() action {
+	if w.stale || !w.hasFreshKeys() {
+		w.stale = false
+		return action{do: doPrepare, then: (*write).ready}
+	}
+	return w.ready(result{})
+}
+
+// ready makes sure of an ID, and that a Commit is not closed for a hint that is behind.
+func (w *write) ready(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	if w.id == (ID{}) {
+		now, known := w.pool.Now()
+		if !known {
+			return action{do: doTask, task: (*write).mintID, then: (*write).ready}
+		}
+		w.id = w.ids.next(now)
+	}
+	if w.kind == kindCommit && w.view.head.Version < w.expected.Version {
+		return action{do: doTask, task: (*write).readHead, then: (*write).seal}
+	}
+	return w.seal(result{})
+}
+
+func (w *write) mintID(ctx context.Context) (err error) {
+	w.id, err = w.NewID(ctx)
+	return err
+}
+
+func (w *write) readHead(ctx context.Context) error {
+	_, err := w.read(ctx, &pb.Read{})
+	return err
+}
+
+func (w *write) seal(r result) action {
+	switch {
+	case r.err != nil:
+		return w.fail(r.err)
+	case w.kind == kindPrepare:
+		w.prepared = w.build()
+		return action{}
+	}
+	return w.send(w.build())
+}
+
+// send makes a request durable, and then sends it.
+// One that came from the store is saved again, since whoever wrote it may have died before the sync.
+func (w *write) send(r *Request) action {
+	w.sending = r
+	return action{do: doSave, then: (*write).durable}
+}
+
+func (w *write) durable(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	w.sent = w.sending
+	return action{do: doSend, then: (*write).answered}
+}
+
+// answered takes the proven answer to the request that was sent.
+func (w *write) answered(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	f, err := decision(r.facts, w.id, proof.Receipt, proof.Closure, proof.Refusal)
 	if err != nil {
-		return w.failed(err)
+		return w.fail(err)
 	}
-	var mine contents
-	if f != nil {
-		mine = w.identify(f.secret)
+	if w.last, w.mine = f, w.sent.contents; w.made == 0 { // The store's request may have other contents than this call.
+		w.mine = w.identify(f.secret)
 	}
-	for made := 0; f == nil || !settles(f, mine); made++ {
-		attempt := uint32(1)
-		if f != nil {
-			if attempt = f.Attempt + 1; w.single || made >= max(w.attempts, 1) || attempt == 0 {
-				return w.giveUp(ctx, mine, nil)
-			}
-		}
-		start := w.rt.Elapsed()
-		r, err := build(attempt)
-		if err != nil && w.abandoned && w.sent != nil {
-			return w.giveUp(ctx, mine, err)
-		}
-		if err == nil {
-			f, err = w.send(ctx, r)
-		}
-		if err != nil {
-			return w.failed(err)
-		}
-		if mine = r.contents; !settles(f, mine) && (made+1)%attemptsPerPause == 0 {
-			took := max(w.rt.Elapsed()-start, time.Millisecond)
-			host.Sleep(ctx, w.rt, host.Jitter(min(took<<min((made+1)/attemptsPerPause, 12), max(maxPause, 8*took))))
-			w.stale = true
-		}
+	switch {
+	case settles(f, w.sent.contents):
+		return action{do: doSettle, then: (*write).next}
+	case f.Attempt < w.sent.attempt:
+		return w.fail(fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, w.sent.attempt))
+	case w.made > 0 && w.made%attemptsPerPause == 0:
+		took := max(w.rt.Elapsed()-w.began, time.Millisecond)
+		w.stale = true
+		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*write).next}
 	}
-	return w.conclude(f, mine), nil
+	return w.next(result{})
+}
+
+// giveUp closes the ID, unless another copy of this call has committed it.
+func (w *write) giveUp() action {
+	return action{do: doTask, task: (*write).closeID, then: (*write).resolved}
+}
+
+func (w *write) closeID(ctx context.Context) (err error) {
+	w.last, err = w.resolve(ctx, w.id)
+	return err
+}
+
+func (w *write) resolved(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	return action{do: doSettle, then: (*write).next}
+}
+
+func (w *write) conclude() action {
+	f := w.last
+	w.verdict = w.report(f.verdictOn(w.mine))
+	// A receipt comes without hints only if it was just made, which spares the usual commit a hash of its contents.
+	if f.Reason != proof.Resolved && (w.hinted || f.Kind != proof.Receipt) {
+		w.verdict.Earlier = w.sent == nil || f.Binding != w.sent.binding()
+	}
+	if w.verdict.Outcome == Closed {
+		w.verdict.Cause = w.cause
+	}
+	if w.session != nil {
+		w.session.observe(f)
+	}
+	return action{}
+}
+
+func (w *write) fail(err error) action {
+	w.verdict, w.err = w.failed(err)
+	return action{}
 }
 
 // settles reports whether a fact ends a write of these contents: it is a verdict, or shows that the ID is reused.
 func settles(f *fact, mine contents) bool {
 	return f.IsVerdict() || !f.Concerns(mine.digest, mine.change)
-}
-
-// resume returns what has become of the caller's ID so far, or nil if nothing is known.
-// An unsettled request is sent again as it is, since it may have committed, or may yet.
-func (w *write) resume(ctx context.Context) (*fact, error) {
-	if !w.named {
-		return nil, nil
-	}
-	saved, err := w.saved(ctx, w.id)
-	switch {
-	case err != nil:
-		return nil, err
-	case saved != nil:
-		return w.send(ctx, saved)
-	case w.update, len(w.plain) > maxBlindRetry:
-		return w.lookup(ctx, w.id)
-	}
-	return nil, nil
-}
-
-// saved returns the ID's unsettled request, or nil. A damaged one counts as lost, which the protocol allows for.
-func (k *call) saved(ctx context.Context, id ID) (*Request, error) {
-	data, err := k.intents.Load(ctx, k.object, id)
-	var r Request
-	if err != nil || data == nil || r.UnmarshalBinary(data) != nil || r.cluster != k.cluster || r.object != k.object || r.ID() != id {
-		return nil, err
-	}
-	return &r, nil
-}
-
-// send makes a request durable, sends it, and returns the proven answer.
-// One that came from the store is saved again, since whoever wrote it may have died before the sync.
-func (w *write) send(ctx context.Context, r *Request) (*fact, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	first := w.newCall(new(pb.Request), r.transaction())
-	if err := w.save(ctx, r, first.Handover()); err != nil {
-		return nil, fmt.Errorf("cannot save the intent: %w", err)
-	}
-	w.sent = r
-	_, facts, err := w.await(ctx, first)
-	if err != nil {
-		return nil, err
-	}
-	f, err := decision(facts, w.id, proof.Receipt, proof.Closure, proof.Refusal)
-	switch {
-	case err != nil:
-		return nil, err
-	case settles(f, r.contents):
-		w.intents.Settle(w.object, w.id)
-	case f.Attempt < r.attempt:
-		return nil, fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, r.attempt)
-	}
-	return f, nil
-}
-
-// save makes a request durable. The state directory's writer then sends it, which spares this task a waking.
-func (w *write) save(ctx context.Context, r *Request, send host.Handover) error {
-	if d, ok := w.intents.(*intent.Directory); ok {
-		return d.SaveThen(ctx, w.object, w.id, r.saved, send)
-	}
-	return w.intents.Save(ctx, w.object, w.id, slices.Clone(r.saved))
-}
-
-// giveUp closes the ID, unless another copy of this call has committed it.
-func (w *write) giveUp(ctx context.Context, mine contents, cause error) (Verdict, error) {
-	f, err := w.resolve(ctx, w.id)
-	if err != nil {
-		return w.failed(err)
-	}
-	w.intents.Settle(w.object, w.id)
-	v := w.conclude(f, mine)
-	if v.Outcome == Closed {
-		v.Cause = cause
-	}
-	return v, nil
-}
-
-func (w *write) conclude(f *fact, mine contents) Verdict {
-	v := w.report(f.verdictOn(mine))
-	// A receipt comes without hints only if it was just made, which spares the usual commit a hash of its contents.
-	if f.Reason != proof.Resolved && (w.hinted || f.Kind != proof.Receipt) {
-		v.Earlier = w.sent == nil || f.Binding != w.sent.binding()
-	}
-	return v
 }
 
 // failed ends a write that has no proof. A later error never hides an earlier try.

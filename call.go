@@ -56,40 +56,54 @@ func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 
 // ask sends a request, and returns its reply with the facts that it proves, all of them about the object.
 func (k *call) ask(ctx context.Context, request *pb.Request) (*pb.Reply, []fact, error) {
-	return k.await(ctx, k.newCall(request, nil))
+	return k.askAfter(ctx, nil, request, nil)
 }
 
-// newCall completes a request with what this client knows of the object.
-func (k *call) newCall(request *pb.Request, commit []byte) *link.Call {
+// complete adds what this client knows of the object to a request.
+func (k *call) complete(request *pb.Request) *pb.Request {
 	request.Object, request.KeyGeneration, request.Seen = k.object, uint64(k.view.keys.Active), nil
 	if k.seen, k.seenEpoch = k.known.heads.Seen(); k.seen.Version > 0 {
 		request.Seen = k.seen.Message()
 	}
 	request.SeenEpoch = k.seenEpoch
-	return k.pool.NewCall(request, commit)
+	return request
 }
 
-// await is the rest of ask.
-func (k *call) await(ctx context.Context, c *link.Call) (*pb.Reply, []fact, error) {
-	for try := 0; ; try++ {
-		reply, err := c.Reply(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		if reply.Status != pb.Reply_DIVERGED {
-			if facts, err := k.accept(reply); !errors.Is(err, errLate) {
-				return reply, facts, err
+// errDiverged is for a reply which says that the shard lacks the newest head that this client has proof of.
+var errDiverged = errors.New("the shard lacks a proven head")
+
+// take is accept for the reply to a request that named the newest proven head.
+func (k *call) take(reply *pb.Reply) ([]fact, error) {
+	if reply.Status == pb.Reply_DIVERGED {
+		return nil, errDiverged
+	}
+	return k.accept(reply)
+}
+
+// mustAskAgain reports whether take has found a reply to be no answer.
+func mustAskAgain(err error) bool { return errors.Is(err, errDiverged) || errors.Is(err, errLate) }
+
+// askAfter is ask for a request that may have been sent before, and whose reply take has then turned down with err.
+// Commit is nil, or the encoded transaction that the request lacks.
+func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, commit []byte) (*pb.Reply, []fact, error) {
+	for try := 0; ; {
+		if errors.Is(err, errDiverged) {
+			if err := k.accuse(ctx); err != nil {
+				return nil, nil, err
 			}
-			c = k.newCall(c.Request())
-			continue
+			if !host.Sleep(ctx, k.rt, link.Backoff(try)) {
+				return nil, nil, fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, context.Cause(ctx))
+			}
+			try++
 		}
-		if err := k.accuse(ctx); err != nil {
-			return nil, nil, err
+		var reply *pb.Reply
+		var facts []fact
+		if reply, err = k.pool.CallWith(ctx, k.complete(request), commit); err == nil {
+			facts, err = k.take(reply)
 		}
-		if !host.Sleep(ctx, k.rt, link.Backoff(try)) {
-			return nil, nil, fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, context.Cause(ctx))
+		if !mustAskAgain(err) {
+			return reply, facts, err
 		}
-		c = k.newCall(c.Request())
 	}
 }
 
@@ -156,14 +170,21 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 
 // prepare fetches the keys, head and fence.
 func (k *call) prepare(ctx context.Context) error {
-	_, _, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Prepare{Prepare: &pb.Prepare{}}})
+	_, _, err := k.ask(ctx, newPrepare())
 	return err
 }
 
-// freshen fetches the keys if a rotation may have passed them by. Keys for the active generation
+func newPrepare() *pb.Request { return &pb.Request{Call: &pb.Request_Prepare{Prepare: &pb.Prepare{}}} }
+
+// hasFreshKeys is false if a rotation may have passed the keys by. Keys for the active generation
 // are good across one more rotation, so a request that is sealed now won't be closed by the next.
+func (k *call) hasFreshKeys() bool {
+	return k.view.keys.Active != 0 && k.pool.IsCurrent(k.view.keys.Active, k.view.period/2)
+}
+
+// freshen fetches the keys, unless they are fresh.
 func (k *call) freshen(ctx context.Context) error {
-	if k.view.keys.Active != 0 && k.pool.IsCurrent(k.view.keys.Active, k.view.period/2) {
+	if k.hasFreshKeys() {
 		return nil
 	}
 	return k.prepare(ctx)

@@ -31,6 +31,8 @@ type Client struct {
 	state    *intent.Directory
 	intents  IntentStore
 	ids      idClock
+
+	sharesState bool // The directory is another client's to close.
 }
 
 // New returns a client. It connects, and opens its state directory, when a call first needs them.
@@ -49,7 +51,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}
 	c.restore = p.Credentials.Restore()
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
-	c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
+	if c.state, c.sharesState = s.SharedState, s.SharedState != nil; !c.sharesState {
+		c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
+	}
 	if s.OnState != nil {
 		s.OnState(c.state)
 	}
@@ -106,7 +110,9 @@ func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
 // An error says nothing about any verdict.
 func (c *Client) Close() error {
-	c.pool.Close()
+	if c.pool.Close(); c.sharesState {
+		return nil
+	}
 	return c.state.Close()
 }
 

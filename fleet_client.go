@@ -44,9 +44,9 @@ func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.An
 }
 
 func (f fleetClient) Check(ctx context.Context, object string, id ID, contents []byte, settle bool) (fleet.Answer, error) {
-	w, err := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
-	if err != nil {
-		return answerOf(w.failed(err))
+	w := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
+	if w.err != nil {
+		return answerOf(w.failed(w.err))
 	}
 	found, err := w.lookup(ctx, id)
 	if err != nil {
@@ -74,19 +74,9 @@ func (f fleetClient) Create(ctx context.Context, object string, contents []byte)
 
 // PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
 func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte) (fleet.Answer, error) {
-	w, err := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
-	if err != nil {
-		return answerOf(w.failed(err))
-	}
-	return answerOf(w.run(ctx, func(attempt uint32) (*Request, error) {
-		if err := w.ready(ctx); err != nil {
-			return nil, err
-		}
-		if w.view.head.Version > expected {
-			w.single, attempt = true, 0 // the closure of a plain commit is the ID's verdict, and says that the head moved
-		}
-		return w.seal(draft{attempt: attempt, expected: Head{Version: expected}}, contents), nil
-	}))
+	w := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
+	w.kind, w.expected = kindPutAt, Head{Version: expected}
+	return answerOf(w.run(ctx))
 }
 
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {

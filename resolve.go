@@ -11,9 +11,9 @@ import (
 // It is Reused if this client's unsettled request for the ID lost to other contents.
 // Like any write, it returns an error only if it sent nothing.
 func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, error) {
-	w, err := c.newWrite(ctx, object, nil, []WriteOption{WithID(id)})
-	if err != nil {
-		return w.failed(err)
+	w := c.newWrite(ctx, object, nil, []WriteOption{WithID(id)})
+	if w.err != nil {
+		return w.failed(w.err)
 	}
 	saved, err := w.saved(ctx, id)
 	if err != nil {

@@ -115,44 +115,31 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.
 func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w, err := s.newWrite(contents, opts)
-	if err != nil {
-		return w.failed(err)
-	}
-	w.single = true
-	v, err := w.run(ctx, func(uint32) (*Request, error) { return s.seal(ctx, w, expected, contents) })
-	if v.fact != nil {
-		s.observe(v.fact)
-	}
-	return v, err
+	w := new(write)
+	w.beginIn(s, contents, opts)
+	return w.expect(kindSession, expected).run(ctx)
 }
 
 // Prepare seals a commit without sending or saving it, for a caller with an outbox of its own. See [Client.Submit].
 // A request that waits through two rotations is closed, as key retired.
 func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (*Request, error) {
-	w, err := s.newWrite(contents, opts)
-	if err != nil {
-		return nil, err
-	}
-	return s.seal(ctx, w, expected, contents)
+	w := new(write)
+	w.beginIn(s, contents, opts)
+	_, err := w.expect(kindPrepare, expected).run(ctx)
+	return w.prepared, err
 }
 
-func (s *Session) newWrite(contents []byte, opts []WriteOption) (*write, error) {
-	w := &write{call: s.client.callOn(s.object, s.known)}
-	return w, w.configure(contents, opts)
+// beginIn is begin for a write of a session, which has checked its object and has it at hand.
+func (w *write) beginIn(s *Session, contents []byte, opts []WriteOption) {
+	w.call, w.session = s.client.callOn(s.object, s.known), s
+	w.err = w.configure(contents, opts)
 }
 
-func (s *Session) seal(ctx context.Context, w *write, expected Head, contents []byte) (*Request, error) {
+// err is nil until the session has proof that it was fenced.
+func (s *Session) err() error {
 	s.mu.Lock()
-	err := s.fenced
-	s.mu.Unlock()
-	if err == nil {
-		err = w.ready(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return w.seal(draft{expected: expected, writer: &s.writer}, contents), nil
+	defer s.mu.Unlock()
+	return s.fenced
 }
 
 // observe ends the session only on proof of another's fence at or above its own. The verdict of

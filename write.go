@@ -23,39 +23,14 @@ func WithAttempts(n int) WriteOption { return func(w *write) { w.attempts = n } 
 
 // Put commits contents on whatever the object's head is. It fences the object's open session, if there is one.
 func (c *Client) Put(ctx context.Context, object string, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w, err := c.newWrite(ctx, object, contents, opts)
-	if err != nil {
-		return w.failed(err)
-	}
-	return w.run(ctx, func(attempt uint32) (*Request, error) {
-		if err := w.ready(ctx); err != nil {
-			return nil, err
-		}
-		return w.seal(draft{attempt: attempt, expected: w.view.head}, contents), nil
-	})
+	return c.newWrite(ctx, object, contents, opts).run(ctx)
 }
 
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Head{} creates the object, and a head without a hash compares the version alone.
 // It is a session of its own, so another writer's commit or Open just before it closes it as fenced.
 func (c *Client) Commit(ctx context.Context, object string, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w, err := c.newWrite(ctx, object, contents, opts)
-	if err != nil {
-		return w.failed(err)
-	}
-	w.single = true
-	return w.run(ctx, func(uint32) (*Request, error) {
-		// There is no second attempt, so a fence that went with another head won't do, nor a hint that may be behind.
-		w.stale = w.view.head.Version != expected.Version
-		err := w.ready(ctx)
-		if err == nil && w.view.head.Version < expected.Version {
-			_, err = w.read(ctx, &pb.Read{})
-		}
-		if err != nil {
-			return nil, err
-		}
-		return w.seal(draft{expected: expected}, contents), nil
-	})
+	return c.newWrite(ctx, object, contents, opts).expect(kindCommit, expected).run(ctx)
 }
 
 // Update reads the object, and commits what next makes of it, again and again until no other writer gets between.
@@ -65,32 +40,28 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 // is reused if it comes with another description. If the ID already has a verdict, next is not called.
 // If next fails after an attempt was sent, the ID is closed, with that error as the verdict's Cause.
 func (c *Client) Update(ctx context.Context, object string, change []byte, next func(current Value) ([]byte, error), opts ...WriteOption) (Verdict, error) {
-	w, err := c.newWrite(ctx, object, nil, opts)
-	if err != nil {
-		return w.failed(err)
+	w := c.newWrite(ctx, object, nil, opts)
+	w.kind, w.plain, w.update = kindUpdate, change, &update{next: next}
+	return w.run(ctx)
+}
+
+// update is an Update's function, and the contents that it has last made.
+type update struct {
+	next     func(current Value) ([]byte, error)
+	contents []byte
+}
+
+// compute reads the object, and makes the contents of an Update's next attempt.
+func (w *write) compute(ctx context.Context) error {
+	current, err := w.get(ctx, 0)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
 	}
-	w.plain, w.update = change, true
-	return w.run(ctx, func(attempt uint32) (*Request, error) {
-		current, err := w.get(ctx, 0)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return nil, err
-		}
-		expected := current.Head()
-		contents, err := next(current)
-		if err == nil {
-			err = checkSize(contents)
-		}
-		if err != nil {
-			w.abandoned = true
-			return nil, err
-		}
-		w.stale = false // the read has brought the fence
-		if err := w.ready(ctx); err != nil {
-			return nil, err
-		}
-		mine := w.identify(w.view.keys.Secret)
-		return w.seal(draft{attempt: attempt, expected: expected, change: mine.change[:]}, contents), nil
-	})
+	w.expected = current.Head()
+	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {
+		w.cause = checkSize(w.update.contents)
+	}
+	return w.cause
 }
 
 // Submit sends a request that a session prepared, and returns its verdict.
@@ -98,15 +69,12 @@ func (c *Client) Submit(ctx context.Context, r *Request) (Verdict, error) {
 	if r == nil || r.saved == nil {
 		return Verdict{}, errors.New("the request is empty")
 	}
-	w, err := c.newWrite(ctx, r.object, nil, []WriteOption{WithID(r.ID())})
-	if err == nil && r.cluster != c.cluster {
-		err = fmt.Errorf("the request was prepared for cluster %s, not %s", r.cluster, c.cluster)
+	w := c.newWrite(ctx, r.object, nil, []WriteOption{WithID(r.ID())})
+	if w.err == nil && r.cluster != c.cluster {
+		w.err = fmt.Errorf("the request was prepared for cluster %s, not %s", r.cluster, c.cluster)
 	}
-	if err != nil {
-		return w.failed(err)
-	}
-	w.single, w.prepared = true, r
-	return w.run(ctx, func(uint32) (*Request, error) { return r, nil })
+	w.kind, w.single, w.prepared = kindSubmit, true, r
+	return w.run(ctx)
 }
 
 func checkSize(contents []byte) error {
@@ -116,14 +84,24 @@ func checkSize(contents []byte) error {
 	return nil
 }
 
-func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) (*write, error) {
+// newWrite returns a Put. If that can't be made, its err says why, and it ends as it starts.
+func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *write {
 	w := new(write)
-	err := w.configure(contents, opts)
-	if err == nil {
-		w.call, err = c.beginWrite(ctx, object)
+	w.begin(ctx, c, object, contents, opts)
+	return w
+}
+
+func (w *write) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
+	if w.err = w.configure(contents, opts); w.err == nil {
+		w.call, w.err = c.beginWrite(ctx, object)
 	}
-	w.object = object
-	return w, err
+	w.Client, w.object = c, object
+}
+
+// expect makes it a write of one transaction, on that head.
+func (w *write) expect(k kind, expected Head) *write {
+	w.kind, w.expected, w.single = k, expected, true
+	return w
 }
 
 func (w *write) configure(contents []byte, opts []WriteOption) error {
@@ -138,34 +116,27 @@ func (w *write) configure(contents []byte, opts []WriteOption) error {
 	return err
 }
 
-// ready makes sure of fresh keys and an ID.
-func (w *write) ready(ctx context.Context) (err error) {
-	if w.stale {
-		w.stale, err = false, w.prepare(ctx)
-	} else {
-		err = w.freshen(ctx)
-	}
-	if err == nil && w.id == (ID{}) {
-		w.id, err = w.NewID(ctx)
-	}
-	return err
-}
-
-// draft is what a transaction says, beside its ID and its contents.
-type draft struct {
-	attempt  uint32
-	expected Head
-	change   []byte
-	// writer is nil if the transaction is a session of its own, which replaces the last known fence.
-	writer *proof.Writer
-}
-
 var scratches = sync.Pool{New: func() any { return new(seal.Scratch) }}
 
-func (w *write) seal(d draft, contents []byte) *Request {
-	t := pb.Transaction{Id: w.id[:], Attempt: d.attempt, Expected: d.expected.Message(), Change: d.change}
-	if d.writer != nil {
-		t.Writer = d.writer.Message()
+// build seals the request of an attempt.
+func (w *write) build() *Request {
+	contents, expected := w.plain, w.expected
+	t := pb.Transaction{Id: w.id[:]}
+	switch w.kind {
+	case kindPut:
+		expected = w.view.head
+	case kindPutAt:
+		// The closure of a single transaction is the ID's verdict, and says that the head moved.
+		w.single = w.view.head.Version > expected.Version
+	case kindUpdate:
+		mine := w.identify(w.view.keys.Secret)
+		contents, t.Change = w.update.contents, mine.change[:]
+	}
+	if t.Expected = expected.Message(); !w.single {
+		t.Attempt = w.number
+	}
+	if w.session != nil {
+		t.Writer = w.session.writer.Message()
 	} else {
 		t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
 	}
@@ -181,10 +152,10 @@ func successor(fence proof.Writer) proof.Writer {
 
 // identify returns what this call means to commit, as the verdict table compares it.
 func (w *write) identify(secret seal.ObjectSecret) contents {
-	switch {
-	case w.prepared != nil:
+	switch w.kind {
+	case kindSubmit:
 		return w.prepared.contents
-	case w.update:
+	case kindUpdate:
 		return contents{change: secret.Salt(w.object, w.id).ChangeDigest(w.plain)}
 	}
 	return contents{digest: secret.Salt(w.object, w.id).Digest(w.plain)}

@@ -33,6 +33,8 @@ type run struct {
 	clients *clients
 	objects []object
 	contest *contest // nil without contenders
+
+	small, large *load.Recorder // These are nil without a heavy tail.
 }
 
 // Run makes one part of a run. If it fails after the load has been offered, it returns the report too.
@@ -107,7 +109,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		o.name = r.objectName(job.Object)
 		if !r.Fleet {
 			o.client = shared[job.Object%len(shared)]
-		} else if o.client, err = r.clients.appliance(o.name); err != nil {
+		} else if o.client, err = r.clients.appliance(o.name, !r.Blocking); err != nil {
 			return err
 		}
 		if err := o.open(ctx); err != nil {
@@ -152,23 +154,22 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 		kinds[name] = load.NewRecorder(w)
 		return kinds[name]
 	}
-	start := func(rate float64, recorder *load.Recorder, call func(context.Context, load.Job) (load.Outcome, error)) {
-		s := load.Stream{Rate: rate / float64(r.Parts), InFlight: r.atOnce(r.InFlight), Objects: load.NewObjects(len(r.objects)), Call: call}
+	start := func(rate float64, recorder *load.Recorder, s load.Stream) {
+		s.Rate, s.InFlight, s.Objects = rate/float64(r.Parts), r.atOnce(r.InFlight), load.NewObjects(len(r.objects))
 		wg.Go(func() { s.Run(calls, recorder) })
 	}
 	commits := load.NewRecorder(w)
 	if r.Rate != nil {
 		report.Offered = *r.Rate / float64(r.Parts)
 		if r.HeavyTail {
-			start(*r.Rate, commits, r.commitAnySize(kind(kindSmall), kind(kindLarge)))
-		} else {
-			start(*r.Rate, commits, r.commitOneSize)
+			r.small, r.large = kind(kindSmall), kind(kindLarge)
 		}
+		start(*r.Rate, commits, r.commitStream())
 	}
 	if r.ReadRate != nil {
-		start(*r.ReadRate, kind(kindReads), func(ctx context.Context, job load.Job) (load.Outcome, error) {
+		start(*r.ReadRate, kind(kindReads), load.Stream{Call: func(ctx context.Context, job load.Job) (load.Outcome, error) {
 			return r.objects[job.Object].read(ctx, r.ReadContents)
-		})
+		}})
 	}
 	if r.contest != nil {
 		report.Objects++ // the counter

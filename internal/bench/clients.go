@@ -14,16 +14,22 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/setup"
 )
 
-// clients makes a run's clients, each with a state directory of its own.
+// clients makes a run's clients.
 type clients struct {
 	profile *ledgerlock.Profile
 	dir     string
 	made    atomic.Int64
 	// dialed counts connections. A busy client adds one for each node that leads a shard.
 	dialed atomic.Int64
+
+	// shared is the state directory of a fleet. With one each, a commit would spend most of its time opening and closing files.
+	shared *intent.Directory
 
 	mu  sync.Mutex
 	all []*ledgerlock.Client
@@ -39,7 +45,8 @@ func newClients(profile *ledgerlock.Profile, parent string) (*clients, error) {
 	if err != nil {
 		return nil, fmt.Errorf("state directory: %w", err)
 	}
-	return &clients{profile: profile, dir: dir}, nil
+	shared := intent.New(host.Real, profile.Credentials.CA.Cluster, func() (host.Dir, error) { return host.OpenDir(filepath.Join(dir, "shared")) })
+	return &clients{profile: profile, dir: dir, shared: shared}, nil
 }
 
 func (c *clients) dial(ctx context.Context, address string) (net.Conn, error) {
@@ -75,12 +82,16 @@ func (c *clients) several(n int) ([]*ledgerlock.Client, error) {
 }
 
 // appliance returns a client with a new identity, which may write only the object.
-func (c *clients) appliance(object string) (*ledgerlock.Client, error) {
+func (c *clients) appliance(object string, shareState bool) (*ledgerlock.Client, error) {
 	profile, err := deploy.Enroll(c.profile, object, nil, []string{object})
 	if err != nil {
 		return nil, err
 	}
-	return c.add(profile, ledgerlock.WithDialer(c.dial))
+	return c.add(profile, ledgerlock.WithDialer(c.dial), func(s *setup.Client) {
+		if shareState {
+			s.SharedState = c.shared
+		}
+	})
 }
 
 // nodeMeter reads what the nodes say of themselves, which they tell only an admin.
@@ -110,5 +121,6 @@ func (c *clients) close() {
 		_ = c.all[job.Object].Close() // its directory is about to go
 		return nil
 	})
+	_ = c.shared.Close()
 	_ = os.RemoveAll(c.dir)
 }

@@ -86,6 +86,15 @@ func (o *object) commit(ctx context.Context, call Call, contents []byte) (load.O
 	return o.accept(verdict, checksum(contents))
 }
 
+// start is commit through a pipeline, for an object that is not in doubt.
+func (o *object) start(ctx context.Context, p *ledgerlock.Pipeline, call Call, contents []byte, done func(ledgerlock.Verdict, error)) error {
+	o.requested.Store(uint64(o.head.Version) + 1)
+	if call == Session {
+		return p.SessionCommit(ctx, o.session, o.head, contents, done)
+	}
+	return p.As(o.client).Put(ctx, o.name, contents, done)
+}
+
 // accept checks the verdict of the commit that follows the head.
 func (o *object) accept(v ledgerlock.Verdict, checksum uint64) (load.Outcome, error) {
 	switch v.Outcome {

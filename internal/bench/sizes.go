@@ -1,9 +1,9 @@
 package bench
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -17,19 +17,20 @@ const (
 	smallSize = 16 << 10
 )
 
-func (r *run) commitOneSize(ctx context.Context, job load.Job) (load.Outcome, error) {
-	return r.objects[job.Object].commit(ctx, r.Call, job.Contents(r.Size))
+func (r *run) drawSize() int {
+	if !r.HeavyTail {
+		return r.Size
+	}
+	return int(min(max(leastSize, float64(r.Size)*math.Exp(sizeSigma*rand.NormFloat64())), proof.MaxContents))
 }
 
-func (r *run) commitAnySize(small, large *load.Recorder) func(context.Context, load.Job) (load.Outcome, error) {
-	return func(ctx context.Context, job load.Job) (load.Outcome, error) {
-		size := int(min(max(leastSize, float64(r.Size)*math.Exp(sizeSigma*rand.NormFloat64())), proof.MaxContents))
-		outcome, err := r.objects[job.Object].commit(ctx, r.Call, job.Contents(size))
-		if size <= smallSize {
-			small.Record(job.Due, outcome, err)
-		} else {
-			large.Record(job.Due, outcome, err)
-		}
-		return outcome, err
+// recordSize notes a commit among those of its size, if the sizes differ.
+func (r *run) recordSize(size int, due time.Time, outcome load.Outcome, err error) {
+	switch {
+	case !r.HeavyTail:
+	case size <= smallSize:
+		r.small.Record(due, outcome, err)
+	default:
+		r.large.Record(due, outcome, err)
 	}
 }

@@ -36,15 +36,8 @@ type Signal interface {
 	Wait(ctx context.Context, timeout time.Duration) bool
 }
 
-// Handover is a step that one task takes for another, which then needs waking only for the result.
-// Waking a task costs a busy client more than sealing its contents.
-type Handover struct {
-	// Signal is what the sleeping task waits for, for at most Patience. Then it goes on by itself.
-	Signal   Signal
-	Patience time.Duration
-	// Start never waits. It reports whether it took the step, whose result will notify the signal.
-	Start func() bool
-}
+// Notifier is the half of a Signal that wakes. Notify never waits.
+type Notifier interface{ Notify() }
 
 // Sleep waits for d, and reports whether ctx is still alive.
 func Sleep(ctx context.Context, rt Runtime, d time.Duration) bool {

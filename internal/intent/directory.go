@@ -76,11 +76,18 @@ type change struct {
 }
 
 type waiter struct {
-	signal host.Signal
+	wake   host.Notifier
 	err    error
 	done   atomic.Bool // err is set
-	then   func() bool
-	sleeps atomic.Bool // so the writer may call then in place of waking it
+	next   Starter
+	sleeps atomic.Bool // so the writer may start next in place of waking it
+}
+
+// Starter is what follows a save. The writer starts it, so that the saver needs waking only for the result:
+// waking a task costs a busy client more than sealing its contents.
+type Starter interface {
+	// Start never waits. It reports whether it took the step, whose result will notify the saver.
+	Start() bool
 }
 
 // New returns a cluster's state directory. It calls open when it first needs the disk.
@@ -93,9 +100,10 @@ func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) 
 
 // await joins a list of the writer's, and returns its answer. It unlocks while it waits.
 func (d *Directory) await(ctx context.Context, list *[]*waiter) error {
-	w := &waiter{signal: d.rt.NewSignal()}
+	signal := d.rt.NewSignal()
+	w := &waiter{wake: signal}
 	d.join(list, w)
-	d.wait(ctx, w.signal, host.Forever)
+	d.wait(ctx, signal, host.Forever)
 	return d.leave(ctx, list, w)
 }
 
@@ -141,30 +149,44 @@ func (d *Directory) refresh(ctx context.Context) error {
 
 // Save implements Store. While another process writes, it waits for its turn.
 func (d *Directory) Save(ctx context.Context, object string, id proof.ID, request []byte) error {
-	return d.SaveThen(ctx, object, id, request, host.Handover{Signal: d.rt.NewSignal(), Patience: host.Forever})
+	signal := d.rt.NewSignal()
+	s, err := d.StartSave(object, id, request, signal, nil)
+	for ended := err != nil; !ended; ended, err = s.Poll(ctx) {
+		signal.Wait(ctx, host.Forever)
+	}
+	return err
 }
 
-// SaveThen is Save, after which the writer may take the caller's next step. It never does if there is an error.
-func (d *Directory) SaveThen(ctx context.Context, object string, id proof.ID, request []byte, next host.Handover) error {
-	k, w := key{object, id}, &waiter{signal: next.Signal, then: next.Start}
-	w.sleeps.Store(next.Start != nil)
-	if err := d.enqueue(change{k, saved{request, w}}); err != nil {
-		return err
-	}
-	w.signal.Wait(ctx, next.Patience)
-	if w.sleeps.Swap(false) && !w.done.Load() {
-		w.signal.Wait(ctx, host.Forever)
-	}
-	if w.done.Load() && w.err == nil {
-		return nil
+// Saving is a request on its way to the disk.
+type Saving struct {
+	directory *Directory
+	key       key
+	waiter    waiter
+}
+
+// StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
+// or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
+func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
+	s := &Saving{d, key{object, id}, waiter{wake: wake, next: next}}
+	s.waiter.sleeps.Store(next != nil)
+	return s, d.enqueue(change{s.key, saved{request, &s.waiter}})
+}
+
+// Poll reports whether the save has ended, as it does with ctx. If not, the saver will be notified when it has.
+// After an error the request must not be sent, and next is never started.
+func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
+	d, w := s.directory, &s.waiter
+	w.sleeps.Store(false)
+	if done := w.done.Load(); done && w.err == nil || !done && ctx.Err() == nil {
+		return done, nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.leave(ctx, &d.savers, w)
-	if err != nil && d.state.intents[k].by == w {
-		d.settle(k) // it will never be sent, but may have reached the disk
+	if err != nil && d.state.intents[s.key].by == w {
+		d.settle(s.key) // it will never be sent, but may have reached the disk
 	}
-	return err
+	return true, err
 }
 
 func (d *Directory) enqueue(c change) error {
@@ -188,6 +210,13 @@ func (d *Directory) Load(ctx context.Context, object string, id proof.ID) ([]byt
 	defer d.mu.Unlock()
 	err := d.refresh(ctx)
 	return d.state.intents[key{object, id}].request, err
+}
+
+// TryLoad is a Load that never waits. It works while the writer is at work, since no other process can then add to the log.
+func (d *Directory) TryLoad(object string, id proof.ID) (request []byte, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.state.intents[key{object, id}].request, d.current && !d.closed
 }
 
 // Unsettled implements Store. The IDs rise.

@@ -147,6 +147,10 @@ func TestASaveThatGivesUpLeavesAnotherCallsIntent(t *testing.T) {
 	})
 }
 
+type starter func() bool
+
+func (s starter) Start() bool { return s() }
+
 func TestTheNextStepIsTakenOnlyForASaveThatSucceeds(t *testing.T) {
 	const stall, long = time.Second, time.Minute
 	for name, c := range map[string]struct {
@@ -167,13 +171,18 @@ func TestTheNextStepIsTakenOnlyForASaveThatSucceeds(t *testing.T) {
 			run(t, w, func(p *machine.Process) {
 				started, signal := false, p.NewSignal()
 				limited, _ := p.WithTimeout(c.limit)
-				err := open(p, disk).SaveThen(limited, object, id(1), request(1, 10), host.Handover{Signal: signal, Patience: c.patience, Start: func() bool {
+				s, err := open(p, disk).StartSave(object, id(1), request(1, 10), signal, starter(func() bool {
 					if started = true; !bytes.Contains(disk.Durable(fileName), request(1, 10)) {
 						t.Error("the step came before the sync")
 					}
 					signal.Notify()
 					return true
-				}})
+				}))
+				check(t, err)
+				for ended, wait := false, c.patience; !ended; wait = host.Forever {
+					signal.Wait(limited, wait)
+					ended, err = s.Poll(limited)
+				}
 				if host.Sleep(ctx, p, long); (err == nil) != c.saved || started != c.started {
 					t.Errorf("got %v, and the step was taken: %v", err, started)
 				}

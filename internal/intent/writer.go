@@ -76,8 +76,8 @@ func answer(waiters []*waiter, err error) {
 	for _, w := range waiters {
 		w.err = err
 		w.done.Store(true)
-		if err != nil || !w.sleeps.Swap(false) || !w.then() {
-			w.signal.Notify()
+		if err != nil || !w.sleeps.Swap(false) || !w.next.Start() {
+			w.wake.Notify()
 		}
 	}
 }

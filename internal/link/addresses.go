@@ -95,6 +95,10 @@ func (p *Pool) seek() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lacksMain() {
-		p.awaitMain(context.Background(), &Call{signal: p.rt.NewSignal()}, p.timing.dial(p.search.dials))
+		signal, timeout := p.rt.NewSignal(), p.timing.dial(p.search.dials)
+		w := &Call{wake: signal}
+		p.waitForMain(w)
+		p.unlocked(func() { signal.Wait(context.Background(), timeout) })
+		p.stopWaiting(w)
 	}
 }

@@ -124,7 +124,7 @@ func (p *Pool) read(c *conn) {
 			_ = p.verifier.Learn(certificate) // a bad one fails the proofs that name it
 		}
 		if w := p.deliver(c, reply); w != nil {
-			w.signal.Notify()
+			w.wake.Notify()
 		}
 	}
 	p.mu.Lock()

@@ -24,7 +24,8 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 		return nil, errNoConnection
 	}
 	p.lastTag++
-	w := &Call{signal: p.rt.NewSignal(), sentAt: p.rt.Elapsed()}
+	signal := p.rt.NewSignal()
+	w := &Call{wake: signal, sentAt: p.rt.Elapsed()}
 	request.Tag, c.pending[p.lastTag] = p.lastTag, w
 	p.unlocked(func() { c.wire.Send(request) })
 	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // so that a fleet that was told something at once drifts apart
@@ -39,7 +40,7 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 		if wait <= 0 {
 			wait = p.watch(c, now)
 		}
-		p.unlocked(func() { w.signal.Wait(ctx, wait) })
+		p.unlocked(func() { signal.Wait(ctx, wait) })
 	}
 	return w.reply, w.err
 }

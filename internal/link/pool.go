@@ -7,7 +7,6 @@
 package link
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -68,37 +67,25 @@ func (p *Pool) ready(w *Call) *conn {
 	return p.main
 }
 
-// connection returns the one to use for a call, or nil after it has set w.err. It unlocks while it waits.
-func (p *Pool) connection(ctx context.Context, w *Call) *conn {
-	for w.err == nil {
-		if p.closed {
-			w.fail(ErrClosed, true)
-			break
-		}
-		if c := p.ready(w); c != nil {
-			return c
-		}
-		if ctx.Err() != nil {
-			w.err = p.search.failure
-			break
-		}
-		p.awaitMain(ctx, w, host.Forever)
+// waitForMain has a call notified once there is a main connection, or none can be had.
+func (p *Pool) waitForMain(w *Call) {
+	if !w.waiting {
+		w.waiting, p.waiting = true, append(p.waiting, w)
 	}
-	return nil
+	p.startSearch()
 }
 
-func (p *Pool) awaitMain(ctx context.Context, w *Call, timeout time.Duration) {
-	p.waiting = append(p.waiting, w)
-	p.startSearch()
-	p.unlocked(func() { w.signal.Wait(ctx, timeout) })
-	if i := slices.Index(p.waiting, w); i >= 0 {
-		p.waiting = slices.Delete(p.waiting, i, i+1)
+func (p *Pool) stopWaiting(w *Call) {
+	if w.waiting {
+		i := slices.Index(p.waiting, w)
+		w.waiting, p.waiting = false, slices.Delete(p.waiting, i, i+1)
 	}
 }
 
 // release wakes the calls that wait for a connection. An error ends them.
 func (p *Pool) release(err error) {
 	for _, w := range p.waiting {
+		w.waiting = false
 		w.fail(err, err != nil)
 	}
 	p.waiting = nil

@@ -19,6 +19,8 @@ type Client struct {
 	StateDir string
 	// Intents replaces the directory for intents.
 	Intents intent.Store
+	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
+	SharedState *intent.Directory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
 }

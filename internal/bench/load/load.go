@@ -10,6 +10,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	crand "crypto/rand"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ const (
 	Warmup = time.Second
 	// maxLag is how late a call may start. A later one is counted as not started.
 	maxLag = 3 * time.Second
+	// tick is the shortest sleep of a busy schedule, since waking for each call would cost more than the call.
+	// The calls that fall due meanwhile start together, and their wait counts as latency.
+	tick = 500 * time.Microsecond
 	// laneWidth is how many calls in flight one scheduling goroutine looks after.
 	laneWidth = 4096
 )
@@ -75,12 +79,19 @@ type Stream struct {
 	InFlight int     // the most calls at once
 	Objects  *Objects
 	Call     func(context.Context, Job) (Outcome, error)
+	// Pipeline takes the place of Call, for calls that need no goroutine each. Each of a few goroutines gets from it
+	// a function that starts a call. That call must end, by itself or with its context.
+	Pipeline func() (start func(context.Context, *Pending))
 }
 
 // Run offers the stream until the recorder's window ends, and returns once every call has.
 func (s Stream) Run(ctx context.Context, r *Recorder) {
 	// Drawing an idle object takes ever more tries as the idle ones run out.
 	inFlight := max(1, min(s.InFlight, s.Objects.Len()/2))
+	if s.Pipeline != nil {
+		s.runPipelined(ctx, r, inFlight)
+		return
+	}
 	lanes := (inFlight + laneWidth - 1) / laneWidth
 	var wg sync.WaitGroup
 	for range lanes {
@@ -105,13 +116,12 @@ type lane struct {
 
 func (l *lane) run(ctx context.Context) {
 	defer l.workers.Wait()
-	w := l.recorder.window
-	begin := w.From.Add(-w.Warmup)
-	if !SleepUntil(ctx, begin) {
+	if l.Rate > 0 {
+		l.schedule(ctx)
 		return
 	}
-	if l.Rate > 0 {
-		l.schedule(ctx, begin, w.Until())
+	w := l.recorder.window
+	if !SleepUntil(ctx, w.From.Add(-w.Warmup)) {
 		return
 	}
 	for range l.InFlight {
@@ -122,21 +132,44 @@ func (l *lane) run(ctx context.Context) {
 	}
 }
 
+// arrivals yields the time at which each call is due, once that has come. It records those that are too late to start.
+// At a rate of 0, a call is always due.
+func arrivals(ctx context.Context, rate float64, r *Recorder) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		due, until := r.window.From.Add(-r.window.Warmup), r.window.Until()
+		if !SleepUntil(ctx, due) {
+			return
+		}
+		for now := time.Now(); rate == 0; now = time.Now() {
+			if !now.Before(until) || !yield(now) {
+				return
+			}
+		}
+		for {
+			gap := rand.ExpFloat64() / rate
+			if gap >= until.Sub(due).Seconds() {
+				return
+			}
+			due = due.Add(time.Duration(gap * float64(time.Second)))
+			late, wake := time.Since(due), due
+			if late < 0 && rate > 1/tick.Seconds() {
+				wake = due.Add(max(tick+late, 0))
+			}
+			switch {
+			case late > maxLag:
+				r.Record(due, NotStarted, nil)
+			case late < 0 && !SleepUntil(ctx, wake) || !yield(due):
+				return
+			}
+		}
+	}
+}
+
 // schedule starts workers only as they are needed, so that a load runs on few, warm stacks.
-func (l *lane) schedule(ctx context.Context, due, until time.Time) {
+func (l *lane) schedule(ctx context.Context) {
 	defer l.dismiss()
-	for workers := 0; ; {
-		gap := rand.ExpFloat64() / l.Rate
-		if gap >= until.Sub(due).Seconds() {
-			return
-		}
-		if due = due.Add(time.Duration(gap * float64(time.Second))); !SleepUntil(ctx, due) {
-			return
-		}
-		if time.Since(due) > maxLag {
-			l.recorder.Record(due, NotStarted, nil)
-			continue
-		}
+	workers := 0
+	for due := range arrivals(ctx, l.Rate, l.recorder) {
 		for !l.handOver(due) {
 			if workers < l.InFlight {
 				workers++

@@ -1,0 +1,195 @@
+package ledgerlock
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/intent"
+	"github.com/ledgerlock/ledgerlock/internal/link"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+)
+
+// driver carries out a write's actions, and decides nothing. It has no task or timer of its own: its owner, a blocking
+// call or a Pipeline, calls advance when it is notified, when the time that advance asked for is up, and when ctx ends.
+type driver struct {
+	*write
+	ctx  context.Context
+	wake host.Notifier
+	// shared is set if the owner looks after other writes too, so that whatever waits needs a task.
+	shared bool
+
+	action  action
+	started bool // The action is under way, as one of these:
+	saving  *intent.Saving
+	link    *link.Call
+	until   time.Duration
+	task    *task
+}
+
+// task is a function that has the write to itself until done is set.
+type task struct {
+	result result
+	done   atomic.Bool
+}
+
+// run takes a write to its end in the caller's task.
+func (w *write) run(ctx context.Context) (Verdict, error) {
+	signal := w.rt.NewSignal()
+	d := &driver{write: w, ctx: ctx, wake: signal, action: w.start()}
+	for wait, ended := d.advance(); !ended; wait, ended = d.advance() {
+		link.Await(ctx, signal, wait)
+	}
+	return w.verdict, w.err
+}
+
+// advance takes the write as far as it goes without waiting.
+func (d *driver) advance() (wait time.Duration, ended bool) {
+	for d.action.then != nil {
+		r, wait := d.perform()
+		if d.started = wait != 0; d.started {
+			return wait, false
+		}
+		d.action = d.action.then(d.write, r)
+	}
+	return 0, true
+}
+
+// perform starts or continues the action. It returns its result, or else how long to wait, which is not zero.
+func (d *driver) perform() (result, time.Duration) {
+	if t := d.task; t != nil {
+		if !t.done.Load() {
+			return result{}, host.Forever
+		}
+		d.task = nil
+		return t.result, 0
+	}
+	switch d.action.do {
+	case doLoad:
+		return d.load()
+	case doSave:
+		return d.save()
+	case doSettle:
+		if d.usesDirectory() {
+			d.state.Settle(d.object, d.id)
+			return result{}, 0
+		}
+		return d.block(func() result { d.intents.Settle(d.object, d.id); return result{} })
+	case doPrepare:
+		if !d.started {
+			d.link = d.pool.NewCall(d.complete(newPrepare()), nil, d.wake)
+		}
+		return d.exchange()
+	case doSend:
+		return d.exchange()
+	case doPause:
+		if !d.started {
+			d.until = d.rt.Elapsed() + d.action.pause
+		}
+		if d.ctx.Err() != nil {
+			return result{}, 0
+		}
+		return result{}, max(d.until-d.rt.Elapsed(), 0)
+	}
+	return d.block(func() result { return result{err: d.action.task(d.write, d.ctx)} })
+}
+
+// block runs a function that may wait. Its result is the action's.
+func (d *driver) block(f func() result) (result, time.Duration) {
+	if !d.shared {
+		return f(), 0
+	}
+	t, wake := new(task), d.wake
+	d.task = t
+	d.rt.Go(func() {
+		t.result = f()
+		t.done.Store(true)
+		wake.Notify()
+	})
+	return result{}, host.Forever
+}
+
+// usesDirectory is false if the intents are in a store of the caller's, whose every method may wait.
+func (c *Client) usesDirectory() bool { return c.intents == IntentStore(c.state) }
+
+func (d *driver) load() (result, time.Duration) {
+	if d.usesDirectory() {
+		if data, ok := d.state.TryLoad(d.object, d.id); ok {
+			return result{saved: d.parseSaved(data, d.id)}, 0
+		}
+	}
+	return d.block(func() (r result) {
+		r.saved, r.err = d.saved(d.ctx, d.id)
+		return r
+	})
+}
+
+// save also makes the call that sends the request. The state directory's writer starts it after the sync, which spares a waking.
+func (d *driver) save() (result, time.Duration) {
+	if d.started {
+		if ended, err := d.saving.Poll(d.ctx); ended {
+			return saveResult(err), 0
+		}
+		return result{}, host.Forever
+	}
+	if err := d.ctx.Err(); err != nil {
+		return result{err: err}, 0
+	}
+	d.link = d.pool.NewCall(d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
+	if !d.usesDirectory() {
+		return d.block(func() result { return saveResult(d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))) })
+	}
+	var err error
+	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
+		return saveResult(err), 0
+	}
+	return result{}, link.Patience
+}
+
+func saveResult(err error) result {
+	if err != nil {
+		err = fmt.Errorf("cannot save the intent: %w", err)
+	}
+	return result{err: err}
+}
+
+// exchange advances the call, and verifies its reply.
+func (d *driver) exchange() (result, time.Duration) {
+	reply, wait, err := d.link.Advance(d.ctx)
+	if reply == nil {
+		return result{err: err}, wait
+	}
+	facts, refused := d.take(reply)
+	if !mustAskAgain(refused) {
+		return result{facts: facts, err: refused}, 0
+	}
+	return d.block(func() (r result) {
+		request, commit := d.link.Request()
+		_, r.facts, r.err = d.askAfter(d.ctx, refused, request, commit)
+		return r
+	})
+}
+
+// saved returns the ID's unsettled request, or nil.
+func (k *call) saved(ctx context.Context, id ID) (*Request, error) {
+	data, err := k.intents.Load(ctx, k.object, id)
+	if err != nil {
+		return nil, err
+	}
+	return k.parseSaved(data, id), nil
+}
+
+// parseSaved returns nil for a damaged request. It counts as lost, which the protocol allows for.
+func (k *call) parseSaved(data []byte, id ID) *Request {
+	if data == nil {
+		return nil
+	}
+	r := new(Request)
+	if r.UnmarshalBinary(data) != nil || r.cluster != k.cluster || r.object != k.object || r.ID() != id {
+		return nil
+	}
+	return r
+}
