@@ -49,7 +49,7 @@ only writer. Intents go in a folder under --state, which is then removed.`,
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured load before the duration")
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "the step of the time series in --json")
 	part := flags.String("part", "1/1", "take share `I/N` of the rates, objects and connections")
-	flags.TimeVar(&c.Start, "start", time.Time{}, []string{time.RFC3339}, "when the warm-up begins, in RFC 3339; all parts need the same")
+	start := flags.String("start", "", "the `time` when the warm-up begins, in RFC 3339; all parts need the same (-: print \"ready\" to stderr after the setup, and read it from stdin)")
 	flags.IntSliceVar(&c.ServerPIDs, "server-pid", nil, "meter these processes as the servers (default: ask the nodes)")
 	cpuProfile := flags.String("cpu-profile", "", "write the load's own CPU profile to this `file`")
 	flags.Lookup("state").Usage = "the `directory` for the clients' intents (default $LEDGERLOCK_STATE, or the temporary directory)"
@@ -65,6 +65,9 @@ only writer. Intents go in a folder under --state, which is then removed.`,
 		}
 		if _, err := fmt.Sscanf(*part+"\n", "%d/%d\n", &c.Part, &c.Parts); err != nil {
 			return usageErrorf("--part is I/N, not %q", *part)
+		}
+		if err := setBenchStart(cmd, &c, *start); err != nil {
+			return err
 		}
 		c.StateDir, c.Timeout = f.state, f.timeout
 		if err := c.Check(); err != nil {
@@ -94,6 +97,29 @@ only writer. Intents go in a folder under --state, which is then removed.`,
 	}
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
+}
+
+func setBenchStart(cmd *cobra.Command, c *bench.Config, start string) (err error) {
+	parse := func(text string) (time.Time, error) {
+		t, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return t, usageErrorf("--start is a time in RFC 3339, such as 2030-01-01T12:00:00Z, not %q", text)
+		}
+		return t, nil
+	}
+	switch start {
+	case "":
+	case "-":
+		c.AwaitStart = func() (time.Time, error) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "ready")
+			var line string
+			_, _ = fmt.Fscanln(cmd.InOrStdin(), &line) // Without a line, parse says what it needs.
+			return parse(line)
+		}
+	default:
+		c.Start, err = parse(start)
+	}
+	return err
 }
 
 func benchMergeCommand() *cobra.Command {

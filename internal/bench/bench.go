@@ -73,6 +73,11 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if c.AwaitStart != nil {
+		if r.Start, err = c.AwaitStart(); err != nil {
+			return nil, err
+		}
+	}
 	report, err := r.offer(ctx)
 	if err != nil {
 		return nil, err

@@ -49,7 +49,9 @@ type Config struct {
 	// Timeout bounds each call outside the load, and the wait for verdicts after it.
 	Timeout time.Duration
 	// Start is when the warm-up begins. If zero, it begins once the objects are ready.
-	Start       time.Time
+	Start time.Time
+	// AwaitStart, unless nil, is called once the objects are ready, and returns Start.
+	AwaitStart  func() (time.Time, error)
 	Part, Parts int
 
 	// StateDir holds the clients' intents, in a directory that is removed afterwards.
@@ -102,7 +104,7 @@ func (c *Config) Check() error {
 		return errors.New("--duration, --interval and --timeout must be positive")
 	case c.Duration/c.Interval > maxIntervals:
 		return fmt.Errorf("a run has at most %d intervals: raise --interval", maxIntervals)
-	case c.Parts > 1 && c.Start.IsZero():
+	case c.Parts > 1 && c.Start.IsZero() && c.AwaitStart == nil:
 		return errors.New("the parts of a run need one --start time")
 	}
 	return nil
