@@ -15,7 +15,7 @@ Now a simulated machine can have slow dials, and the storm gives it some that ou
 | Look the name up first, with no deadline | Leaves slow handshakes and proxies. |
 | **Let one dial run on, and allow later ones twice what it took** | Chosen: `wire.Patient`. A dead machine gives no evidence, so it costs what it did before. |
 
-The price is one wasted dial: a slow address is first reached after about twice its lookup time. The last measurement is also the guess for a new address,
+The price is one wasted dial: a slow address is first reached after about twice its lookup time. The last measurement is also the guess for an address that has never answered,
 so an admin's command learns from its first connection how long to allow the others. A dial that ends late is ignored if a quicker one has ended meanwhile,
 or the dial that waited out a partition would be taken for a slow lookup.
 

@@ -16,6 +16,8 @@
 // The map: layout.go, mapfile.go and gossip.go know it, hosting.go and split.go follow it, and steer.go changes it.
 // supervise.go keeps one replica's failure from the others.
 //
+// Each name's share of the node: quota.go. The cluster's time: timekeeping.go.
+//
 // Upkeep: retain.go, space.go, scrub.go and rootkeys.go. Before and after a restore: salvage.go and dating.go.
 //
 // Operators: admin.go, status.go, inquiry.go, halt.go, figures.go and monitor.go.

@@ -164,3 +164,14 @@ func TestOneFastClockGivesARestoreNoLaterDate(t *testing.T) {
 		c.hasLost(committed, k)
 	}
 }
+
+func TestOneFastClockMovesNoFloorAfterALoss(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.a.Skew = day
+	c.lose()
+	each([]*server{c.b, c.c}, (*server).start)
+	k := c.newClient()
+	if lead := c.ends(k.put("v2"), "v2").ID.Time().Sub(machine.Epoch.Add(c.Now())); lead > 12*time.Minute {
+		t.Errorf("the floor is %v ahead", lead)
+	}
+}

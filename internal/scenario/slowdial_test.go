@@ -8,6 +8,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
 )
 
 // A machine's DialTime stands for a slow name lookup, or a slow handshake.
@@ -71,4 +73,17 @@ func TestClientConnectsHoweverSlowItsDialsAre(t *testing.T) {
 			must.Do(err)
 		})
 	}
+}
+
+func TestAdminCopiesAndFindsNodesThroughSlowDials(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 3)
+	d := c.newDesk()
+	d.DialTime = 3 * time.Second
+	b := d.backUp(true)
+	must.Equal(t, b.Parts[0].Current, true)
+	must.Do(d.run(func(ctx context.Context, _ *machine.Process, admin *rescue.Admin) error {
+		must.Equal(t, len(admin.Survivors(ctx, b)), len(c.nodes))
+		return nil
+	}))
 }

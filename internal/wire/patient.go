@@ -25,7 +25,7 @@ type Patient struct {
 
 	mu        sync.Mutex
 	byAddress map[string]*dialHistory
-	latest    time.Duration // that any address took to answer; it is the guess for a new one
+	latest    time.Duration // that any address took to answer; it is the guess for one that never has
 }
 
 type dialHistory struct {
@@ -51,8 +51,11 @@ func (p *Patient) Dial(ctx context.Context, address string, role pki.Role, timeo
 	p.mu.Lock()
 	h := p.byAddress[address]
 	if h == nil {
-		h = &dialHistory{took: p.latest}
+		h = new(dialHistory)
 		p.byAddress[address] = h
+	}
+	if h.answers == 0 {
+		h.took = p.latest
 	}
 	timeout = max(timeout, 2*h.took)
 	probe := !h.probing && timeout < MaxDial
