@@ -172,8 +172,9 @@ func Run(ctx context.Context, c Config) error {
 func newNode(c Config, disk *wal.Log) (*node, error) {
 	rt, dialer := c.Runtime, wire.NewPatient(c.Runtime, c.Network)
 	c.Network = dialer
+	rounds := host.NewPace(rt, c.PaceStep)
 	n := &node{
-		Config: c, dialer: dialer, tasks: host.NewGroup(rt), log: replica.NewLog(rt, disk),
+		Config: c, dialer: dialer, tasks: host.NewGroup(rt), rounds: rounds, log: replica.NewLog(rt, disk, rounds),
 		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
 		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
 		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
@@ -184,7 +185,6 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
-	n.rounds = host.NewPace(rt, c.PaceStep)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	if err := n.loadMap(); err != nil {
 		return nil, err

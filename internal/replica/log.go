@@ -28,6 +28,7 @@ type Log struct {
 	Space
 	rt       host.Runtime
 	wal      *wal.Log
+	pace     *host.Pace
 	queue    *host.Mailbox[*write]
 	caughtUp host.Signal // a record has been anchored
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
@@ -52,8 +53,8 @@ type write struct {
 }
 
 // NewLog wraps a write-ahead log.
-func NewLog(rt host.Runtime, w *wal.Log) *Log {
-	return &Log{rt: rt, caughtUp: rt.NewSignal(), wal: w, queue: host.NewMailbox[*write](rt)}
+func NewLog(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
+	return &Log{pace: pace, rt: rt, caughtUp: rt.NewSignal(), wal: w, queue: host.NewMailbox[*write](rt)}
 }
 
 // submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
@@ -103,8 +104,10 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		l.release()
 		l.mu.Unlock()
 		took := l.rt.Elapsed() - started
-		if l.Syncs.Observe(took); heavy(records) {
+		if l.Syncs.Observe(took); knobLog == 0 && heavy(records) {
 			l.gather(ctx, counter, took)
+		} else if rest := l.pace.Round()*time.Duration(knobLog)/2 - took; rest > 0 {
+			host.Sleep(ctx, l.rt, rest)
 		}
 		clear(records)
 	}
@@ -119,6 +122,8 @@ func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Reco
 		}
 	}
 }
+
+var knobLog, knobPropose = host.Knob("LL_LOG", 2), host.Knob("LL_PROP", 2)
 
 func heavy(records []*wal.Record) bool {
 	size := 0

@@ -107,7 +107,7 @@ func (m *member) run(ctx context.Context) (err error) {
 			err = m.process(m.raft.Ready().Messages)
 			continue
 		}
-		m.inbox.Wait(ctx, max(nextTick-m.Runtime.Elapsed(), 0))
+		m.inbox.Wait(ctx, m.idleTime(nextTick))
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -52,8 +53,10 @@ type proposer struct {
 	queue     []Call
 	proposals []proposal // not yet applied, oldest first
 	serial    uint64
-	entry     Entry  // reused
-	encoded   []byte // reused, since Raft copies what is proposed
+	nextRound time.Duration // This is when the next entry may be proposed, unless it is full.
+	resting   bool          // Only that time keeps the member from proposing.
+	entry     Entry         // reused
+	encoded   []byte        // reused, since Raft copies what is proposed
 }
 
 // A proposal is known by its term and serial number: a term has one leader, which lives in one process.
@@ -107,7 +110,7 @@ func (m *member) propose() {
 		calls := slices.Clone(m.queue[:n])
 		m.queue = slices.Delete(m.queue, 0, n)
 		m.backlog.Add(-int64(size + n*callWeight))
-		m.serial++
+		m.serial, m.nextRound = m.serial+1, m.Runtime.Elapsed()+m.Log.pace.Round()*time.Duration(knobPropose)/2
 		m.proposals = append(m.proposals, proposal{m.term, m.serial, calls})
 		if m.raft.Propose(m.encode(calls)) != nil {
 			m.dropCalls()
@@ -116,8 +119,26 @@ func (m *member) propose() {
 }
 
 func (m *member) mayPropose() bool {
-	return m.term == 0 || m.successor == 0 && !m.swamped() && len(m.proposals) < m.maxProposals() &&
-		(m.uncommitted() < maxUncommitted || m.Backlog() >= fullEntry)
+	switch m.resting = false; {
+	case m.term == 0:
+		return true // It drops the calls.
+	case m.successor != 0 || m.swamped() || len(m.proposals) >= m.maxProposals():
+		return false
+	case m.Backlog() >= fullEntry:
+		return true
+	case m.uncommitted() >= maxUncommitted:
+		return false
+	}
+	m.resting = m.Runtime.Elapsed() < m.nextRound
+	return !m.resting
+}
+
+// idleTime is how long the member may wait for an event.
+func (m *member) idleTime(nextTick time.Duration) time.Duration {
+	if m.resting {
+		nextTick = min(nextTick, m.nextRound)
+	}
+	return max(nextTick-m.Runtime.Elapsed(), 0)
 }
 
 // uncommitted counts the proposals that Raft has not committed. A serving leader's log ends with them.
