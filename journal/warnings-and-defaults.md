@@ -65,7 +65,7 @@ Damage that erases a record's first bytes and spares its name is still open to t
 | Never confirm an old copy; `--others-intact`; `--exceed-budget`; `accept-loss`; `restore --confirm` | The default is to refuse. The flag is an admin's statement of what the cluster can't know. |
 | Emptying the last copy of `data/`, or a second anchor; putting all copies back at once | Done outside the program. The cluster then refuses service, and gives no wrong answer. |
 | A replaced cluster that clients wrote to must never start again | With the anchors gone, it can't hear of its successor. `restore` refuses while it can reach an old node. |
-| A fast clock makes the next restore unsafe for a while | There is no other clock to ask: the old cluster is gone, and a backup may be of any age. Dating the folders by the backup would ignore a fast clock where `restore` runs, but would drop the only guard against nodes that are all slow. That makes this restore unsafe in place of the next. |
+| A fast clock where `restore` runs makes the next restore unsafe for a while | There is no other clock to ask: the old cluster is gone, and a backup may be of any age. Dating the folders by the backup would ignore that clock, but would drop the only guard against nodes that are all slow. That makes this restore unsafe in place of the next. |
 | A restore lacks later revocations, settings and root keys that its profile never saw | That knowledge was lost with the cluster. The command shows what it takes over before it is confirmed. |
 | A client that has lost its state directory, or is away past a retention, is not told of a loss; evidence covers only heads | It has no proof left to compare. Retentions are off by default. |
 | A new ID is a new change; never repeat `unknown` under a new ID | Only the application knows that two calls are one change. The command resumes its own, and both libraries list what is in doubt. |
@@ -79,7 +79,9 @@ Damage that erases a record's first bytes and spares its name is still open to t
 | `backup verify` covers the last entries by checksums only | They have no receipts until a replica applies them. The file's SHA-256 covers them. |
 | An audit can't expose a consistent lie; an export can't show that it is the newest; a listing is no snapshot; a rollout is not atomic | Each needs a second source, or a commit to several objects. |
 | A later wave with a wider prefix starts the new objects from where they are | No run had covered them, so there is no earlier head to expect. |
-| Contents that are damaged on every replica can't be read | There is no copy. |
+| Contents that are damaged on every replica can't be read; a salvage may be incomplete | There is no copy. The salvage says what it lacks. |
+| If most clocks are ahead, IDs get no verdict until their date; `id` with no profile trusts any plausible clock | There is no better clock to ask, and no verdict is wrong. |
+| A node that is short of space takes no commits; the holders of one name share its limits | Both are refusals, which say their cause. |
 | The agent's hook may run twice; its version number may fall after a loss | No record can be atomic with a foreign program's effect. It is given the ID. |
 
 ## Left, though something could be done
@@ -89,6 +91,8 @@ Damage that erases a record's first bytes and spares its name is still open to t
 | A missing or unmounted `data/` is taken for a wiped disk | Emptying `data/` is the documented repair, and looks the same. A node copies its replicas, and an anchor counts against the budget, so no answer is wrong. The systemd unit waits for the mount. |
 | A split's parent keeps its copy of the child's objects | It is sealed and served to nobody, and a retention is no promise of erasure. Dropping it takes a new kind of collection in the store, which every replica must do alike. |
 | An export's reader can test a guess at the head | The released `verify --contents` needs that salt. The file has mode 0600. |
+| A contents retention that is set late drops what is overdue at once | That is what was asked for. `6m` could be a slip for six months, but minutes are a documented and sensible value, so it is not refused. |
+| A lost shard's stores stay until an admin deletes them | They may be the last copy of something. |
 | The empty prefix covers every object in `enroll` | It is the documented way to give that right. A rollout refuses it. |
 | `revoke` succeeds for a name that it has never heard of | The first release kept no register, and a theft is no time to refuse. It says so. |
 | `reconcile` exits 0 when an intent was closed | It has settled the doubt, and scripts rely on the code. |
