@@ -2,13 +2,9 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
@@ -56,36 +52,25 @@ func onSmallDisk(t *testing.T, dir, options string) []string {
 	return wrapper
 }
 
-func TestNodeWithFullDiskStopsAndLosesNothing(t *testing.T) {
+func TestNodeWithFullDiskRunsOnAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	wrapper := onSmallDisk(t, c.DataDir("node-1"), "size=512m")
+	disk, sh, writer := c.moveToSmallDisk("node-1", "512m"), c.admin(), c.client()
 	load := c.startLoad()
-	check(t, c.Restart("node-1", wrapper...))
 	check(t, c.WaitHealthy(patient(t)))
 
-	node := c.Process("node-1")
-	filler := must(os.Create(filepath.Join("/proc", strconv.Itoa(node.PID()), "root", c.DataDir("node-1"), "filler")))
-	defer filler.Close()
-	megabyte := make([]byte, 1<<20)
-	writer := c.client()
-	eventually(t, "the node stops", func() bool {
-		var err error
-		for err == nil {
-			_, err = filler.Write(megabyte)
-		}
-		if !errors.Is(err, syscall.ENOSPC) {
-			t.Fatal(err)
-		}
-		must(writer.Put(patient(t), "large", megabyte)) // uses up the space that the log has set aside
-		return !node.Running()
-	})
-	if err := c.Crashed(); !strings.Contains(err.Error(), "no space left on device") || !strings.Contains(err.Error(), "exit status 1") {
-		t.Errorf("the node's last words: %v", err)
+	check(t, os.WriteFile(disk.path("filler"), make([]byte, disk.free()-16<<20), 0o600))
+	eventually(t, "the node says so", func() bool { return sh.run(ok, "status").said("short of disk space") })
+	for range 64 { // more than it has room for, even with the space that it had set aside
+		must(writer.Put(patient(t), "large", make([]byte, 1<<20)))
 	}
 	load.progress()
-	check(t, c.Restart("node-1"))
+	check(t, os.Remove(disk.path("filler")))
+	check(t, c.Kill("node-2")) // so that every commit needs it
+	load.progress()
+	check(t, c.Restart("node-2"))
 	check(t, c.WaitHealthy(patient(t)))
+	check(t, c.Crashed())
 	load.finish(0)
 }
 

@@ -54,6 +54,9 @@ We ran a whole cluster of three nodes on one tmpfs of 400 MiB, so with a reserve
 
 The last row was before a new retention brought the checkpoint forward.
 
+We feared that compacting a store which is mostly heads would need more than the reserve. One node on 400 MiB, with 206 MiB of heads and 77 MiB free,
+got through it and ended with 173 MiB free. So did two on 128 MiB. Nothing of ours bounds a compaction, though.
+
 ## What failed
 
 - A follower that has dropped out never gets the entry that sets a retention, so it would never have room to get it. When it is short it now takes the contents retention from the map, which no verdict depends on.

@@ -163,7 +163,7 @@ func (n *node) replicaConfig(g *group, promise *pb.Promise) replica.Config {
 		Runtime: n.clock, Logger: stores.Logger, Log: n.log, ElectionTimeout: n.election, Timeout: n.timeout, Store: stores,
 		Share: n.share, Shard: g.Info, Settled: g.reportSettled, Ready: g.reportReady,
 		Machine: g.openMachine, Drop: func(c replica.Call) { n.park(c.(*call)) }, Send: g.send, Changed: n.moved.Notify, Dial: n.dialTransfer,
-		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate,
+		Seeds: n.LogDir, Ours: n.ours, LacksDate: n.lacksDate, NewerRetention: g.newerRetention,
 	}
 }
 
@@ -179,7 +179,8 @@ func (n *node) run(h *hosted, opening error) {
 
 func (n *node) share() replica.Sizes {
 	shares := int(n.shares.Load())
-	return replica.Sizes{Checkpoint: n.Sizes.Checkpoint / shares, Keep: n.Sizes.Keep / shares}
+	checkpoint := min(int64(n.Sizes.Checkpoint), max(n.log.Disk().Batch(), host.BlockSize))
+	return replica.Sizes{Checkpoint: int(checkpoint) / shares, Keep: n.Sizes.Keep / shares}
 }
 
 // storeName is the directory of a replica's store. A node that gets a shard a second time starts a new one.

@@ -126,6 +126,9 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer n.closeReplicas()
 	defer n.stop(nil)
+	if !c.ReadOnly {
+		n.watchDisk()
+	}
 	n.showToMonitor()
 	n.frontend, err = frontend.Start(n.ctx, n.tasks, frontend.Config{
 		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: cmp.Or(c.Limits, frontend.DefaultLimits), Pace: n.rounds,
