@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	github.com/jackc/pgx/v5 v5.14.1
 	github.com/nats-io/nats.go v1.56.0
+	github.com/valkey-io/valkey-go v1.0.81
 	go.etcd.io/etcd/api/v3 v3.7.5
 	golang.org/x/sys v0.50.0
 	gonum.org/v1/plot v0.17.0

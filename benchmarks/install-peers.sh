@@ -1,15 +1,21 @@
 #!/usr/bin/env bash
-# Usage: install-peers.sh DIR
+# Usage: install-peers.sh DIR [postgres|valkey|etcd|nats]...
 #
-# Installs PostgreSQL from conda-forge (needs micromamba), and builds etcd and NATS from their
-# Go modules, all into DIR/bin. What is already there is kept.
+# Installs the named peers, or all of them, into DIR/bin. What is already there is kept.
+# PostgreSQL and Valkey come from conda-forge (this needs micromamba). etcd and NATS are built from their Go modules.
 set -euo pipefail
 
-dir=$(realpath -m "${1:?usage: install-peers.sh DIR}")
+dir=$(realpath -m "${1:?usage: install-peers.sh DIR [PEER]...}")
+shift
+(($# > 0)) || set -- postgres valkey etcd nats
+mkdir -p "$dir/bin"
 
-if [[ ! -x $dir/bin/postgres ]]; then
-	micromamba create --quiet --yes --prefix "$dir" --channel conda-forge "postgresql=${POSTGRES_VERSION:-18}"
-fi
+# fetch PACKAGE VERSION PROGRAM...
+fetch() {
+	[[ ! -x $dir/bin/$3 ]] || return 0
+	micromamba create --quiet --yes --prefix "$dir/$1" --override-channels --channel conda-forge "$1=$2"
+	for program in "${@:3}"; do ln -sf "../$1/bin/$program" "$dir/bin/"; done
+}
 
 # build PROGRAM MODULE VERSION. "go install" refuses etcd's module, so each gets a module of its own.
 build() (
@@ -22,5 +28,15 @@ build() (
 	go build -o "$dir/bin/$1" "$2"
 )
 
-build etcd go.etcd.io/etcd/server/v3 "${ETCD_VERSION:-v3.7.5}"
-build nats-server github.com/nats-io/nats-server/v2 "${NATS_VERSION:-v2.15.3}"
+for peer; do
+	case $peer in
+	postgres) fetch postgresql "${POSTGRES_VERSION:-18}" postgres initdb pg_basebackup ;;
+	valkey) fetch valkey-server "${VALKEY_VERSION:-9.1}" valkey-server ;;
+	etcd) build etcd go.etcd.io/etcd/server/v3 "${ETCD_VERSION:-v3.7.5}" ;;
+	nats) build nats-server github.com/nats-io/nats-server/v2 "${NATS_VERSION:-v2.15.3}" ;;
+	*)
+		echo "install-peers.sh: $peer is not postgres, valkey, etcd or nats" >&2
+		exit 2
+		;;
+	esac
+done

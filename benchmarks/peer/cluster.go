@@ -26,7 +26,7 @@ type cluster struct {
 	running sync.WaitGroup
 }
 
-const portCount = 20
+const portCount = 50
 
 // newCluster returns a context that ends, with the reason, if a server does.
 func newCluster(ctx context.Context, parent, cpus string, basePort int) (*cluster, context.Context, error) {

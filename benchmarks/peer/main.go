@@ -26,10 +26,13 @@ import (
 // A system starts its servers, and connects to them once they can commit.
 type system func(context.Context, *cluster) (store, error)
 
-// systems has each peer in the settings that gave it the highest rate with p99 under 50 ms.
+// systems has each peer in the settings that served it best. journal/valkey.md has those of Valkey and grouped PostgreSQL.
 var systems = map[string]system{
 	"postgres":         postgres{connections: 256, group: 1, commitDelay: 200}.start,
-	"postgres-grouped": postgres{connections: 32, group: 32}.start,
+	"postgres-grouped": postgres{connections: 16, group: 256}.start,
+	"valkey":           valkey{shards: 8, connections: 4, group: 512}.start,
+	"valkey-6":         valkey{shards: 6, connections: 4, group: 512}.start,
+	"valkey-4":         valkey{shards: 4, connections: 4, group: 512}.start,
 	"etcd":             etcd{clusters: 1, threads: 12, connections: 2}.start,
 	"etcd-3":           etcd{clusters: 3, threads: 4, connections: 1}.start,
 	"nats":             jetStream{streams: 1, threads: 8, connections: 2}.start,
@@ -46,7 +49,7 @@ func main() {
 func run() error {
 	var (
 		cpus     = flag.String("server-cpus", "0-11", "the servers' `cores`, as taskset takes them")
-		port     = flag.Int("base-port", 22000, "the first of 20 loopback ports")
+		port     = flag.Int("base-port", 22000, "the first of 50 loopback ports")
 		parent   = flag.String("dir", os.TempDir(), "where the servers' data goes while they run")
 		duration = flag.Duration("duration", 15*time.Second, "how long to measure")
 		inFlight = flag.Int("in-flight", 8192, "the most calls at once; later ones wait, and the wait counts")

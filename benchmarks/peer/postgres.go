@@ -12,12 +12,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // postgres is a primary and two standbys. A commit waits for the primary's disk and one standby's.
 type postgres struct {
 	connections int
-	// group is how many waiting changes a connection sends as one transaction, in one round trip.
+	// group is how many waiting changes a connection sends as one statement.
 	group       int
 	commitDelay int // microseconds
 }
@@ -29,6 +30,7 @@ max_connections = 600
 synchronous_commit = on
 synchronous_standby_names = 'ANY 1 (*)'
 commit_delay = %d
+plan_cache_mode = force_generic_plan
 
 # The data fits in memory, and no checkpoint falls inside a short run.
 shared_buffers = 8GB
@@ -55,6 +57,19 @@ with advanced as (
 )
 insert into record (id, digest, version) select $5, $6, version from advanced`
 
+// postgresGroup does the same for a group, and returns the places of the changes that it made.
+const postgresGroup = `
+with advanced as (
+  update object set version = object.version + 1, contents = change.contents
+  from unnest($1::int[], $2::bigint[], $3::bigint[], $4::uuid[], $5::bytea[], $6::bytea[])
+    with ordinality as change (number, version, fence, id, digest, contents, place)
+  where object.number = change.number and object.version = change.version and object.fence = change.fence
+  returning change.id, change.digest, object.version, change.place
+), recorded as (
+  insert into record (id, digest, version) select id, digest, version from advanced
+)
+select array_agg(place) from advanced`
+
 func (p postgres) start(ctx context.Context, c *cluster) (store, error) {
 	url := "postgres://bench@" + c.address(0) + "/postgres?sslmode=disable"
 	admin, err := p.startServers(ctx, c, url)
@@ -74,14 +89,18 @@ func (p postgres) start(ctx context.Context, c *cluster) (store, error) {
 	if _, err := admin.Exec(ctx, fmt.Sprintf(postgresTables, fence, contentsSize, objects-1)); err != nil {
 		return nil, err
 	}
-	s := &postgresStore{waiting: make(chan *postgresCall, objects), admin: make(chan *pgx.Conn, 1)}
+	s := &postgresStore{waiting: newQueue(), admin: make(chan *pgx.Conn, 1)}
 	s.admin <- admin
 	for range p.connections {
 		conn, err := pgx.Connect(ctx, url)
 		if err != nil {
 			return nil, err
 		}
-		go s.send(conn, p.group)
+		send := sendGroup
+		if p.group == 1 {
+			send = sendAlone
+		}
+		go s.waiting.serve(p.group, func(calls []*call) error { return send(conn, calls) })
 	}
 	return s, nil
 }
@@ -137,62 +156,43 @@ func leaveRoot(c *cluster) error {
 }
 
 type postgresStore struct {
-	waiting chan *postgresCall
+	waiting queue
 	admin   chan *pgx.Conn // holds the one connection for reads while it is free
 }
 
-type postgresCall struct {
-	*change
-	refused bool
-	ended   chan error
+// sendAlone sends a group of one, as a plain statement.
+func sendAlone(conn *pgx.Conn, calls []*call) error {
+	c := calls[0]
+	tag, err := conn.Exec(context.Background(), postgresChange, c.contents, c.object, c.expected.version, c.fence, c.id, c.digest[:])
+	c.refused = tag.RowsAffected() == 0
+	return err
 }
 
-// send serves one connection. A batch is one implicit transaction, so nobody is answered before it ends.
-func (s *postgresStore) send(conn *pgx.Conn, group int) {
-	for {
-		calls := s.take(group)
-		batch := new(pgx.Batch)
-		for _, call := range calls {
-			batch.Queue(postgresChange, call.contents, call.object, call.expected.version, call.fence, call.id, call.digest[:]).
-				Exec(func(tag pgconn.CommandTag) error {
-					call.refused = tag.RowsAffected() == 0
-					return nil
-				})
-		}
-		err := conn.SendBatch(context.Background(), batch).Close()
-		for _, call := range calls {
-			call.ended <- err
-		}
+// sendGroup sends one statement for the whole group. A used ID fails all of it, which the load never causes.
+func sendGroup(conn *pgx.Conn, calls []*call) error {
+	n := len(calls)
+	numbers, versions, fences := make([]int32, n), make([]int64, n), make([]int64, n)
+	ids, digests, contents := make([]pgtype.UUID, n), make([][]byte, n), make([][]byte, n)
+	for i, c := range calls {
+		numbers[i], versions[i], fences[i] = int32(c.object), c.expected.version, c.fence
+		ids[i], digests[i], contents[i] = pgtype.UUID{Bytes: c.id, Valid: true}, c.digest[:], c.contents
+		c.refused = true
 	}
-}
-
-// take waits for one call, and adds those that are already waiting.
-func (s *postgresStore) take(most int) []*postgresCall {
-	calls := append(make([]*postgresCall, 0, most), <-s.waiting)
-	for len(calls) < most {
-		select {
-		case call := <-s.waiting:
-			calls = append(calls, call)
-		default:
-			return calls
-		}
+	var places []int64
+	err := conn.QueryRow(context.Background(), postgresGroup, numbers, versions, fences, ids, digests, contents).Scan(&places)
+	for _, place := range places {
+		calls[place-1].refused = false
 	}
-	return calls
+	return err
 }
 
 func (s *postgresStore) commit(ctx context.Context, c *change) (uint64, error) {
 	const duplicateKey = "23505"
-	call := &postgresCall{change: c, ended: make(chan error, 1)}
-	s.waiting <- call
-	select {
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	case err := <-call.ended:
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == duplicateKey || err == nil && call.refused {
-			return 0, errRefused
-		}
-		return 0, err
+	err := s.waiting.commit(ctx, c)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == duplicateKey {
+		return 0, errRefused
 	}
+	return 0, err
 }
 
 func (s *postgresStore) get(ctx context.Context, object int) (version int64, contents []byte, err error) {
