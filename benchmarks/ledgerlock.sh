@@ -5,13 +5,15 @@
 # and "-" offers no commits (for --read-rate). The server CPU is that of all nodes and anchors.
 #
 #   LEDGERLOCK    the binary (default: ledgerlock, from PATH)
+#   BENCH         the binary that makes the load (default: the same)
 #   SERVER_CPUS   cores of all nodes and anchors (0-11)
-#   LOAD_CPUS     cores of the load (12-23)
+#   LOAD_CPUS     cores of the load (12-31)
 #   NODES, ANCHORS, SHARDS, ROTATE_EVERY (5s), BASE_PORT (22000)   as for "ledgerlock init"
 #   DATA_DIR      holds the cluster, and must be on a real disk (the temporary directory)
 #   STATE_DIR     holds the clients' intents (/dev/shm)
+#   CLIENTS       the size of a fleet (60000, with --fleet). Unless they are set, NODES and PARTS fit it to "ulimit -n".
 #   PARTS         how many processes share the load (1)
-#   SETUP_S       seconds that several parts get to create their objects (15)
+#   SETUP_S       start several parts after so many seconds, not when all are ready. An older bench needs it.
 #   LOG_DIR       where to keep the servers' logs and process IDs (not kept)
 set -euo pipefail
 
@@ -24,14 +26,27 @@ rate=(--rate "$1")
 shift
 
 ledgerlock=${LEDGERLOCK:-ledgerlock}
+loader=${BENCH:-$ledgerlock}
+objects=()
+[[ " $* " != *" --fleet "* ]] || : "${CLIENTS:=60000}"
+if [[ -n ${CLIENTS-} ]]; then
+	# A node keeps a share of its files for other things, and clients don't spread quite evenly.
+	room=$(($(ulimit -Hn) * 3 / 4))
+	: "${PARTS:=$(((CLIENTS + room - 1) / room))}" "${NODES:=$((CLIENTS > 3 * room ? (CLIENTS + room - 1) / room : 3))}"
+	objects=(--objects "$CLIENTS")
+fi
 parts=${PARTS:-1}
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/scratch.sh"
 logs=${LOG_DIR:-$work}
 mkdir -p "$logs"
+fail() {
+	tail -n 5 "$logs"/*.log >&2
+	exit 1
+}
 
 "$ledgerlock" init --dir "$work/cluster" --rotate-every "${ROTATE_EVERY:-5s}" --base-port "${BASE_PORT:-22000}" \
-	${NODES:+--nodes "$NODES"} ${ANCHORS:+--anchors "$ANCHORS"} ${SHARDS:+--shards "$SHARDS"} >/dev/null
+	${NODES:+--nodes "$NODES"} ${ANCHORS:+--anchors "$ANCHORS"} ${SHARDS:+--shards "$SHARDS"} >"$logs/init.log" 2>&1 || fail
 servers=()
 for machine in "$work"/cluster/{anchor,node}-*; do
 	taskset --cpu-list "${SERVER_CPUS:-0-11}" "$ledgerlock" serve "$machine" >"$logs/${machine##*/}.log" 2>&1 &
@@ -39,27 +54,40 @@ for machine in "$work"/cluster/{anchor,node}-*; do
 	servers+=(--server-pid $!)
 done
 
-fail() {
-	tail -n 5 "$logs"/*.log >&2
-	exit 1
-}
 client=(--profile "$work/cluster/admin.toml" --state "$state")
 "$ledgerlock" status "${client[@]}" --wait 30s >"$logs/status.log" 2>&1 || fail
 
-bench=(taskset --cpu-list "${LOAD_CPUS:-12-23}" "$ledgerlock" bench "${client[@]}" "${servers[@]}" "${rate[@]}" --duration 15s "$@")
+bench=(taskset --cpu-list "${LOAD_CPUS:-12-31}" "$loader" bench "${client[@]}" "${servers[@]}" "${rate[@]}" "${objects[@]}" --duration 15s "$@")
 if ((parts == 1)); then
 	"${bench[@]}" &
 	wait $! || fail
 	exit
 fi
 
-start=$(date --utc --date "+${SETUP_S:-15} seconds" +%FT%TZ)
-loads=()
+in_seconds() { date --utc --date "+$1 seconds" +%FT%T.%3NZ; }
+start=-
+[[ -z ${SETUP_S-} ]] || start=$(in_seconds "$SETUP_S")
+
+# With "--start -", a part says "ready" on its standard error, and then reads the start time.
+loads=() inputs=()
 for ((part = 1; part <= parts; part++)); do
-	"${bench[@]}" --part "$part/$parts" --start "$start" --json >"$work/part-$part.json" &
-	loads+=($!)
+	mkfifo "$work/start-$part"
+	exec {input}<>"$work/start-$part"
+	: >"$logs/part-$part.log"
+	"${bench[@]}" --part "$part/$parts" --start "$start" --json <&"$input" >"$work/part-$part.json" 2>"$logs/part-$part.log" &
+	loads+=($!) inputs+=("$input")
 done
+if [[ $start == - ]]; then
+	for ((part = 1; part <= parts; part++)); do
+		until grep --quiet --line-regexp ready "$logs/part-$part.log"; do
+			kill -0 "${loads[part - 1]}" 2>/dev/null || fail
+			sleep 0.1
+		done
+	done
+	start=$(in_seconds 1)
+	for input in "${inputs[@]}"; do echo "$start" >&"$input"; done
+fi
 for pid in "${loads[@]}"; do wait "$pid" || true; done # the merge fails for a part that did
 format=()
 [[ " $* " != *" --json "* ]] || format=(--json)
-"$ledgerlock" bench merge "${format[@]}" "$work"/part-*.json || fail
+"$loader" bench merge "${format[@]}" "$work"/part-*.json || fail

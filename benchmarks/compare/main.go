@@ -1,22 +1,22 @@
-// Command compare finds, for each system, the highest rate of commits with p99 under 50 ms.
-// It prints a table, and writes it, every report and a plot to a directory. Start it with run.sh.
+// Command compare finds, for each system, the highest rate of commits with p99 under 50 ms, or measures given rates.
+// It prints a summary, and writes it, every report and a plot to a directory. Start it with run.sh.
+// Flags after "--" go to each run of "ledgerlock bench".
 //
 // The systems take turns, one point each, so that a change in the machine's speed touches them all.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"math"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -25,21 +25,30 @@ import (
 )
 
 var (
-	systems = flag.String("systems", "ledgerlock,postgres-grouped,postgres,etcd,etcd-3,nats,nats-3",
-		"what to compare; ledgerlock=PATH adds another build, and NAME@RATE starts its search at that rate")
+	systems = flag.String("systems", "ledgerlock,ledgerlock=9e0e394,postgres-grouped,valkey,fleet,fleet=9e0e394",
+		"what to compare: ledgerlock, fleet or a peer. NAME=BUILD takes another build: a binary, a source directory or a git revision.\n"+
+			"NAME@RATE,RATE measures only those rates (0 is saturation), and NAME@RATE.. starts the search at that rate")
 	runs       = flag.Int("runs", 3, "how many runs at a rate must all meet the goal")
 	resolution = flag.Float64("resolution", 0.08, "stop when a missed rate is within this fraction of a met one")
 	duration   = flag.Duration("duration", 15*time.Second, "of each run")
+	sustained  = flag.Duration("sustained", time.Minute, "repeat each search, except a fleet's, with runs this long; 0 skips that")
+	clients    = flag.Int("clients", 60_000, "the size of a fleet")
+	sameLoad   = flag.Bool("same-load", false, "load the servers of other builds with this build's bench, in place of their own")
+	olderSetup = flag.Duration("older-setup", 40*time.Second, "how long another build's own bench gets to connect a fleet, since it may be unable to say when it is ready")
+	diskRate   = flag.Float64("disk-rate", 500, "the `MB/s` that the disk sustains; a pause makes up for what a run writes beyond it, and 0 is no pause")
 	serverCPUs = flag.String("server-cpus", "0-11", "the servers' `cores`")
-	loadCPUs   = flag.String("load-cpus", "12-23", "the load's `cores`")
-	basePort   = flag.Int("base-port", 22000, "the first of 20 loopback ports")
+	loadCPUs   = flag.String("load-cpus", "12-31", "the load's `cores`")
+	basePort   = flag.Int("base-port", 22000, "the first of 50 loopback ports")
 	dataDir    = flag.String("dir", os.TempDir(), "where servers keep their data; it must be on a real disk")
-	out        = flag.String("out", "results", "the `directory` for runs.jsonl, table.md and latency.svg")
-	script     = flag.String("script", "./ledgerlock.sh", "the `path` of ledgerlock.sh")
+	out        = flag.String("out", "", "the `directory` for runs.jsonl, summary.txt and latency.svg (default: results, beside run.sh)")
+	onlyBuild  = flag.Bool("prepare", false, "build and install what the systems need, and measure nothing")
+	scripts    = flag.String("scripts", ".", "the `directory` of run.sh")
+	peersDir   = flag.String("peers", "", "the `directory` to install the peers in (default: take them from PATH)")
 )
 
 func main() {
 	flag.Parse()
+	log.SetFlags(log.Ltime)
 	if err := run(); err != nil {
 		log.Fatal(err)
 	}
@@ -48,80 +57,121 @@ func main() {
 func run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	searches, err := parseSystems(*systems)
+	searches, err := parseSystems(*systems, *duration)
 	if err != nil {
 		return err
 	}
-	if *runs < 1 || !(*resolution >= 0.02) {
-		return errors.New("--runs must be at least 1, and --resolution at least 0.02")
+	if flag.NArg() > 0 && !strings.HasPrefix(flag.Arg(0), "-") {
+		return fmt.Errorf("%q is not a flag: name the systems with --systems", flag.Arg(0))
 	}
-	if err := os.MkdirAll(*out, 0o755); err != nil {
+	if *runs < 1 || !(*resolution >= 0.02) || *duration <= 0 || *clients < 1 {
+		return errors.New("--runs and --clients must be at least 1, --resolution at least 0.02, and --duration positive")
+	}
+	binaries, err := prepare(ctx, searches)
+	if err != nil || *onlyBuild {
 		return err
 	}
-	record, err := os.Create(filepath.Join(*out, "runs.jsonl"))
+	dir := cmp.Or(*out, filepath.Join(*scripts, "results"))
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	record, err := os.Create(filepath.Join(dir, "runs.jsonl"))
 	if err != nil {
 		return err
 	}
 	defer record.Close()
 
+	c := &comparison{searches: searches, binaries: binaries, record: json.NewEncoder(record)}
+	c.onePoint = *runs == 1 && len(searches) == 1 && !searches[0].bisect && len(searches[0].required) == 1
+	failure := c.run(ctx)
+	text := summary(c.searches, *runs)
+	fmt.Print(text) // What was measured before a failure is still worth having.
+	return errors.Join(failure, os.WriteFile(filepath.Join(dir, "summary.txt"), []byte(text), 0o644), draw(searches, filepath.Join(dir, "latency.svg")))
+}
+
+// A comparison is all the searches of one command.
+type comparison struct {
+	searches []*search
+	binaries map[string]string // by build
+	record   *json.Encoder
+	onePoint bool // The summary's one line is then the whole output.
+}
+
+func (c *comparison) run(ctx context.Context) error {
+	if err := c.takeTurns(ctx); err != nil {
+		return err
+	}
+	// Latencies compare only at one rate, so each build also runs at the best peer's.
+	if peer := bestPeer(c.searches, *duration, *runs); peer != nil {
+		for _, s := range c.searches {
+			if s.name == fewConnections && s.bisect {
+				s.required = append(s.required, peer.result(*runs))
+			}
+		}
+	}
+	if err := c.takeTurns(ctx); err != nil {
+		return err
+	}
+	if err := c.measureWithoutFleets(ctx); err != nil {
+		return err
+	}
+	for _, s := range slices.Clone(c.searches) {
+		if best := s.result(*runs); *sustained > 0 && s.bisect && s.name != fleet && best > 0 {
+			long := newSearch(s.system, *sustained)
+			long.first = best
+			c.searches = append(c.searches, long)
+		}
+	}
+	return c.takeTurns(ctx)
+}
+
+// takeTurns measures one point of each search in turn, until none wants another.
+func (c *comparison) takeTurns(ctx context.Context) error {
 	for searching := true; searching; {
 		searching = false
-		for _, s := range searches {
+		for _, s := range c.searches {
 			rate, more := s.next(*runs, *resolution)
 			if !more {
 				continue
 			}
 			searching = true
-			report, err := measure(ctx, s.system, rate)
+			report, err := c.measure(ctx, point{system: s.system, rate: rate, duration: s.duration})
 			if err != nil {
-				return fmt.Errorf("%s at %.0f/s: %w", s.system, rate, err)
-			}
-			log.Printf("%s %v", s.system, report)
-			s.add(rate, report)
-			if err := json.NewEncoder(record).Encode(map[string]any{"system": s.system, "report": report}); err != nil {
 				return err
 			}
-			// A run that has missed the goal anyway may be too broken to check.
-			if err := report.Void(); report.Wrong > 0 || err != nil && report.Meets(goal) {
-				return fmt.Errorf("the figures of %s are void: %w", s.system, err)
+			s.add(rate, report)
+		}
+	}
+	return nil
+}
+
+// measureWithoutFleets repeats each fleet's lowest rate over a few connections. The difference in memory is that of the connections.
+func (c *comparison) measureWithoutFleets(ctx context.Context) (err error) {
+	for _, s := range c.searches {
+		if rates := s.rates(); s.name == fleet && len(rates) > 0 && !c.onePoint {
+			if s.withoutFleet, err = c.measure(ctx, point{system: s.system, rate: rates[0], duration: s.duration, withoutFleet: true}); err != nil {
+				return err
 			}
 		}
 	}
-	text := table(searches)
-	fmt.Print(text)
-	return errors.Join(os.WriteFile(filepath.Join(*out, "table.md"), []byte(text), 0o644), draw(searches, filepath.Join(*out, "latency.svg")))
+	return nil
 }
 
-func parseSystems(list string) (searches []*search, err error) {
-	for entry := range strings.SplitSeq(list, ",") {
-		name, hint, found := strings.Cut(entry, "@")
-		s := newSearch(name)
-		if found {
-			if s.first, err = strconv.ParseFloat(hint, 64); err != nil || !(s.first >= lowestRate) || math.IsInf(s.first, 0) {
-				return nil, fmt.Errorf("%q: the rate must be a number from %d up", entry, lowestRate)
-			}
-		}
-		searches = append(searches, s)
+// measure runs a point, records it, and fails if its figures are void.
+func (c *comparison) measure(ctx context.Context, p point) (*load.Report, error) {
+	report, err := p.measure(ctx, c.binaries)
+	if err != nil {
+		return nil, fmt.Errorf("%v at %.0f/s: %w", p.system, p.rate, err)
 	}
-	return searches, nil
-}
-
-// measure runs one point on a fresh cluster.
-func measure(ctx context.Context, system string, rate float64) (*load.Report, error) {
-	offered, port := fmt.Sprintf("%.0f", rate), strconv.Itoa(*basePort)
-	cmd := exec.CommandContext(ctx, "taskset", "--cpu-list", *loadCPUs, "peer", "--json", "--duration", duration.String(),
-		"--server-cpus", *serverCPUs, "--base-port", port, "--dir", *dataDir, system, offered)
-	if name, binary, _ := strings.Cut(system, "="); name == "ledgerlock" {
-		cmd = exec.CommandContext(ctx, *script, offered, "--json", "--duration", duration.String())
-		cmd.Env = append(os.Environ(), "LEDGERLOCK="+binary, "SERVER_CPUS="+*serverCPUs, "LOAD_CPUS="+*loadCPUs, "BASE_PORT="+port, "DATA_DIR="+*dataDir)
+	if !c.onePoint {
+		log.Printf("%v %v %v", p.system, p.duration, report)
 	}
-	cmd.Stderr = os.Stderr
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it stops its servers
-	output, failed := cmd.Output()
-	report := new(load.Report)
-	if err := json.Unmarshal(output, report); err != nil {
-		return nil, errors.Join(failed, fmt.Errorf("no report: %w", err))
+	if err := c.record.Encode(map[string]any{"system": p.String(), "without_fleet": p.withoutFleet, "report": report}); err != nil {
+		return nil, err
 	}
-	// The next run must not pay for freeing this one's files.
-	return report, exec.CommandContext(ctx, "sync", "--file-system", *dataDir).Run()
+	// A run that has missed the goal anyway may be too broken to check.
+	if err := report.Void(); report.Wrong > 0 || err != nil && report.Meets(goal) {
+		return nil, fmt.Errorf("the figures of %v are void: %w", p.system, err)
+	}
+	return report, nil
 }

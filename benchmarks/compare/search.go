@@ -14,33 +14,60 @@ const (
 	lowestRate = 100
 )
 
-// A search bisects toward one system's highest rate. One run that misses the goal rules out its rate,
-// and every higher one.
+// A search measures one system at its required rates, and may then bisect toward its highest rate.
+// One run that misses the goal rules out its rate, and every higher one. The rate 0 is saturation.
 type search struct {
-	system     string
-	first      float64 // the first rate to try; 0 takes it from the saturated run
-	saturation *load.Report
-	runs       map[float64][]*load.Report // by offered rate
+	system
+	duration time.Duration
+	required []float64 // Each gets all its runs, whether or not they meet the goal.
+	bisect   bool
+	first    float64 // is the first rate to try; 0 takes it from the saturated run
+
+	runs         map[float64][]*load.Report // by offered rate
+	withoutFleet *load.Report               // is a fleet's lowest rate over a few connections, or nil
 }
 
-func newSearch(system string) *search {
-	return &search{system: system, runs: map[float64][]*load.Report{}}
+func newSearch(s system, duration time.Duration) *search {
+	return &search{system: s, duration: duration, bisect: true, runs: map[float64][]*load.Report{}}
 }
 
-func (s *search) add(rate float64, r *load.Report) {
-	if rate == 0 {
-		s.saturation = r
-	} else {
-		s.runs[rate] = append(s.runs[rate], r)
+func (s *search) add(rate float64, r *load.Report) { s.runs[rate] = append(s.runs[rate], r) }
+
+// rates lists the rates that were tried, from the lowest, without saturation.
+func (s *search) rates() []float64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.runs)), func(rate float64) bool { return rate == 0 })
+}
+
+func (s *search) missedAt(rate float64) bool {
+	return slices.ContainsFunc(s.runs[rate], func(r *load.Report) bool { return !r.Meets(goal) })
+}
+
+// result is the highest rate that counts: all its runs met the goal, and no lower rate missed it. It is 0 if there is none.
+func (s *search) result(runs int) (best float64) {
+	met, _ := s.bounds()
+	for _, rate := range s.rates() {
+		if rate <= met && len(s.runs[rate]) >= runs {
+			best = rate
+		}
 	}
+	return best
 }
 
-func (s *search) rates() []float64 { return slices.Sorted(maps.Keys(s.runs)) }
+// bestPeer returns the peer with the highest result in runs of that duration, or nil.
+func bestPeer(searches []*search, duration time.Duration, runs int) (best *search) {
+	highest := 0.0
+	for _, s := range searches {
+		if rate := s.result(runs); s.isPeer() && s.duration == duration && rate > highest {
+			best, highest = s, rate
+		}
+	}
+	return best
+}
 
 // bounds returns the lowest rate that missed the goal, and the highest below it. Either is 0 if there is none.
 func (s *search) bounds() (met, missed float64) {
 	for _, rate := range s.rates() {
-		if slices.ContainsFunc(s.runs[rate], func(r *load.Report) bool { return !r.Meets(goal) }) {
+		if s.missedAt(rate) {
 			return met, rate
 		}
 		met = rate
@@ -50,14 +77,22 @@ func (s *search) bounds() (met, missed float64) {
 
 // next returns the rate to measure next, or false when the search is over.
 func (s *search) next(runs int, resolution float64) (rate float64, more bool) {
+	// Each required rate gets one run before any gets another.
+	for done := range runs {
+		if i := slices.IndexFunc(s.required, func(rate float64) bool { return len(s.runs[rate]) == done }); i >= 0 {
+			return s.required[i], true
+		}
+	}
 	met, missed := s.bounds()
 	switch {
-	case s.saturation == nil:
+	case !s.bisect:
+		return 0, false
+	case len(s.runs[0]) == 0:
 		return 0, true
-	case len(s.runs) == 0 && s.first > 0:
+	case s.first > 0 && len(s.runs[round(s.first)]) == 0:
 		return round(s.first), true
-	case len(s.runs) == 0: // low, so that the plot shows the whole curve
-		return round(max(lowestRate, s.saturation.Committed/3)), true
+	case met == 0 && missed == 0: // low, so that the plot shows the whole curve
+		return round(max(lowestRate, s.runs[0][0].Committed/3)), true
 	case met == 0:
 		return round(missed / 2), missed/2 >= lowestRate
 	case missed == 0:
