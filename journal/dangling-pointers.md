@@ -37,6 +37,6 @@ It now fails a run as soon as a node with an undamaged disk opens a segment that
 |---|--:|
 | A short retention, and copies that stay open at random times | 0 of about 35 |
 | And a writer that pauses for a retention, and then fills a segment | 1 of 60, and 0 of 60 once collection no longer waited for checkpoints |
-| **One admin who bursts, holds copies open over a sweep, writes once more, and closes them** | 7 of 40 |
+| **One admin who bursts, holds copies open over a sweep, writes once more, and closes them** | 6 of 40 |
 
 We had expected the right ingredients to be enough. But four events must fall in order within one segment's life, so they have to be aimed.

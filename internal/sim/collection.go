@@ -23,7 +23,8 @@ func (s *sim) collectEagerly() {
 func (s *sim) retainBriefly() {
 	s.minContents, s.maxContents, s.shards = 16<<10, 24<<10, pick(s, 1, 1, 2)
 	s.sizes.Segment, s.sizes.Checkpoint = pick(s, 128, 192)<<10, 16<<10
-	s.retention, s.think, s.keepHistory = s.elections(1, 3), s.elections(8, 30), 0
+	// Appliances write seldom, but their pauses must stay far below the time that they have to finish in.
+	s.retention, s.think, s.keepHistory = s.elections(1, 3), progressBound/20, 0
 	s.After(s.election, s.startSlowBackups)
 }
 
