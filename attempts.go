@@ -53,6 +53,9 @@ type write struct {
 	mine    contents      // These are what that answer is compared with.
 	cause   error         // This is why the application has given the change up.
 
+	buffer     []byte // The first request is built here.
+	bufferHeld bool   // The state directory may still have that.
+
 	verdict Verdict // These are the results, once it has ended.
 	err     error
 }

@@ -36,8 +36,13 @@ type task struct {
 	done   atomic.Bool
 }
 
-// run takes a write to its end in the caller's task.
+// run takes a write to its end in the caller's task, and releases it.
 func (w *write) run(ctx context.Context) (Verdict, error) {
+	defer w.release()
+	return w.finish(ctx)
+}
+
+func (w *write) finish(ctx context.Context) (Verdict, error) {
 	signal := w.rt.NewSignal()
 	d := &driver{write: w, ctx: ctx, wake: signal, action: w.start()}
 	for wait, ended := d.advance(); !ended; wait, ended = d.advance() {
@@ -74,7 +79,7 @@ func (d *driver) perform() (result, time.Duration) {
 		return d.save()
 	case doSettle:
 		if d.usesDirectory() {
-			d.state.Settle(d.object, d.id)
+			d.bufferHeld = !d.state.Drop(d.object, d.id)
 			return result{}, 0
 		}
 		return d.block(func() result { d.intents.Settle(d.object, d.id); return result{} })
@@ -143,6 +148,7 @@ func (d *driver) save() (result, time.Duration) {
 		return d.block(func() result { return saveResult(d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))) })
 	}
 	var err error
+	d.bufferHeld = true
 	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
 		return saveResult(err), 0
 	}

@@ -29,9 +29,10 @@ type Request struct {
 	saved    []byte // all of it, in that layout. It never changes.
 }
 
-func newRequest(cluster pki.ClusterID, object string, t *pb.Transaction) *Request {
+// newRequest encodes a transaction, in the buffer if that has room.
+func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Transaction) *Request {
 	size := t.SizeVT()
-	b := append(append(make([]byte, 0, requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
+	b := append(append(slices.Grow(buffer[:0], requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
 	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // it has room, so it can't fail
 	b = b[:len(b)+size]
@@ -77,7 +78,7 @@ func (r *Request) UnmarshalBinary(data []byte) error {
 	if _, err := proof.IDOf(t.Id); err != nil {
 		return damaged
 	}
-	*r = *newRequest(pki.ClusterID(data[1:]), string(data[requestHeader:body]), t)
+	*r = *newRequest(nil, pki.ClusterID(data[1:]), string(data[requestHeader:body]), t)
 	return nil
 }
 

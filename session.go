@@ -115,7 +115,7 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.
 func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w := new(write)
+	w := getWrite()
 	w.beginIn(s, contents, opts)
 	return w.expect(kindSession, expected).run(ctx)
 }
@@ -125,7 +125,7 @@ func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, op
 func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (*Request, error) {
 	w := new(write)
 	w.beginIn(s, contents, opts)
-	_, err := w.expect(kindPrepare, expected).run(ctx)
+	_, err := w.expect(kindPrepare, expected).finish(ctx)
 	return w.prepared, err
 }
 

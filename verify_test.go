@@ -96,7 +96,7 @@ func FuzzVerify(f *testing.F) {
 
 func FuzzRequest(f *testing.F) {
 	id := proof.NewID(machine.Epoch)
-	f.Add(newRequest(pki.ClusterID{}, object, &pb.Transaction{Id: id[:], Ciphertext: []byte("sealed")}).saved)
+	f.Add(newRequest(nil, pki.ClusterID{}, object, &pb.Transaction{Id: id[:], Ciphertext: []byte("sealed")}).saved)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
 		if first.UnmarshalBinary(data) == nil && (second.UnmarshalBinary(first.saved) != nil || !bytes.Equal(first.saved, second.saved)) {

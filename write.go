@@ -86,9 +86,26 @@ func checkSize(contents []byte) error {
 
 // newWrite returns a Put. If that can't be made, its err says why, and it ends as it starts.
 func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *write {
-	w := new(write)
+	w := getWrite()
 	w.begin(ctx, c, object, contents, opts)
 	return w
+}
+
+// writes keeps the memory of those that have ended, which is half of what a commit would otherwise allocate.
+var writes = sync.Pool{New: func() any { return new(write) }}
+
+const maxKeptBuffer = 16 << 10
+
+func getWrite() *write { return writes.Get().(*write) }
+
+// release ends the use of a write, and of the requests that it has built.
+func (w *write) release() {
+	buffer := w.buffer
+	if w.bufferHeld || cap(buffer) > maxKeptBuffer {
+		buffer = nil
+	}
+	*w = write{buffer: buffer}
+	writes.Put(w)
 }
 
 func (w *write) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
@@ -143,7 +160,12 @@ func (w *write) build() *Request {
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
 	w.view.keys.Seal(&t, w.object, contents, scratch)
-	return newRequest(w.cluster, w.object, &t)
+	if w.sending != nil { // The store has an earlier request until this one replaces it.
+		return newRequest(nil, w.cluster, w.object, &t)
+	}
+	r := newRequest(w.buffer, w.cluster, w.object, &t)
+	w.buffer = r.saved
+	return r
 }
 
 func successor(fence proof.Writer) proof.Writer {

@@ -28,14 +28,15 @@ type Change struct {
 
 // Client has the library's calls, and records each.
 type Client struct {
-	witness *Witness
-	number  uint32
-	library *ledgerlock.Client
+	witness   *Witness
+	number    uint32
+	library   *ledgerlock.Client
+	pipelined *pipelined // This is nil unless the commits go through a pipeline.
 }
 
 // Client wraps a client of the library, which reports then know by a number.
 func (w *Witness) Client(number uint32, library *ledgerlock.Client) *Client {
-	return &Client{w, number, library}
+	return &Client{witness: w, number: number, library: library}
 }
 
 func (c *Client) begin(op Op, object string, id ledgerlock.ID) Event {
@@ -117,6 +118,9 @@ func (c *Client) write(e Event, change Change, send func(ledgerlock.WriteOption)
 // Put records the library's.
 func (c *Client) Put(ctx context.Context, change Change) (ledgerlock.Verdict, error) {
 	return c.write(c.offer(change, Statement{}), change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+		if p := c.pipelined; p != nil {
+			return p.await(func(done done) error { return p.Put(ctx, change.Object, change.Contents, done, id) })
+		}
 		return c.library.Put(ctx, change.Object, change.Contents, id)
 	})
 }
@@ -125,6 +129,9 @@ func (c *Client) Put(ctx context.Context, change Change) (ledgerlock.Verdict, er
 func (c *Client) Commit(ctx context.Context, expected ledgerlock.Head, change Change) (ledgerlock.Verdict, error) {
 	e := c.offer(change, Statement{Version: uint64(expected.Version) + 1})
 	return c.write(e, change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+		if p := c.pipelined; p != nil {
+			return p.await(func(done done) error { return p.Commit(ctx, change.Object, expected, change.Contents, done, id) })
+		}
 		return c.library.Commit(ctx, change.Object, expected, change.Contents, id)
 	})
 }
@@ -209,6 +216,9 @@ func (s *Session) offer(expected ledgerlock.Head, change Change) Event {
 // Commit records the library's.
 func (s *Session) Commit(ctx context.Context, expected ledgerlock.Head, change Change) (ledgerlock.Verdict, error) {
 	return s.client.write(s.offer(expected, change), change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+		if p := s.client.pipelined; p != nil {
+			return p.await(func(done done) error { return p.SessionCommit(ctx, s.library, expected, change.Contents, done, id) })
+		}
 		return s.library.Commit(ctx, expected, change.Contents, id)
 	})
 }

@@ -45,8 +45,8 @@ type Directory struct {
 	log     logFile                  // the writer's alone
 	command bool                     // this process is the ledgerlock command
 
-	naming  sync.RWMutex // guards objects, and is taken last
-	objects map[string]*Heads
+	limits Limits
+	names  names
 
 	// These are read without the lock:
 	certificates sync.Map    // by SignerID
@@ -93,7 +93,7 @@ type Starter interface {
 // New returns a cluster's state directory. It calls open when it first needs the disk.
 // With a nil open it keeps heads in memory, and is no Store.
 func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) *Directory {
-	d := &Directory{rt: rt, cluster: cluster, open: open, objects: map[string]*Heads{}, wake: rt.NewSignal()}
+	d := &Directory{rt: rt, cluster: cluster, open: open, limits: defaultLimits, names: names{kept: map[string]*Heads{}}, wake: rt.NewSignal()}
 	d.loaded.Store(open == nil)
 	return d
 }
@@ -209,14 +209,14 @@ func (d *Directory) Load(ctx context.Context, object string, id proof.ID) ([]byt
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.refresh(ctx)
-	return d.state.intents[key{object, id}].request, err
+	return slices.Clone(d.state.intents[key{object, id}].request), err
 }
 
 // TryLoad is a Load that never waits. It works while the writer is at work, since no other process can then add to the log.
 func (d *Directory) TryLoad(object string, id proof.ID) (request []byte, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.state.intents[key{object, id}].request, d.current && !d.closed
+	return slices.Clone(d.state.intents[key{object, id}].request), d.current && !d.closed
 }
 
 // Unsettled implements Store. The IDs rise.
@@ -234,7 +234,10 @@ func (d *Directory) Unsettled(ctx context.Context, object string) (ids []proof.I
 }
 
 // Settle implements Store.
-func (d *Directory) Settle(object string, id proof.ID) {
+func (d *Directory) Settle(object string, id proof.ID) { d.Drop(object, id) }
+
+// Drop is Settle, and reports whether the directory has let go of every request that it has made durable under that ID.
+func (d *Directory) Drop(object string, id proof.ID) (dropped bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.holding {
@@ -242,6 +245,7 @@ func (d *Directory) Settle(object string, id proof.ID) {
 	} else {
 		d.settle(key{object, id})
 	}
+	return !d.holding
 }
 
 func (d *Directory) settle(k key) {

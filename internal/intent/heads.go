@@ -3,8 +3,8 @@ package intent
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
@@ -21,7 +21,9 @@ const (
 type Heads struct {
 	directory *Directory
 	object    string
-	size      int // of its record, when last read or written; under the directory's lock
+	size      int         // of its record, when last read or written; under the directory's lock
+	stored    atomic.Bool // size is not 0
+	used      atomic.Bool // since trim last looked at it
 
 	mu       sync.Mutex
 	attached any
@@ -31,23 +33,6 @@ type Heads struct {
 	cursors  cursors
 	dirty    bool   // it differs from the log
 	losses   uint32 // how often they have been set back
-}
-
-// Heads returns an object's, which stay valid for the life of the directory.
-func (d *Directory) Heads(object string) *Heads {
-	d.naming.RLock()
-	h := d.objects[object]
-	d.naming.RUnlock()
-	if h != nil {
-		return h
-	}
-	d.naming.Lock()
-	defer d.naming.Unlock()
-	if h = d.objects[object]; h == nil {
-		h = &Heads{directory: d, object: strings.Clone(object)}
-		d.objects[h.object] = h
-	}
-	return h
 }
 
 // Attached returns the one value that the directory's user keeps beside an object's heads. It is never stored.
@@ -123,16 +108,21 @@ func (h *Heads) Forget(lost proof.Head) {
 
 // change runs f with the lock, and has the heads written if it reports that they moved.
 func (h *Heads) change(f func() (moved bool)) {
+	h.use()
 	h.mu.Lock()
 	first := f() && !h.dirty
-	h.dirty = h.dirty || first
+	h.dirty = h.dirty || first && h.directory.open != nil
 	h.mu.Unlock()
-	if d := h.directory; first {
+	if d := h.directory; first && (d.open != nil || !h.stored.Load()) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if d.open != nil {
 			d.state.dirty = append(d.state.dirty, dirtyHeads{h, d.rt.Elapsed()})
 			d.changed()
+		}
+		if h.size == 0 {
+			d.state.count(h, recordOverhead+len(h.object)+headsSize)
+			d.trim()
 		}
 	}
 }

@@ -17,7 +17,7 @@ const idSize = len(proof.ID{})
 type state struct {
 	intents     map[key]saved
 	intentBytes int
-	all         []*Heads     // those that have been read or written, in a fixed order
+	all         []*Heads     // those that have something to store, in a fixed order
 	dirty       []dirtyHeads // those that differ from the log, oldest first
 	headBytes   int
 	signers     []signer
@@ -67,6 +67,7 @@ func (s *state) settle(k key) (found bool) {
 func (s *state) count(h *Heads, size int) {
 	if h.size == 0 {
 		s.all = append(s.all, h)
+		h.stored.Store(true)
 	}
 	s.headBytes, h.size = s.headBytes+size-h.size, size
 }
@@ -125,8 +126,8 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 		}
 	}
 	b = s.nodes.appendTo(b)
-	for ; len(s.dirty) > 0 && s.dirty[0].since <= by; s.dirty = s.dirty[1:] {
-		b = s.appendHeads(b, s.dirty[0].Heads)
+	for len(s.dirty) > 0 && s.dirty[0].since <= by {
+		b = s.appendHeads(b, shift(&s.dirty).Heads)
 	}
 	return b
 }

@@ -242,6 +242,7 @@ func (d *Directory) read() error {
 		d.state.forgetLog()
 	}
 	intact := scan(tail, d.apply)
+	d.trim()
 	if replaced || intact > 0 {
 		for _, c := range d.queue {
 			if c.request == nil {

@@ -39,11 +39,15 @@ func (c *caller) within(d time.Duration, call func(context.Context)) {
 	call(ctx)
 }
 
-// runAppliance works through the storm with a few tasks. After it, the same client must be able to commit.
+// runAppliance works through the storm with a few tasks, which on every other appliance share a pipeline that may be
+// too small for them. After the storm, the same client must be able to commit.
 func (s *sim) runAppliance(p *program) error {
 	process := p.process
 	c, alive := s.newCaller(process, p.credentials, p.data.disk), process.Context()
 	workers, finishFollowers := host.NewGroup(process), s.startFollowers(c)
+	if s.callers%2 == 0 {
+		c.UsePipeline(process, ledgerlock.PipelineLimits{Writes: int(s.callers / 2 % 3)})
+	}
 	for range pick(s, 1, 1, 2, 3) {
 		workers.Go(func() {
 			for pause := time.Duration(0); host.Sleep(alive, process, pause) && !s.calm; {

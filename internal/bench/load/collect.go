@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
 // SpaceCollections keeps the load's own garbage collections from passing for the servers' latency.
@@ -28,12 +30,13 @@ func SpaceCollections(rate float64) (done func()) {
 }
 
 // touch uses so much of the heap once, before anything is measured, since that is slow the first time.
+// It asks for huge pages there: each call touches some cold memory, and in a virtual machine a missed page costs as much as a seal.
 func touch(size int) {
 	const page = 4 << 10
 	var touching sync.WaitGroup
 	room := make([][]byte, 16)
 	for i := range room {
-		room[i] = make([]byte, size/len(room))
+		room[i] = host.Blocks(size / len(room))
 		touching.Go(func() {
 			for at := 0; at < len(room[i]); at += page {
 				room[i][at] = 1
