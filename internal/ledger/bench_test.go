@@ -82,11 +82,27 @@ func benchmarkApply(b *testing.B, dense bool) {
 	b.StopTimer()
 	n := float64(b.N)
 	b.ReportMetric((must.Get(must.Get(procfs.Self()).Stat()).CPUTime()-began)*1e9/n, "cpu-ns/op")
+	b.ReportMetric(readHeads(shards), "read-ns")
 	b.ReportMetric(float64(applying)/n, "loop-ns/op")
 	b.ReportMetric(float64(longest.Microseconds()), "longest-µs")
 	b.ReportMetric(float64(written.Load())/n, "stored-B/op")
 	b.ReportMetric(float64(len(entries[len(entries)-1][0].Data)), "logged-B/op")
 }
+
+// readHeads reads each object's last receipt and its contents, in no order, and returns the nanoseconds that one takes.
+func readHeads(shards [benchShards]*benchShard) float64 {
+	start, read := time.Now(), 0
+	for _, n := range rand.Perm(benchObjects) {
+		s, name := shards[n%benchShards].store, benchName(n)
+		if version := must.Get(s.Object(name)).Head.Version; version > 0 {
+			must.Get(s.Request(new(must.Get(s.ByVersion(name, version)))))
+			read++
+		}
+	}
+	return float64(time.Since(start)) / float64(read)
+}
+
+func benchName(n int) string { return fmt.Sprintf("bench/%07d", n) }
 
 // benchShard applies entries as a node does.
 type benchShard struct {
@@ -95,17 +111,12 @@ type benchShard struct {
 	unstored int
 	decoder  pb.RequestDecoder
 	result   Result
-	names    [][]byte
 }
 
 func (s *benchShard) apply(requests []store.Request) {
 	s.index++
 	s.store.Begin(store.Point{Index: s.index, Term: 1})
-	s.names = s.names[:0]
-	for _, r := range requests {
-		s.names = append(s.names, pb.ObjectIn(r.Data))
-	}
-	s.store.Warm(s.names)
+	s.store.Warm(requests)
 	for _, r := range requests {
 		at := Position{Index: s.index, TimeMillis: now.UnixMilli(), Place: r.Place, Checksum: r.Checksum}
 		must.Do(s.Apply(must.Get(s.decoder.Decode(r.Data)), r.Data, at, &s.result))
@@ -140,7 +151,7 @@ func makeEntries(commits int, generation uint64) (entries [][]store.Request) {
 				Id: id[:], Digest: hash[:], Binding: hash[:], Expected: head.Message(), Writer: fence, Ciphertext: filler,
 				Wraps: []*pb.Wrap{{Generation: generation, DataKey: filler[:seal.KeySize+seal.Overhead]}, {Generation: generation + 1, Hash: hash[:]}},
 			}
-			request := &pb.Request{Object: fmt.Sprintf("bench/%07d", n), Seen: t.Expected, Call: &pb.Request_Commit{Commit: t}}
+			request := &pb.Request{Object: benchName(n), Seen: t.Expected, Call: &pb.Request_Commit{Commit: t}}
 			if head.Version == 0 {
 				t.Replaces = new(pb.Writer)
 			}

@@ -106,14 +106,14 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if call := request.GetSplit(); call != nil {
 		return l.split(s, call)
 	}
-	if result.Status, result.Detail = s.refuses(request); result.Status != pb.Reply_OK || request.GetProbe() != nil {
+	if request.GetProbe() != nil {
 		result.Readmit = s.disowns(request)
+		result.Status, result.Detail = s.refuses(result.Readmit)
 		return nil
 	}
-	if result.Object, err = l.store.Object(request.Object); err != nil {
+	if err := l.find(s, request.Object, result); err != nil || result.Status != pb.Reply_OK {
 		return err
 	}
-	s.fence(&result.Object.Fence)
 	d := decision{l, s, request.Object, at, result}
 	seen, err := d.judge(request)
 	if err != nil {
@@ -138,8 +138,19 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	return nil
 }
 
+// find starts a result with an object as it stands, or with the reason why the shard can't serve it.
+func (l *Ledger) find(s *state, object string, result *Result) (err error) {
+	if result.Object, err = l.store.Object(object); err != nil {
+		return err
+	}
+	s.fence(&result.Object.Fence)
+	result.Readmit = object != "" && !s.covers(result.Object.Locator())
+	result.Status, result.Detail = s.refuses(result.Readmit)
+	return nil
+}
+
 // refuses says why the shard can't serve a request at all.
-func (s *state) refuses(request *pb.Request) (pb.Reply_Status, string) {
+func (s *state) refuses(disowned bool) (pb.Reply_Status, string) {
 	switch {
 	case s.Alarm != "":
 		return pb.Reply_HALTED, s.Alarm
@@ -147,26 +158,22 @@ func (s *state) refuses(request *pb.Request) (pb.Reply_Status, string) {
 		return pb.Reply_UNAVAILABLE, heldDetail
 	case s.Keyring == nil:
 		return pb.Reply_UNAVAILABLE, "the shard has no keys yet"
-	case s.disowns(request):
+	case disowned:
 		return pb.Reply_UNAVAILABLE, "the object belongs to another shard"
 	}
 	return pb.Reply_OK, ""
 }
 
-func (s *state) owns(object string) bool {
-	at := proof.Locate(object)
-	return s.First <= at && at <= s.Last
-}
+func (s *state) owns(object string) bool { return s.covers(proof.Locate(object)) }
+
+func (s *state) covers(locator uint64) bool { return s.First <= locator && locator <= s.Last }
 
 // Hint answers a Prepare from what this replica has applied, which may be behind.
 func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
 	s := l.state.Load()
-	result.Readmit, result.Shard = s.disowns(request), Snapshot{l, s}
-	if s.Epoch < l.info.Loss.GetEpoch() {
+	result.Shard = Snapshot{l, s}
+	if err = l.find(s, request.Object, result); s.Epoch < l.info.Loss.GetEpoch() {
 		result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
-	} else if result.Status, result.Detail = s.refuses(request); result.Status == pb.Reply_OK {
-		result.Object, err = l.store.Object(request.Object)
-		s.fence(&result.Object.Fence)
 	}
 	return err
 }

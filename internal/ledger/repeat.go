@@ -20,7 +20,7 @@ func (l *Ledger) AdmitRepeat(request *pb.Request, gate *Gate) (*pb.Request, erro
 	}
 	// Trouble with the store is for Apply to find, and so is a shard that serves nothing.
 	record, err := l.store.ByID(request.Object, id)
-	status, _ := s.refuses(request)
+	status, _ := s.refuses(s.disowns(request))
 	refusedAgain := record.Kind != 0 && (t.Attempt <= record.Attempt || !record.Concerns(proof.HashOf(t.Digest), proof.HashOf(t.Change)))
 	if err == nil && status == pb.Reply_OK && !record.IsVerdict() && !refusedAgain && !(decision{shard: s, Result: new(Result)}).tooOld(id) {
 		return nil, ErrNotARepeat

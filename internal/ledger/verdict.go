@@ -20,11 +20,13 @@ type decision struct {
 
 // commit is the verdict table. One ID has one verdict, for ever, so the order matters: the ID's record
 // comes first, because "fenced", "key retired" and "head moved" are all true of a request that has committed.
-func (d decision) commit(t *pb.Transaction, encoded []byte) error {
+func (d decision) commit(t *pb.Transaction, encoded []byte) (err error) {
 	id, digest, change := proof.ID(t.Id), proof.HashOf(t.Digest), proof.HashOf(t.Change)
-	record, err := d.ledger.store.ByID(d.object, id)
-	if err != nil {
-		return err
+	var record store.Found
+	if d.Object.MayHave(id) {
+		if record, err = d.ledger.store.ByID(d.object, id); err != nil {
+			return err
+		}
 	}
 	recorded := record.Kind != 0
 	switch {

@@ -23,8 +23,6 @@ type machine struct {
 	decoder pb.RequestDecoder
 	result  ledger.Result
 	answers []*call
-	names   [][]byte
-	touched byte
 }
 
 func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
@@ -50,7 +48,7 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
 	m.node.rounds.Count(max(len(requests), len(calls)))
-	m.warm(requests)
+	m.store.Warm(requests)
 	for err == nil && (len(requests) > 0 || len(calls) > 0) {
 		var c *call
 		if len(calls) > 0 {
@@ -73,24 +71,6 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	clear(m.answers)
 	m.answers = m.answers[:0]
 	return err
-}
-
-// warm brings what an entry's requests will read into the processor's cache. Done together, the waits for memory overlap.
-func (m *machine) warm(requests []store.Request) {
-	const header, line = 320, 64
-	for _, r := range requests {
-		for at := 0; at < min(len(r.Data), header); at += line {
-			m.touched += r.Data[at]
-		}
-		if len(r.Data) > 0 {
-			m.touched += r.Data[len(r.Data)-1]
-		}
-	}
-	m.names = m.names[:0]
-	for _, r := range requests {
-		m.names = append(m.names, pb.ObjectIn(r.Data))
-	}
-	m.store.Warm(m.names)
 }
 
 func (m *machine) applyLogged(logged store.Request, at ledger.Position, c *call) error {

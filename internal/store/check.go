@@ -117,7 +117,7 @@ func (c *checker) record(r *Found) {
 }
 
 func (c *checker) object(name string, row []byte) error {
-	o, err := parseObject(namedValue(row))
+	o, err := parseObject(name, namedValue(row))
 	if err != nil || o.Head.Version == 0 {
 		return err
 	}

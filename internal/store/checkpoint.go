@@ -17,7 +17,7 @@ func (s *Store) Checkpoint() (write func() error) {
 	if t.through == (Point{}) {
 		return func() error { return nil }
 	}
-	t.freeze()
+	t.freeze(s.objects)
 	if s.spare == nil {
 		s.spare = newTable(s.seed)
 	}
@@ -34,11 +34,6 @@ func (s *Store) Checkpoint() (write func() error) {
 
 // save makes a frozen table durable.
 func (s *Store) save(t *table) error {
-	for more := true; more; { // in steps, since look-ups share the index
-		s.mu.Lock()
-		more = t.file(1024)
-		s.mu.Unlock()
-	}
 	sizeHint := 32*t.records.count + 128*len(t.states)
 	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
 		copies := s.writeTable(b, t)
@@ -54,12 +49,7 @@ func (s *Store) save(t *table) error {
 func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
 	s.writeMark(b, t.through.Index)
-	var key, row []byte
-	for i := range t.states {
-		o := &t.states[i]
-		key, row = append(append(key[:0], objectRow), o.name...), o.appendTo(binary.AppendUvarint(row[:0], o.modified))
-		_ = b.Set(key, row, nil)
-	}
+	t.writeHeads(into(b))
 	t.writeTo(b)
 	var scratch pointers
 	touched := max(len(s.pins)-1, 0)
@@ -82,7 +72,5 @@ func (s *Store) retire(t *table) {
 	defer s.mu.Unlock()
 	s.stored, s.frozen, s.spare = t.through, nil, t
 	t.reset()
-	if len(s.objects) > maxCached {
-		maps.DeleteFunc(s.objects, func(_ string, o *cached) bool { return o.modified <= s.stored.Index })
-	}
+	s.evict()
 }

@@ -55,6 +55,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Log     *wal.Pins
 	Bulk    int                  // bytes of records above which a checkpoint gives them a file of their own
+	Objects int                  // the most that stay in memory; 0 means the default
 	Elapsed func() time.Duration // the monotonic clock
 }
 
@@ -82,7 +83,7 @@ type db struct {
 func openDB(c Config) (*db, error) {
 	d := &db{failed: make(chan struct{})}
 	options := &pebble.Options{
-		FS: c.FS, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FS: bufferedFS{c.FS}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
@@ -91,10 +92,11 @@ func openDB(c Config) (*db, error) {
 		// Pebble must never make a write wait: on a full disk it would wait for ever. write does the waiting.
 		L0StopWritesThreshold: math.MaxInt32, MemTableStopWritesThreshold: 1 << 20,
 		MemTableSize: 16 << 20,
+		// A compaction rewrites all heads. This has it wait for four checkpoints in place of two.
+		L0CompactionThreshold: 8,
 	}
-	// With one kind of row in each file, the kinds whose keys only rise move down the levels without being rewritten.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+		return pebble.SpanPolicy{}, []byte{lastInFile(start[0]) + 1}, nil
 	}
 	// Dropped contents keep their space until their deletions reach the last level, so the levels above it are kept small.
 	options.Experimental.LevelMultiplier = 100
@@ -152,7 +154,7 @@ func (d *db) use(f func(*pebble.DB) error) error {
 // write applies a batch, atomically. If durable, it returns once that and all earlier ones are.
 func (d *db) write(sizeHint int, durable bool, fill func(*pebble.DB, *pebble.Batch) error) error {
 	return d.use(func(p *pebble.DB) error {
-		batch := p.NewBatchWithSize(sizeHint)
+		batch := p.NewBatchWithSize(sizeHint, pebble.WithMaxRetainedSizeBytes(maxPooledBatch))
 		defer batch.Close()
 		if err := fill(p, batch); err != nil {
 			return err
@@ -174,7 +176,11 @@ func (d *db) write(sizeHint int, durable bool, fill func(*pebble.DB, *pebble.Bat
 	})
 }
 
-const maxUnflushed = 32 << 20
+const (
+	maxUnflushed = 32 << 20
+	// maxPooledBatch lets a checkpoint reuse the last one's memory.
+	maxPooledBatch = 8 << 20
+)
 
 // await waits for a flush, unless that is nil. Pebble retries one that fails for ever.
 func (d *db) await(flush <-chan struct{}) error {

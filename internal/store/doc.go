@@ -4,7 +4,8 @@
 // what has not reached it yet, so the store always reopens exactly as of one entry.
 // The replica's task makes all changes. Any task may read.
 //
-//	keys.go, db.go                       the rows, and Pebble under them
+//	keys.go, db.go, buffer.go            the rows, and Pebble under them
+//	objects.go, cache.go                 the objects in memory
 //	store.go, table.go, records.go       changes in memory
 //	index.go                             finding records by ID and by version
 //	checkpoint.go, ingest.go             how they reach the disk

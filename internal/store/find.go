@@ -23,7 +23,7 @@ type Found struct {
 func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 	s.mu.Lock()
 	o, err := s.object(object, false)
-	if err != nil || id.Compare(o.highestID) > 0 {
+	if err != nil || !o.MayHave(id) {
 		s.mu.Unlock()
 		return Found{}, err
 	}

@@ -17,13 +17,10 @@ import (
 // a commit, so both of its halves make do with far fewer.
 type index struct {
 	seed seed
-	// ids has a list for each slot: for each record, 3 bytes of fingerprint and then its position,
-	// as a varint, less that of the one before.
-	ids map[slot]*idList
-	// unfiled are the newest records, which go into those lists in bulk, when the lists are needed.
-	// One at a time, each would wait for memory.
-	unfiled []idEntry
-	filed   int // of unfiled
+	// entries has one for each record, in order.
+	entries []idEntry
+	// ids are their lists, for look-ups. Most tables see none, so entries go there only when one needs them.
+	ids idLists
 	// milestones has every milestoneEvery-th version. Each receipt leads to the one before it.
 	milestones map[milestone]position
 }
@@ -39,6 +36,13 @@ type idEntry struct {
 	slot
 	fingerprint
 	at position
+}
+
+// idLists has a list for each slot: for each record, 3 bytes of fingerprint and then its position,
+// as a varint, less that of the one before.
+type idLists struct {
+	bySlot map[slot]*idList
+	filed  int // entries so far
 }
 
 type idList struct {
@@ -88,44 +92,45 @@ func versionPrefix(locator uint64, v proof.Version) []byte {
 }
 
 func newIndex(s seed) *index {
-	return &index{seed: s, ids: map[slot]*idList{}, milestones: map[milestone]position{}}
+	return &index{seed: s, milestones: map[milestone]position{}}
 }
 
 // add notes a record. Object is the statement's, in a string that may be kept.
 func (x *index) add(st *proof.Statement, object string, locator uint64, at position) {
 	slot, fingerprint := x.seed.slotOf(st.ID, locator)
-	x.unfiled = append(x.unfiled, idEntry{slot, fingerprint, at})
+	x.entries = append(x.entries, idEntry{slot, fingerprint, at})
 	if st.Kind == proof.Receipt && st.Head.Version%milestoneEvery == 0 {
 		x.milestones[milestone{object, st.Head.Version}] = at
 	}
 }
 
-// file puts up to so many records in their lists, and reports whether any are left.
-func (x *index) file(limit int) (more bool) {
-	for end := min(x.filed+limit, len(x.unfiled)); x.filed < end; x.filed++ {
-		e := &x.unfiled[x.filed]
-		list := x.ids[e.slot]
+// file adds those of a table's entries that the lists lack.
+func (l *idLists) file(entries []idEntry) {
+	if l.bySlot == nil {
+		l.bySlot = map[slot]*idList{}
+	}
+	for _, e := range entries[l.filed:] {
+		list := l.bySlot[e.slot]
 		if list == nil {
 			list = &idList{first: e.at}
-			x.ids[e.slot] = list
+			l.bySlot[e.slot] = list
 		}
 		list.entries, list.last = binary.AppendUvarint(append(list.entries, e.fingerprint[:]...), uint64(e.at-list.last)), e.at
 	}
-	return x.filed < len(x.unfiled)
+	l.filed = len(entries)
 }
 
 // list returns a slot's entries.
 func (x *index) list(s slot) []byte {
-	if x.file(len(x.unfiled)); x.ids[s] == nil {
+	if x.ids.file(x.entries); x.ids.bySlot[s] == nil {
 		return nil
 	}
-	return x.ids[s].entries
+	return x.ids.bySlot[s].entries
 }
 
 func (x *index) reset() {
-	clear(x.ids)
 	clear(x.milestones)
-	x.unfiled, x.filed = x.unfiled[:0], 0
+	x.entries, x.ids = x.entries[:0], idLists{}
 }
 
 // appendMatches appends the positions in a list that have a fingerprint.
@@ -140,11 +145,13 @@ func appendMatches(matches []position, entries []byte, want fingerprint) []posit
 	return matches
 }
 
+// writeTo changes nothing, so it needs no lock while look-ups share the index.
 func (x *index) writeTo(b *pebble.Batch) {
-	x.file(len(x.unfiled))
+	var lists idLists
+	lists.file(x.entries)
 	_ = b.Set([]byte{seedRow}, x.seed[:], nil)
-	for _, slot := range slices.Sorted(maps.Keys(x.ids)) {
-		_ = b.Set(x.ids[slot].first.appendTo(slot.prefix()), x.ids[slot].entries, nil)
+	for _, slot := range slices.Sorted(maps.Keys(lists.bySlot)) {
+		_ = b.Set(lists.bySlot[slot].first.appendTo(slot.prefix()), lists.bySlot[slot].entries, nil)
 	}
 	for m, at := range x.milestones { // the keys differ, so their order in the batch has no effect
 		_ = b.Set(at.appendTo(versionPrefix(proof.Locate(m.object), m.version)), nil, nil)

@@ -22,8 +22,13 @@ func (s *Store) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) err
 	if size > s.bulk {
 		return s.db.ingest(p, all)
 	}
-	all(func(key, row []byte) { _ = b.Set(key, row, nil) })
+	all(into(b))
 	return nil
+}
+
+// into returns a function that puts rows in a batch. Batch.Set fails only on an indexed batch.
+func into(b *pebble.Batch) func(key, row []byte) {
+	return func(key, row []byte) { _ = b.Set(key, row, nil) }
 }
 
 // ingest gives rows a file of their own. If they follow all others of their kind, it joins the last level.

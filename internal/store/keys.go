@@ -94,7 +94,14 @@ type Object struct {
 	headAt position // of the head's receipt
 	// highestID has a record, and no higher ID does. Most new IDs are above it, and need no look-up.
 	highestID proof.ID
+	locator   uint64
 }
+
+// Locator is proof.Locate of the object's name.
+func (o *Object) Locator() uint64 { return o.locator }
+
+// MayHave reports whether an ID may have a record. If not, ByID would find none.
+func (o *Object) MayHave(id proof.ID) bool { return id.Compare(o.highestID) <= 0 }
 
 func (o *Object) appendTo(b []byte) []byte {
 	for _, n := range [...]uint64{uint64(o.Head.Version), uint64(o.Fence.Epoch), o.Fence.Number, o.Fence.Nonce, uint64(o.headAt)} {
@@ -103,7 +110,8 @@ func (o *Object) appendTo(b []byte) []byte {
 	return append(append(b, o.Head.Hash[:]...), o.highestID[:]...)
 }
 
-func parseObject(value []byte) (o Object, err error) {
+func parseObject(name string, value []byte) (o Object, err error) {
+	o.locator = proof.Locate(name)
 	in := wal.NewCursor(value)
 	o.Head.Version = proof.Version(in.Number())
 	o.Fence = proof.Writer{Epoch: uint32(in.Number()), Number: in.Number(), Nonce: in.Number()}
@@ -117,3 +125,17 @@ func parseObject(value []byte) (o Object, err error) {
 
 // changes reports whether a row is of a kind that later entries overwrite.
 func changes(key []byte) bool { return key[0] == objectRow || key[0] == valueRow }
+
+// lastInFile returns the last kind of row that may share a file with one kind. Those whose keys only rise, and that are many,
+// have files of their own, which move down Pebble's levels without being rewritten. The others share, since each file costs an fsync.
+func lastInFile(kind byte) byte {
+	switch {
+	case kind < contentsRow:
+		return collectedRow
+	case sweptRow <= kind && kind <= objectRow:
+		return objectRow
+	case valueRow <= kind && kind <= versionRow:
+		return versionRow
+	}
+	return kind
+}

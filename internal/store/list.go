@@ -36,23 +36,27 @@ func (s *Store) List(prefix, after string, limit int) ([]Named, error) {
 // listChanged is List for the objects that have changed since the last checkpoint.
 // It searches them without the lock, which every commit needs.
 func (s *Store) listChanged(prefix, after string, limit int) []Named {
-	var all, first []*cached
+	var all []ref
 	s.mu.Lock()
 	for _, t := range s.tables() {
 		all = append(all, t.changed...)
 	}
+	// An object keeps its place and its name, and stays as it is once its cache has been replaced.
+	objects := &cache{pages: s.objects.pages, names: slices.Clone(s.objects.names)}
 	s.mu.Unlock()
 
+	var first []head
 	bound := "" // once the page is full, no name from here on can be in it
 	trim := func() {
-		slices.SortFunc(first, func(a, b *cached) int { return strings.Compare(a.name, b.name) })
+		sortHeads(first)
 		if first = slices.Compact(first); len(first) > limit {
 			first, bound = first[:limit], first[limit].name
 		}
 	}
-	for _, o := range all {
-		if o.name > after && (bound == "" || o.name < bound) && strings.HasPrefix(o.name, prefix) {
-			if first = append(first, o); len(first) > 2*limit {
+	for _, r := range all {
+		o := objects.at(r)
+		if name := objects.names.of(o); name > after && (bound == "" || name < bound) && strings.HasPrefix(name, prefix) {
+			if first = append(first, head{name, o}); len(first) > 2*limit {
 				trim()
 			}
 		}
@@ -63,7 +67,7 @@ func (s *Store) listChanged(prefix, after string, limit int) []Named {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, o := range first {
-		page[i] = Named{o.name, o.Object}
+		page[i] = Named{o.name, o.state.Object}
 	}
 	return page
 }
@@ -78,8 +82,9 @@ func (s *Store) listStored(prefix, after string, limit int) (page []Named, err e
 			if len(page) == limit {
 				return errStop
 			}
-			o, err := parseObject(namedValue(row))
-			page = append(page, Named{string(key[1:]), o})
+			name := string(key[1:])
+			o, err := parseObject(name, namedValue(row))
+			page = append(page, Named{name, o})
 			return err
 		})
 	})

@@ -22,7 +22,7 @@ func OpenReadOnly(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, active: newTable(seed{})}
+	s := &Store{db: d, log: c.Log, objects: newCache(), active: newTable(seed{})}
 	err = d.use(func(p *pebble.DB) (err error) {
 		if err = checkSequenceReadOnly(p); err == nil {
 			s.stored, err = readApplied(p)

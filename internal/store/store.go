@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"strings"
 	"sync"
 	"time"
 
@@ -12,17 +12,15 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
-// maxCached is the number of objects above which a checkpoint empties the cache.
-const maxCached = 1 << 20
-
 // Store is an open store.
 type Store struct {
-	db        *db
-	bulk      int
-	log       *wal.Pins
-	seed      seed
-	elapsed   func() time.Duration
-	ageAtZero time.Duration // the store's age when elapsed was 0
+	db         *db
+	bulk       int
+	maxObjects int
+	log        *wal.Pins
+	seed       seed
+	elapsed    func() time.Duration
+	ageAtZero  time.Duration // the store's age when elapsed was 0
 
 	// These belong to whoever writes a checkpoint:
 	pins     []pin // oldest first
@@ -31,20 +29,12 @@ type Store struct {
 	mu      sync.Mutex
 	stored  Point    // the last entry that is durable in Pebble
 	next    position // of the next record
-	objects map[string]*cached
+	objects *cache
 	touched uint64 // keeps the compiler from leaving out what Warm reads
 	active  *table
 	frozen  *table // being written by a checkpoint, or nil
 	spare   *table // an empty one to reuse, or nil
 	collection
-}
-
-// cached is an object in memory. One that a table refers to is never evicted.
-type cached struct {
-	Object
-	name     string
-	locator  uint64
-	modified uint64
 }
 
 // Open opens a store, or makes an empty one.
@@ -53,7 +43,7 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, bulk: c.Bulk, elapsed: c.Elapsed}
+	s := &Store{db: d, log: c.Log, bulk: c.Bulk, maxObjects: cmp.Or(c.Objects, defaultObjects), elapsed: c.Elapsed}
 	if err = d.use(s.loadSeed); err == nil {
 		err = s.load()
 	}
@@ -70,15 +60,19 @@ func Open(c Config) (*Store, error) {
 	return s, nil
 }
 
-// load forgets all that is in memory.
+// load forgets all that is in memory, and reads what belongs there. No entry may be applied meanwhile.
 func (s *Store) load() error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.objects, s.active, s.frozen, s.spare = map[string]*cached{}, newTable(s.seed), nil, nil
-	return s.db.use(func(p *pebble.DB) (err error) {
+	s.objects, s.active, s.frozen, s.spare = newCache(), newTable(s.seed), nil, nil
+	err := s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
 		return errors.Join(err, s.loadCollection(p))
 	})
+	s.mu.Unlock()
+	if err == nil {
+		s.loadObjects()
+	}
+	return err
 }
 
 // Close drops what no checkpoint has written.
@@ -96,62 +90,6 @@ func (s *Store) Begin(entry Point) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active.through, s.next = entry, firstOf(entry.Index)
-}
-
-// object returns an object's place in the cache. One that doesn't exist gets a place only if create is set.
-func (s *Store) object(name string, create bool) (*cached, error) {
-	if o := s.objects[name]; o != nil {
-		return o, nil
-	}
-	value, err := s.db.getNamed(objectRow, name)
-	if err != nil {
-		return nil, err
-	}
-	o := &cached{name: strings.Clone(name), locator: proof.Locate(name)}
-	if value != nil {
-		if o.Object, err = parseObject(value); err != nil {
-			return nil, err
-		}
-	}
-	if create || value != nil && len(s.objects) < 2*maxCached { // reads alone bring no checkpoint to empty it
-		s.objects[o.name] = o
-	}
-	return o, nil
-}
-
-// Object returns an object. One that was never written is the zero Object.
-func (s *Store) Object(name string) (Object, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	o, err := s.object(name, false)
-	if err != nil {
-		return Object{}, err
-	}
-	return o.Object, nil
-}
-
-// Warm brings the objects that are in memory into the processor's cache.
-func (s *Store) Warm(names [][]byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, name := range names {
-		if o := s.objects[string(name)]; o != nil {
-			s.touched += uint64(o.Head.Version) + o.Fence.Nonce + o.modified
-		}
-	}
-}
-
-// change returns an object that the current entry is about to change.
-func (s *Store) change(name string) (*cached, error) {
-	o, err := s.object(name, true)
-	if err != nil {
-		return nil, err
-	}
-	if o.modified <= s.active.after {
-		s.active.changed = append(s.active.changed, o)
-	}
-	o.modified = s.next.index()
-	return o, nil
 }
 
 // SetFence moves an object's fence.
@@ -178,7 +116,7 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 	if st.ID.Compare(o.highestID) > 0 {
 		o.highestID = st.ID
 	}
-	s.active.add(o, s.next, st, request)
+	s.active.add(o, s.objects.names.of(o), s.next, st, request)
 	if st.Kind == proof.Receipt {
 		o.headAt = s.next
 	}

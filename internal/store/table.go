@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
@@ -15,8 +17,11 @@ type table struct {
 	records records
 	holes   []position // records that later ones here have superseded
 	*index
-	changed []*cached
-	states  []cached // the changed objects as they stood when the table was frozen
+	changed []ref
+	// These are the changed objects, as they stood when the table was frozen.
+	states  []cached
+	names   names
+	heads   []head // scratch space for sorting them
 	values  map[string]value
 	scratch []byte
 }
@@ -29,14 +34,14 @@ type value struct {
 func newTable(s seed) *table { return &table{index: newIndex(s), values: map[string]value{}} }
 
 // add appends a record: how far back the object's last receipt is, if it is a receipt and has one, and its sized body.
-func (t *table) add(o *cached, at position, st *proof.Statement, request Request) {
+func (t *table) add(o *cached, name string, at position, st *proof.Statement, request Request) {
 	var back position
 	if st.Kind == proof.Receipt && o.headAt != 0 {
 		back = at - o.headAt
 	}
 	t.scratch = st.AppendBody(t.scratch[:0])
 	t.records.add(at, back, t.scratch, request)
-	t.index.add(st, o.name, o.locator, at)
+	t.index.add(st, name, o.locator, at)
 }
 
 func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
@@ -64,20 +69,44 @@ func eachRecord(key, row []byte, visit func(*Found)) (err error) {
 	return nil
 }
 
-func (t *table) freeze() {
-	t.states = slices.Grow(t.states, len(t.changed))
-	for _, o := range t.changed {
-		t.states = append(t.states, *o)
+func (t *table) freeze(objects *cache) {
+	t.states, t.names = slices.Grow(t.states, len(t.changed)), slices.Clone(objects.names)
+	for _, r := range t.changed {
+		t.states = append(t.states, *objects.at(r))
 	}
 }
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset() {
 	t.records.reset()
-	clear(t.changed)
 	clear(t.values)
 	t.index.reset()
-	*t = table{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], values: t.values}
+	*t = table{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], heads: t.heads[:0], values: t.values, scratch: t.scratch}
+}
+
+// head is an object with its name.
+type head struct {
+	name  string
+	state *cached
+}
+
+func sortHeads(heads []head) {
+	slices.SortFunc(heads, func(a, b head) int { return strings.Compare(a.name, b.name) })
+}
+
+// writeHeads passes on the rows of the changed objects, in order. Pebble takes sorted rows much faster.
+func (t *table) writeHeads(set func(key, row []byte)) {
+	for i := range t.states {
+		t.heads = append(t.heads, head{t.names.of(&t.states[i]), &t.states[i]})
+	}
+	sortHeads(t.heads)
+	var key, row []byte
+	for _, h := range t.heads {
+		key, row = append(append(key[:0], objectRow), h.name...), h.state.appendTo(binary.AppendUvarint(row[:0], h.state.modified))
+		set(key, row)
+	}
+	clear(t.heads)
+	t.heads = t.heads[:0]
 }
 
 func (t *table) writeRecords(set func(key, row []byte)) {
