@@ -34,7 +34,7 @@ var (
 	sustained  = flag.Duration("sustained", time.Minute, "repeat each search, except a fleet's, with runs this long; 0 skips that")
 	clients    = flag.Int("clients", 60_000, "the size of a fleet")
 	sameLoad   = flag.Bool("same-load", false, "load the servers of other builds with this build's bench, in place of their own")
-	olderSetup = flag.Duration("older-setup", 40*time.Second, "how long another build's own bench gets to connect a fleet, since it may be unable to say when it is ready")
+	olderSetup = flag.Duration("older-setup", time.Minute, "how long another build's own bench gets to connect a fleet, since it may be unable to say when it is ready")
 	diskRate   = flag.Float64("disk-rate", 500, "the `MB/s` that the disk sustains; a pause makes up for what a run writes beyond it, and 0 is no pause")
 	serverCPUs = flag.String("server-cpus", "0-11", "the servers' `cores`")
 	loadCPUs   = flag.String("load-cpus", "12-31", "the load's `cores`")

@@ -52,7 +52,7 @@ func run() error {
 		port     = flag.Int("base-port", 22000, "the first of 50 loopback ports")
 		parent   = flag.String("dir", os.TempDir(), "where the servers' data goes while they run")
 		duration = flag.Duration("duration", 15*time.Second, "how long to measure")
-		inFlight = flag.Int("in-flight", 8192, "the most calls at once; later ones wait, and the wait counts")
+		inFlight = flag.Int("in-flight", 16384, "the most calls at once; later ones wait, and the wait counts")
 		asJSON   = flag.Bool("json", false, "print the report as JSON")
 	)
 	flag.Parse()
