@@ -160,10 +160,12 @@ type Hello struct {
 	Purpose       Hello_Purpose          `protobuf:"varint,2,opt,name=purpose,proto3,enum=ledgerlock.Hello_Purpose" json:"purpose,omitempty"`
 	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // the server's clock
 	Nodes         *NodeList              `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                // an anchor's boot ID
-	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // why the server is closing this connection
-	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // new IDs must be dated no earlier, whatever the clock says
-	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                            // the feature level of the sender's build
+	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                          // an anchor's boot ID
+	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                                     // why the server is closing this connection
+	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`           // new IDs must be dated no earlier, whatever the clock says
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                      // the feature level of the sender's build
+	Address       string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                   // a node's own, so that a client can tell whether something stands between them
+	KeyGeneration uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the newest that a client has heard of, if it wants the notices of later ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,20 @@ func (x *Hello) GetEarliestMs() int64 {
 func (x *Hello) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Hello) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Hello) GetKeyGeneration() uint64 {
+	if x != nil {
+		return x.KeyGeneration
 	}
 	return 0
 }
@@ -438,6 +454,8 @@ type Request struct {
 	Checked uint64 `protobuf:"varint,70,opt,name=checked,proto3" json:"checked,omitempty"`
 	// Set by a node that asks for an admin, who alone is told what has halted a shard. Nobody else's word counts.
 	ForAdmin bool `protobuf:"varint,160,opt,name=for_admin,json=forAdmin,proto3" json:"for_admin,omitempty"`
+	// The client would move its connection to this object's leader. If the request is forwarded, the reply may invite it.
+	WouldMove bool `protobuf:"varint,220,opt,name=would_move,json=wouldMove,proto3" json:"would_move,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -550,6 +568,13 @@ func (x *Request) GetChecked() uint64 {
 func (x *Request) GetForAdmin() bool {
 	if x != nil {
 		return x.ForAdmin
+	}
+	return false
+}
+
+func (x *Request) GetWouldMove() bool {
+	if x != nil {
+		return x.WouldMove
 	}
 	return false
 }
@@ -1213,7 +1238,7 @@ func (x *Transaction) GetBinding() []byte {
 type Wrap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	DataKey       []byte                 `protobuf:"bytes,2,opt,name=data_key,json=dataKey,proto3" json:"data_key,omitempty"` // the wrapped data key
+	DataKey       []byte                 `protobuf:"bytes,2,opt,name=data_key,json=dataKey,proto3" json:"data_key,omitempty"` // the wrapped data key; in the second wrap, all zeros if the client lacks that generation's key
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`                      // stands in for data_key once the authority has dropped this wrap
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1515,9 +1540,10 @@ type Reply struct {
 	Fence         *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	KeyGeneration uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
 	Keys          *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                        // one for each receipt, if asked for
-	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                              // present if the request was forwarded, or with NOT_LEADER
-	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"` // as in Hello; comes with keys, and with TOO_OLD
+	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
+	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
+	MoveAfterMs   uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
+	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
 	Listing       *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	Followed      *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
 	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
@@ -1642,6 +1668,13 @@ func (x *Reply) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Reply) GetMoveAfterMs() uint32 {
+	if x != nil {
+		return x.MoveAfterMs
+	}
+	return 0
 }
 
 func (x *Reply) GetEarliestMs() int64 {
@@ -1832,8 +1865,9 @@ type Keys struct {
 	ActiveKey     []byte                 `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
 	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	NextKey       []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	PeriodMs      int64                  `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"` // between scheduled rotations
-	TimeMs        int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`       // the authority's clock, for minting IDs
+	PeriodMs      int64                  `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`  // between scheduled rotations
+	TimeMs        int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`        // the authority's clock, for minting IDs
+	DueInMs       int64                  `protobuf:"varint,220,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"` // until the next scheduled rotation; 0 if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1947,13 @@ func (x *Keys) GetPeriodMs() int64 {
 func (x *Keys) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Keys) GetDueInMs() int64 {
+	if x != nil {
+		return x.DueInMs
 	}
 	return 0
 }
@@ -2051,7 +2092,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xeb\x02\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xae\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2062,7 +2103,9 @@ const file_client_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"a\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
+	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
+	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\"a\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
@@ -2081,8 +2124,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe6\n" +
-	"\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x86\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2092,7 +2134,9 @@ const file_client_proto_rawDesc = "" +
 	"seen_epoch\x18> \x01(\rR\tseenEpoch\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
 	"\achecked\x18F \x01(\x04R\achecked\x12\x1c\n" +
-	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12&\n" +
+	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12\x1e\n" +
+	"\n" +
+	"would_move\x18\xdc\x01 \x01(\bR\twouldMove\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +
@@ -2162,7 +2206,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xe3\a\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\x88\b\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2176,7 +2220,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04keys\x18\n" +
 	" \x01(\v2\x10.ledgerlock.KeysR\x04keys\x12.\n" +
 	"\bcontents\x18\v \x03(\v2\x12.ledgerlock.SealedR\bcontents\x12'\n" +
-	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x1f\n" +
+	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12#\n" +
+	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x120\n" +
@@ -2213,7 +2258,7 @@ const file_client_proto_rawDesc = "" +
 	"\vcertificate\x18\b \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04salt\x18\t \x01(\fR\x04salt\x12\x16\n" +
 	"\x06format\x18\n" +
-	" \x01(\rR\x06format\"\xba\x01\n" +
+	" \x01(\rR\x06format\"\xd7\x01\n" +
 	"\x04Keys\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -2222,7 +2267,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1b\n" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"U\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x1b\n" +
+	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"U\n" +
 	"\x06Sealed\x129\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x17.ledgerlock.TransactionR\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"u\n" +
