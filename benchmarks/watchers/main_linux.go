@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -38,6 +39,7 @@ var (
 	stall      = flag.Duration("stall", 0, "give the watchers the buffers of a slow link, and stop them for so long in each round")
 	burst      = flag.Int("burst", 1, "commits to each object in a round, one after another")
 	kill       = flag.Bool("kill", false, "kill a node just before the first round")
+	beside     = flag.Bool("beside", false, "time unrelated commits during the rounds")
 	heartbeat  = flag.Duration("heartbeat", ledgerlock.DefaultHeartbeat, "the watchers'")
 )
 
@@ -116,6 +118,10 @@ func measure(ctx context.Context) error {
 
 func timeRounds(ctx context.Context, cluster *local.Cluster, admin *ledgerlock.Client, all crowds) (err error) {
 	var latencies, slowest []time.Duration
+	if *beside {
+		stop := bystander.Start(ctx, admin)
+		defer func() { fmt.Println("unrelated commits meanwhile:", stop()) }()
+	}
 	for round := range *rounds {
 		if time.Sleep(*pause); *kill && round == 0 {
 			err = cluster.Kill("node-1")

@@ -1,0 +1,125 @@
+// Command flood measures what one enrolled client that misbehaves costs the others, and a node's memory.
+// Each way of misbehaving gets a fresh cluster with one shard, and goes through its leader and through a node that forwards.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
+	"github.com/ledgerlock/ledgerlock/internal/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+var (
+	binaryPath  = flag.String("ledgerlock", "ledgerlock", "the `path` of the binary")
+	duration    = flag.Duration("duration", 5*time.Second, "of each flood")
+	connections = flag.Int("connections", 8, "of the client that floods")
+	only        = flag.String("only", "", "run only the floods whose names contain this")
+)
+
+const object = "flood/config"
+
+// A flood sends its requests as fast as the node takes them.
+type flood struct {
+	name         string
+	request      func() *pb.Request
+	readsReplies bool
+}
+
+func read(limit uint32) func() *pb.Request {
+	request := &pb.Request{Tag: 1, Object: object, Call: &pb.Request_Read{Read: &pb.Read{Nonce: make([]byte, 16), Limit: limit, Contents: limit > 0}}}
+	return func() *pb.Request { return request }
+}
+
+var floods = []flood{
+	{"nothing", nil, false},
+	{"1 MiB reads, unread", read(1), false},
+	{"1 MiB reads", read(1), true},
+	{"head reads", read(0), true},
+	{"pings", func() *pb.Request { return &pb.Request{Tag: 1, Call: &pb.Request_Ping{Ping: new(pb.Ping)}} }, true},
+	{"resolves", func() *pb.Request {
+		id := proof.NewID(time.Now())
+		return &pb.Request{Tag: 1, Object: object, Call: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id[:]}}}
+	}, true},
+}
+
+func main() {
+	flag.Parse()
+	for _, f := range floods {
+		if !strings.Contains(f.name, *only) {
+			continue
+		}
+		if err := f.measure(context.Background()); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func (f flood) measure(ctx context.Context) error {
+	cluster, err := local.Start(ctx, local.Options{Binary: *binaryPath, Shards: 1})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	other, err := ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(cluster.Path("state")))
+	if err != nil {
+		return err
+	}
+	defer other.Close()
+	if _, err := other.Put(ctx, object, make([]byte, ledgerlock.MaxContents)); err != nil {
+		return err
+	}
+	profile, err := deploy.Enroll(cluster.AdminProfile(), "flood", nil, []string{object})
+	if err != nil {
+		return err
+	}
+	for i, way := range []string{"to the leader", "forwarded"} {
+		flooding, end := context.WithCancel(ctx)
+		for n := 0; n < *connections && f.request != nil && err == nil; n++ {
+			err = f.start(flooding, profile.Credentials, profile.Addresses[i])
+		}
+		stop := bystander.Start(ctx, other)
+		time.Sleep(*duration)
+		var most uint64
+		for _, name := range cluster.Nodes() {
+			usage, _ := load.Processes(cluster.Process(name).PID())(ctx)
+			most = max(most, usage.Memory)
+		}
+		if end(); err != nil {
+			return err
+		}
+		fmt.Printf("%s, %s: others' %s; largest node %d MiB\n", f.name, way, stop(), most>>20)
+	}
+	return nil
+}
+
+func (f flood) start(ctx context.Context, credentials *pki.Credentials, address string) error {
+	stream, err := wire.TLS{Credentials: credentials}.Dial(ctx, address, pki.Node, time.Minute)
+	if err != nil {
+		return err
+	}
+	conn := wire.NewConn(host.Real, stream, new(pb.Hello))
+	context.AfterFunc(ctx, conn.Close)
+	if f.readsReplies {
+		go func() { _, _ = io.Copy(io.Discard, stream) }()
+	}
+	go func() {
+		for conn.Drain(ctx, 256<<10) == nil {
+			conn.Send(f.request())
+		}
+	}()
+	return nil
+}
