@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"embed"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,8 @@ import (
 
 // In these files each line is a keyword and its text. A rule starts with "break", which says what goes wrong,
 // and ends with "test", a package and the test that should catch it. Between them, "from" and "to" are a
-// substitution in the file that the last "in" named. A "from" must match once; any white space matches any other.
+// substitution in the file or package that the last "in" named. If that named nothing, or there was none, it is
+// in the whole repository. A "from" must match once there, outside tests; any white space matches any other.
 //
 //go:embed rules/*.txt
 var ruleFiles embed.FS
@@ -24,7 +26,7 @@ type rule struct {
 	pkg, test string
 }
 
-type edit struct{ file, from, to string }
+type edit struct{ in, from, to string }
 
 func loadRules() (rules []rule, err error) {
 	names, err := fs.Glob(ruleFiles, "rules/*.txt")
@@ -47,17 +49,17 @@ func loadRules() (rules []rule, err error) {
 
 func parseRules(topic, text string) (rules []rule, err error) {
 	var r rule
-	var file string
+	var in string
 	for n, line := range strings.Split(text, "\n") {
 		keyword, rest, _ := strings.Cut(line, " ")
 		switch rest = strings.TrimSpace(rest); {
 		case keyword == "" || keyword == "#":
 		case keyword == "in":
-			file = rest
+			in = rest
 		case keyword == "break" && r.name == "":
 			r.name = topic + ": " + rest
 		case keyword == "from" && r.name != "":
-			r.edits = append(r.edits, edit{file: file, from: rest})
+			r.edits = append(r.edits, edit{in: in, from: rest})
 		case keyword == "to" && len(r.edits) > 0:
 			r.edits[len(r.edits)-1].to = rest
 		case keyword == "test" && len(r.edits) > 0:
@@ -77,18 +79,46 @@ func parseRules(topic, text string) (rules []rule, err error) {
 func (r rule) broken(root string) (map[string]string, error) {
 	files := map[string]string{}
 	for _, e := range r.edits {
-		if files[e.file] == "" {
-			source, err := os.ReadFile(filepath.Join(root, e.file))
-			if err != nil {
-				return nil, err
+		names, err := sources(os.DirFS(root), e.in)
+		if err != nil {
+			return nil, err
+		}
+		from, matches := regexp.MustCompile(strings.Join(strings.Fields(regexp.QuoteMeta(e.from)), `\s+`)), 0
+		for _, name := range names {
+			source, changed := files[name]
+			if !changed {
+				data, err := os.ReadFile(filepath.Join(root, name))
+				if err != nil {
+					return nil, err
+				}
+				source = string(data)
 			}
-			files[e.file] = string(source)
+			if n := len(from.FindAllStringIndex(source, -1)); n > 0 {
+				files[name], matches = from.ReplaceAllLiteralString(source, e.to), matches+n
+			}
 		}
-		from := regexp.MustCompile(strings.Join(strings.Fields(regexp.QuoteMeta(e.from)), `\s+`))
-		if n := len(from.FindAllStringIndex(files[e.file], -1)); n != 1 {
-			return nil, fmt.Errorf("%s has %d matches of: %s", e.file, n, e.from)
+		if matches != 1 {
+			return nil, fmt.Errorf("%s has %d matches of: %s", cmp.Or(e.in, "the repository"), matches, e.from)
 		}
-		files[e.file] = from.ReplaceAllLiteralString(files[e.file], e.to)
 	}
 	return files, nil
+}
+
+// sources lists the files that an "in" stands for: one file, a package without those below it, or all packages.
+func sources(root fs.FS, in string) (names []string, err error) {
+	top := cmp.Or(in, ".")
+	err = fs.WalkDir(root, top, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case !entry.IsDir():
+			if name == in || strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") {
+				names = append(names, name)
+			}
+		case name != top && (in != "" || strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules"):
+			return fs.SkipDir
+		}
+		return nil
+	})
+	return names, err
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/ledgerlock/ledgerlock/internal/must"
 )
@@ -44,6 +46,26 @@ func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 	must.Fail(t, err, "does not build")
 	_, err = try("no such text", "")
 	must.Fail(t, err, "has 0 matches")
+}
+
+func TestARuleFindsItsTextInAFileAPackageOrAnywhere(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(os.CopyFS(dir, fstest.MapFS{
+		"a/one.go": {Data: []byte("first shared")}, "a/two.go": {Data: []byte("second shared")}, "a/two_test.go": {Data: []byte("second")},
+		"a/b/three.go": {Data: []byte("first third")},
+	}))
+	broken := func(in, from string) (string, error) {
+		files, err := must.Get(parseRules("made up", "in "+in+"\nbreak it\nfrom "+from+"\nto no\ntest . TestIt"))[0].broken(dir)
+		return fmt.Sprint(files), err
+	}
+	must.Equal(t, must.Get(broken("a/one.go", "shared")), "map[a/one.go:first no]")
+	must.Equal(t, must.Get(broken("a", "first")), "map[a/one.go:no shared]")
+	must.Equal(t, must.Get(broken("a", "second")), "map[a/two.go:no shared]")
+	must.Equal(t, must.Get(broken("", "third")), "map[a/b/three.go:first no]")
+	_, err := broken("a", "shared")
+	must.Fail(t, err, "a has 2 matches")
+	_, err = broken("", "first")
+	must.Fail(t, err, "the repository has 2 matches")
 }
 
 func TestGuaranteesNameFilesAndTestsThatExist(t *testing.T) {
