@@ -341,6 +341,32 @@ func TestRealDirectoryUnderConcurrentUse(t *testing.T) {
 	expectUnsettled(t, openReal(), "[0 10 20 30 40 50 60 70]")
 }
 
+// memoryLog is a directory, and the one file that a rewrite makes in it.
+type memoryLog struct {
+	host.Dir
+	host.File
+	data []byte
+}
+
+func (m *memoryLog) Create(string) (host.File, error) { return m, nil }
+func (m *memoryLog) Rename(_, _ string) error         { return nil }
+func (m *memoryLog) SyncDir() error                   { return nil }
+func (m *memoryLog) Sync() error                      { return nil }
+func (m *memoryLog) Close() error                     { return nil }
+
+func (m *memoryLog) WriteAt(b []byte, at int64) (int, error) {
+	m.data = append(m.data[:at], b...)
+	return len(b), nil
+}
+
+// rewritten returns the records of a directory's rewritten log.
+func rewritten(t *testing.T, d *Directory) []byte {
+	log := new(memoryLog)
+	d.log.dir = log
+	check(t, d.replaceLog(new(rewrite)))
+	return log.data[headerSize:]
+}
+
 // FuzzLog checks that any log can be read, and that rewriting it keeps what was read.
 func FuzzLog(f *testing.F) {
 	one := id(1)
@@ -349,8 +375,8 @@ func FuzzLog(f *testing.F) {
 		first, second := New(host.Real, cluster, nil), New(host.Real, cluster, nil)
 		scan(raw, first.apply)
 		scan(appendRecord(nil, kind(k), object, fields), first.apply) // a checksum that the fuzzer won't find
-		whole := first.state.appendAll(nil, 0)
-		if scan(whole, second.apply) != len(whole) || !bytes.Equal(second.state.appendAll(nil, 0), whole) {
+		whole := rewritten(t, first)
+		if scan(whole, second.apply) != len(whole) || !bytes.Equal(rewritten(t, second), whole) {
 			t.Fatal("the rewritten log reads differently")
 		}
 	})

@@ -151,6 +151,12 @@ func (d *Directory) addCertificate(signer uint64, certificate []byte) {
 	}
 }
 
+func (h *Heads) isDirty() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.dirty
+}
+
 // appendTo appends the record of the heads as they stand, which is then all that the log needs.
 func (h *Heads) appendTo(b []byte) []byte {
 	h.mu.Lock()

@@ -127,7 +127,9 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 	}
 	b = s.nodes.appendTo(b)
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
-		b = s.appendHeads(b, shift(&s.dirty).Heads)
+		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
+			b = s.appendHeads(b, h)
+		}
 	}
 	return b
 }
@@ -138,22 +140,14 @@ func (s *state) appendHeads(b []byte, h *Heads) []byte {
 	return longer
 }
 
-// appendAll appends the fewest records that add up to the state.
-func (s *state) appendAll(b []byte, now time.Duration) []byte {
+func (s *state) appendIntents(b []byte) []byte {
 	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
 		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k].request)
-	}
-	s.forgetShared()
-	s.dirty = slices.DeleteFunc(s.dirty, func(h dirtyHeads) bool { return h.size > 0 })
-	old := s.all
-	b = s.appendDirty(b, now)
-	for _, h := range old {
-		b = s.appendHeads(b, h)
 	}
 	return b
 }
 
-// size is roughly that of appendAll.
+// size is roughly that of a log that has just been rewritten.
 func (s *state) size() int { return s.intentBytes + s.headBytes }
 
 func compareKeys(a, b key) int {

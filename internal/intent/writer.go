@@ -26,6 +26,8 @@ const (
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
+	// With this many intents, the writer gathers for twice as long.
+	largeCrowd = 8 * host.Crowd
 )
 
 // logFile is what the writer knows of the log.
@@ -39,6 +41,7 @@ type logFile struct {
 	failed   bool      // a write has failed, so the disk may not hold what reads return
 	readOnly error     // why the file is open only for reading
 	named    bool      // this edition's directory entry is known to be durable
+	rewrite  *rewrite  // nil unless one is under way
 	wroteAt  time.Duration
 	spare    []change // the queue's other buffer
 	records  []byte
@@ -101,7 +104,7 @@ func (d *Directory) runWriter() {
 		if len(d.readers) > 0 || !d.closed && d.pause(linger) {
 			continue
 		}
-		if d.unwritten() {
+		if d.unwritten() || d.log.rewrite != nil {
 			err = d.flush(true)
 		}
 		if len(d.savers) == 0 {
@@ -152,7 +155,11 @@ func (d *Directory) flush(withHeads bool) error {
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
 func (d *Directory) gather() {
-	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && len(d.state.intents) >= host.Crowd {
+	gap := host.Gather
+	if len(d.state.intents) >= largeCrowd {
+		gap *= 2
+	}
+	if left := d.log.wroteAt + gap - d.rt.Elapsed(); left > 0 && d.busy() {
 		d.wait(context.Background(), d.rt.NewSignal(), left)
 	}
 	d.log.wroteAt = d.rt.Elapsed()
@@ -302,25 +309,37 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 // write appends records that the state already has, or rewrites the log from the state.
 func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	l, now := &d.log, d.rt.Elapsed()
-	tolerated := garbageFactor * int64(d.state.size())
-	if len(d.state.intents) >= host.Crowd { // a rewrite would hold them all up
-		tolerated *= 3
-	} else if d.closed { // the next process has to read it all before its first call
-		tolerated = int64(d.state.size()) * 3 / 2
+	broken := l.edition == 0 || l.torn || l.failed
+	if l.rewrite == nil && (broken || l.end > d.tolerated()) {
+		d.startRewrite(!broken && !withHeads && d.busy())
 	}
-	if l.edition == 0 || l.torn || l.failed || l.end > tolerated+garbageSlack {
-		edition := host.Random() | 1
-		whole := d.state.appendAll(appendHeader(make([]byte, 0, d.state.size()*9/8+4096), Format, d.cluster, edition), now)
-		err = d.unlocked(func() error { return l.rewrite(whole, edition) })
+	if r := l.rewrite; r != nil && (r.waiting || broken || withHeads) {
+		err = d.finishRewrite()
 	} else {
 		if !withHeads {
 			now -= headsAfter
 		}
-		l.records = d.state.appendDirty(l.records[:0], now)
+		if l.records = l.records[:0]; r == nil { // Heads that move during a rewrite wait for the new log.
+			l.records = d.state.appendDirty(l.records, now)
+		}
 		err = d.unlocked(func() error { return l.append(batch, durable) })
 	}
 	l.failed = err != nil
 	return err
+}
+
+func (d *Directory) busy() bool { return len(d.state.intents) >= host.Crowd }
+
+// tolerated is the size beyond which the log is rewritten.
+func (d *Directory) tolerated() int64 {
+	size := int64(d.state.size())
+	switch {
+	case d.busy(): // Its garbage comes so fast that rewrites would be much of its work.
+		return 3*garbageFactor*size + garbageSlack
+	case d.closed: // The next process has to read it all before its first call.
+		return size*3/2 + garbageSlack
+	}
+	return garbageFactor*size + garbageSlack
 }
 
 func (l *logFile) append(batch []change, durable bool) error {
@@ -342,17 +361,4 @@ func (l *logFile) append(batch []change, durable bool) error {
 	}
 	l.named = true // the process that made this edition may have died before it synced the directory
 	return l.dir.SyncDir()
-}
-
-func (l *logFile) rewrite(whole []byte, edition uint64) error {
-	l.closeFile()
-	if err := host.WriteFile(l.dir, fileName, whole); err != nil {
-		_ = l.dir.Remove(fileName + ".tmp") // a full disk needs the space
-		return err
-	}
-	f, err := l.dir.Open(fileName)
-	if err == nil {
-		l.file, l.edition, l.end, l.torn, l.named = f, edition, int64(len(whole)), false, true
-	}
-	return err
 }
