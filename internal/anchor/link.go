@@ -40,6 +40,10 @@ type link struct {
 
 	written  bool               // it has acknowledged a record on conn
 	holdings *pb.AnchorHoldings // the latest that came on conn
+
+	spare  bool          // It is not of the majority that gets every record.
+	sentAt time.Duration // This is when it was last sent one.
+	delay  delay
 }
 
 func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }
@@ -49,7 +53,7 @@ func (l *link) disconnect(problem string) {
 		l.conn.Close()
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
-	l.written, l.holdings = false, nil
+	l.written, l.holdings, l.delay = false, nil, delay{}
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {

@@ -51,6 +51,7 @@ type Set struct {
 	anchored           uint64     // the highest counter that a majority has stored; 0 until the node has joined
 	hurried            bool       // the node has stopped waiting for the last anchors, which may know of a higher claim
 	unknown            bool       // every anchor has answered, and none has a record
+	spares
 }
 
 // Claims have tags with this bit. A write's tag is its record's counter.
@@ -67,10 +68,12 @@ func NewSet(ctx context.Context, tasks *host.Group, c SetConfig) *Set {
 	for _, info := range c.Anchors {
 		s.links = append(s.links, &link{AnchorInfo: info, problem: "not connected yet"})
 	}
+	s.spares = spares{ranked: slices.Clone(s.links), hedger: c.Runtime.NewSignal(), hedgerIdle: true}
 	for _, l := range s.links {
 		tasks.Go(func() { s.keepConnected(ctx, l) })
 	}
 	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() { s.hedge(ctx) })
 	return s
 }
 
@@ -91,7 +94,8 @@ func (s *Set) Store(mapVersion uint64, promises []*pb.Promise) uint64 {
 	defer s.mu.Unlock()
 	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
 	s.record = &pb.Record{Version: version, Promises: promises, MapVersion: mapVersion}
-	s.writeAll()
+	s.chooseMajority()
+	s.writeWhereDue()
 	return s.record.Version.Counter
 }
 
@@ -125,16 +129,22 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record) {
 	l.conn.Send(request)
 }
 
-func (s *Set) writeAll() {
+func (s *Set) writeWhereDue() {
 	for _, l := range s.links {
 		s.write(l)
 	}
 }
 
-// write sends the newest record. A slow anchor skips those that come while two are on their way.
+// lacksRecord reports whether an anchor may be sent the newest record, and has not been.
+func (s *Set) lacksRecord(l *link) bool {
+	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
+}
+
+// write sends the newest record, if it is due. A slow anchor skips those that come while two are on their way.
 func (s *Set) write(l *link) {
-	if l.conn != nil && l.listed() && l.sent < s.record.Version.Counter && l.owed < 2 {
-		l.sent = s.record.Version.Counter
+	if s.lacksRecord(l) && l.owed < 2 && s.due(l) {
+		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
+		l.delay.sent(l.sent, l.sentAt)
 		s.send(l, l.sent, s.record)
 	}
 }
@@ -159,6 +169,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.closeRound()
 	case reply.Tag&claimTag == 0:
 		l.stored, l.written = max(l.stored, reply.Tag), true
+		l.delay.answered(reply.Tag, l.heard)
 		s.count()
 	}
 	s.write(l)
@@ -195,7 +206,7 @@ func (s *Set) closeRound() {
 			l.roster = l.claimBoot
 		}
 	}
-	s.writeAll()
+	s.writeToAll()
 }
 
 // tally counts the current round's replies, and returns the highest record among them.
@@ -229,6 +240,6 @@ func (s *Set) count() {
 	if s.anchored == 0 {
 		s.changed.Notify()
 	}
-	s.anchored = counter
+	s.anchored, s.waitingSince = counter, s.Runtime.Elapsed()
 	s.Anchored(counter)
 }
