@@ -9,14 +9,12 @@ package anchor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -28,6 +26,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Figures  *Figures // may be nil
 	Identify Identify // of Dir's files; if it is nil, the anchor keeps no witness
+	// NewPoller drives the connections. If it is nil, it is wire.NewTaskPoller.
+	NewPoller wire.NewPoller
 }
 
 // Register writes, into a new anchor's directory, the first record of each node that uses it.
@@ -54,7 +54,7 @@ type server struct {
 	disk    *disk
 	boot    uint64
 	vouched map[voucher]bool
-	inbox   *host.Mailbox[request]
+	loop
 }
 
 // voucher is a node that has written since this boot, and the place that it wrote to. A process that is
@@ -62,18 +62,6 @@ type server struct {
 type voucher struct {
 	node  string
 	moves uint32
-}
-
-type request struct {
-	from *caller
-	*pb.AnchorRequest
-}
-
-// caller is a node's connection.
-type caller struct {
-	*wire.Conn
-	// told is the edition of the holdings that it was last sent, or 0. It belongs to the task that answers.
-	told int
 }
 
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
@@ -92,40 +80,25 @@ func Serve(ctx context.Context, c Config) error {
 		defer stop()
 	}
 	c.Figures = cmp.Or(c.Figures, new(Figures))
+	s := &server{Config: c, disk: d, boot: host.Random() | 1, vouched: map[voucher]bool{}}
+	s.arrivals = host.NewMailbox[*caller](c.Runtime)
+	if c.NewPoller == nil {
+		c.NewPoller = wire.NewTaskPoller
+	}
+	if s.poller, err = c.NewPoller(c.Runtime, s.arrivals.Signal); err != nil {
+		return err
+	}
 	c.Figures.Serving.Store(true)
-	s := &server{c, d, host.Random() | 1, map[voucher]bool{}, host.NewMailbox[request](c.Runtime)}
 	var conns wire.Conns
 	defer conns.Close()
 	c.Runtime.Go(func() {
-		_ = c.Listener.Serve(func(stream wire.Stream) { s.receive(ctx, &conns, stream) })
+		_ = c.Listener.Serve(func(stream wire.Stream) { s.accept(ctx, &conns, stream) })
 	})
 	c.Logger.Info("anchor is serving", "nodes", len(d.state.Nodes))
-	for s.inbox.Wait(ctx, host.Forever) && ctx.Err() == nil {
-		if err := s.answer(s.inbox.Take()); err != nil {
-			return fmt.Errorf("cannot write to %s: %w", c.Dir, err)
-		}
+	if err := s.run(ctx); err != nil {
+		return fmt.Errorf("cannot write to %s: %w", c.Dir, err)
 	}
 	return nil
-}
-
-func (s *server) receive(ctx context.Context, conns *wire.Conns, stream wire.Stream) {
-	if peer := stream.Peer(); peer.Role != pki.Node {
-		wire.Refuse(ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes, and you are %s", peer))
-		return
-	}
-	conn := wire.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot, TimeMs: s.Runtime.Now().UnixMilli()})
-	defer conns.Add(conn, nil)()
-	from := &caller{Conn: conn}
-	hello, err := conn.ReceiveHello()
-	for err == nil && hello.Purpose == pb.Hello_ANCHOR {
-		r := request{from, new(pb.AnchorRequest)}
-		if err = conn.Receive(r.AnchorRequest, wire.MaxFrame); err == nil {
-			s.inbox.Put(r)
-		}
-	}
-	if errors.Is(err, wire.ErrProtocol) {
-		s.Logger.Warn("closing a connection", "peer", conn.Peer().Name, "error", err)
-	}
 }
 
 // answer handles requests with one fsync, and only then replies.
@@ -135,7 +108,7 @@ func (s *server) answer(requests []request) error {
 	}
 	replies := make([]*pb.AnchorReply, len(requests))
 	for i, r := range requests {
-		replies[i] = s.handle(r.from.Peer().Name, r.AnchorRequest)
+		replies[i] = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
 	}
 	if err := s.timedSave(); err != nil {
 		return err
@@ -145,7 +118,7 @@ func (s *server) answer(requests []request) error {
 		if edition := len(s.vouched) + 1; r.from.told != edition {
 			r.from.told, replies[i].Holdings = edition, s.holdings(r.Moves)
 		}
-		r.from.Send(replies[i])
+		s.reply(r.from, replies[i])
 	}
 	return nil
 }

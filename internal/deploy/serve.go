@@ -61,7 +61,9 @@ func Serve(ctx context.Context, path, metrics string) error {
 		if err != nil {
 			return err
 		}
-		return anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Identify: identify, Logger: log, Figures: &watched.Anchor})
+		return anchor.Serve(ctx, anchor.Config{
+			Runtime: host.Real, Listener: listener, NewPoller: wire.NewSystemPoller, Dir: records, Identify: identify, Logger: log, Figures: &watched.Anchor,
+		})
 	}
 	i := slices.IndexFunc(f.clusterMap.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
 	if i < 0 {

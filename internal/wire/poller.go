@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/ledgerlock/ledgerlock/internal/host"
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+)
 
 // A Poller lets one event loop serve many streams without ever waiting for one of them. It is a driver, and holds no policy.
 // Only that loop may call a Poller or its Sockets.
@@ -11,6 +15,9 @@ type Poller interface {
 	// Poll appends events, up to the slice's capacity. A socket has one if it can be read and is not paused,
 	// if its unsent bytes can move on, or if it has failed.
 	Poll(events []Event) []Event
+	// Await is Poll for a loop that has little else to wait for. If nothing is ready, it may hold its thread for up to a time-out,
+	// deaf to its signal. That is far cheaper than Arm and a sleep, in which Go's scheduler wakes several threads.
+	Await(events []Event, timeout time.Duration) []Event
 	// Arm has the loop's signal notified once Poll has something to report. It may be notified without cause.
 	Arm()
 	// Close releases the poller, after its sockets.

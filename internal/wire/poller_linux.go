@@ -6,8 +6,10 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +29,7 @@ type epoller struct {
 	alarm   *os.File // This is the set that fires once.
 	alarmFD int
 	events  []unix.EpollEvent
+	yielded time.Time // This is when Await last yielded.
 
 	// These serve one socket's call at a time, so an idle socket holds no buffer.
 	received []byte // The TLS layer reads from this.
@@ -73,12 +76,22 @@ func (p *epoller) Arm() {
 	_ = unix.EpollCtl(p.alarmFD, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 }
 
-func (p *epoller) Poll(events []Event) []Event {
+func (p *epoller) Poll(events []Event) []Event { return p.Await(events, 0) }
+
+// Go's monitor thread takes the processor from a task that has not yielded for 10 ms, even in a system call, and then polls
+// every 20 µs for a while. That would be a quarter of an anchor's processor time.
+const yieldEvery = 4 * time.Millisecond
+
+func (p *epoller) Await(events []Event, timeout time.Duration) []Event {
+	if timeout > 0 && time.Since(p.yielded) > yieldEvery {
+		runtime.Gosched()
+		p.yielded = time.Now()
+	}
 	room := cap(events) - len(events)
 	if len(p.events) < room {
 		p.events = make([]unix.EpollEvent, room)
 	}
-	n, _ := unix.EpollWait(p.sockets, p.events[:room], 0) // A call that never waits is never interrupted.
+	n, _ := unix.EpollWait(p.sockets, p.events[:room], int(timeout.Milliseconds())) // A signal may cut a wait short, which does no harm.
 	for _, e := range p.events[:max(n, 0)] {
 		events = append(events, Event{Token: uint32(e.Fd), Failed: e.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0})
 	}

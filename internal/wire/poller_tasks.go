@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 )
@@ -54,6 +55,8 @@ func (p *taskPoller) Poll(events []Event) []Event {
 	p.ready = slices.Delete(p.ready, 0, n)
 	return events
 }
+
+func (p *taskPoller) Await(events []Event, _ time.Duration) []Event { return p.Poll(events) }
 
 func (p *taskPoller) Arm() {
 	p.mu.Lock()
