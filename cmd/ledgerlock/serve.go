@@ -7,6 +7,7 @@ import (
 	"net/http"
 	_ "net/http/pprof" // served only with --pprof
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,8 @@ directory, and wiping is emptying it.`,
 			}
 			defer server.Close()
 			slog.Info("serving profiles", "url", server.URL+"/debug/pprof/")
+		} else {
+			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
 		err := deploy.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
 		if err != nil && *format == "json" { // so that every line is JSON

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,10 +46,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 }
 
 func encodeRaftFrame(group uint32, m *raftpb.Message) []byte {
-	f := must.Get(newRaftFrame(group, proto.CloneOf(m)))
-	b := make([]byte, f.SizeVT())
-	must.Get(f.MarshalToSizedBufferVT(b))
-	return b
+	return slices.Concat(must.Get(newRaftFrame(group, proto.CloneOf(m))).parts...)
 }
 
 // Whatever is accepted can be sent on, and then means the same.

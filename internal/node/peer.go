@@ -141,7 +141,7 @@ func (p *peer) checkSilence(cutOff bool) {
 		case silence > n.timeout()/2 && !l.pinged:
 			// The time-out runs from the ping, so that this node's own pause doesn't count against the peer.
 			if l.pinged, l.heard = true, now; l == &p.raft {
-				l.conn.Send(raftFrame{})
+				l.conn.SendParts()
 			} else {
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
 			}
@@ -164,7 +164,7 @@ func (p *peer) sendRaft(f raftFrame) {
 	}
 	p.mu.Unlock()
 	if conn != nil && conn.Backlog() < maxRaftBacklog {
-		conn.Send(f)
+		conn.SendParts(f.parts...)
 	}
 }
 
@@ -172,7 +172,7 @@ func (p *peer) sendRaft(f raftFrame) {
 func (p *peer) watchRaft(conn *wire.Conn) error {
 	p.mu.Lock()
 	for _, f := range p.early {
-		conn.Send(f)
+		conn.SendParts(f.parts...)
 	}
 	p.early = nil
 	p.mu.Unlock()
@@ -193,7 +193,7 @@ func (p *peer) receiveRaft(conn *wire.Conn) error {
 			return err
 		}
 		if f.message == nil {
-			conn.Send(f)
+			conn.SendParts(f.parts...)
 		} else if r := p.node.replicaOf(f.group); r != nil {
 			r.Step(p.Id, f.message)
 		}

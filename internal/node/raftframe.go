@@ -16,34 +16,22 @@ import (
 type raftFrame struct {
 	group   uint32
 	message *raftpb.Message // of a received frame
-	header  []byte          // of a frame to send,
-	entries []*raftpb.Entry // and what follows it
+	parts   [][]byte        // of a frame to send; the entries' data is shared with the log
 }
 
 // newRaftFrame takes over a message.
 func newRaftFrame(group uint32, m *raftpb.Message) (raftFrame, error) {
-	f := raftFrame{group: group, entries: m.Entries}
+	entries := m.Entries
 	m.Entries = nil
 	message, err := proto.Marshal(m)
-	f.header = wal.AppendSized(binary.AppendUvarint(make([]byte, 0, 8+len(message)), uint64(group)), message)
-	return f, err
-}
-
-func (f raftFrame) SizeVT() int {
-	var scratch [wal.MaxEntryHeader]byte
-	size := len(f.header)
-	for _, e := range f.entries {
-		size += len(wal.AppendEntryHeader(scratch[:0], e)) + len(e.Data)
+	headers := make([]byte, 0, 2*binary.MaxVarintLen64+len(message)+len(entries)*wal.MaxEntryHeader)
+	headers = wal.AppendSized(binary.AppendUvarint(headers, uint64(group)), message)
+	parts := append(make([][]byte, 0, 1+2*len(entries)), headers)
+	for _, e := range entries {
+		headers = wal.AppendEntryHeader(headers[len(headers):], e)
+		parts = append(parts, headers, e.Data)
 	}
-	return size
-}
-
-func (f raftFrame) MarshalToSizedBufferVT(b []byte) (int, error) {
-	b = append(b[:0], f.header...)
-	for _, e := range f.entries {
-		b = append(wal.AppendEntryHeader(b, e), e.Data...)
-	}
-	return len(b), nil
+	return raftFrame{group: group, parts: parts}, err
 }
 
 func (f *raftFrame) UnmarshalVTUnsafe(b []byte) error {

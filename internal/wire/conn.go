@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +62,7 @@ type Conn struct {
 
 	mu       sync.Mutex
 	queued   *[]byte       // nil if nothing waits
+	splices  splices       // of queued
 	inFlight int           // bytes in the write that is under way
 	gap      time.Duration // that the last message allows
 	writing  bool          // a task is running flush
@@ -88,21 +88,28 @@ func (c *Conn) Send(m Outgoing) { c.SendAfter(m, 0) }
 func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.startFrame(gap) {
+		*c.queued = AppendFrame(*c.queued, m, 0)
+	}
+}
+
+// startFrame reports whether a frame may be added to the queue, and sees to it that it will be written. The caller holds the lock.
+func (c *Conn) startFrame(gap time.Duration) bool {
 	if c.err != nil {
-		return
+		return false
 	}
 	if c.queued == nil {
 		c.queued = c.buffers().Get().(*[]byte)
 	}
-	if len(*c.queued) > maxBacklog {
+	if len(*c.queued)+c.splices.size > maxBacklog {
 		c.closeLocked(errBacklog)
-		return
+		return false
 	}
-	*c.queued = AppendFrame(*c.queued, m, 0)
 	if c.gap = gap; !c.writing {
 		c.writing = true
 		c.rt.Go(c.flush)
 	}
+	return true
 }
 
 // requestBuffers are apart from the far larger ones of Raft and transfers, or each would have to grow to that size.
@@ -120,24 +127,14 @@ func (c *Conn) flush() {
 		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
 	}
 	c.gather()
-	for batch := c.nextBatch(); batch != nil; batch = c.nextBatch() {
-		if err := c.write(*batch); err != nil {
+	for batch, spliced := c.nextBatch(); batch != nil; batch, spliced = c.nextBatch() {
+		if err := c.write(*batch, spliced); err != nil {
 			c.CloseWith(err)
 		}
 		*batch = (*batch)[:0]
 		c.buffers().Put(batch)
 		c.gather()
 	}
-}
-
-// write sends a batch in pieces, so that what TLS has encrypted stays in the processor's cache until it is sent.
-func (c *Conn) write(batch []byte) error {
-	for piece := range slices.Chunk(batch, 256<<10) {
-		if _, err := c.stream.Write(piece); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // gather waits for as long as the last message that is queued allows.
@@ -154,17 +151,17 @@ func (c *Conn) gather() {
 	c.wroteAt = c.rt.Elapsed()
 }
 
-func (c *Conn) nextBatch() (batch *[]byte) {
+func (c *Conn) nextBatch() (batch *[]byte, spliced []splice) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch, c.queued, c.inFlight = c.queued, nil, 0
 	if c.writing = batch != nil; c.writing {
-		c.inFlight = len(*batch)
+		c.inFlight, spliced, c.splices = len(*batch)+c.splices.size, c.splices.list, splices{}
 	}
 	if c.drained != nil {
 		c.drained.Notify()
 	}
-	return batch
+	return batch, spliced
 }
 
 // Backlog is the number of bytes that wait to be sent.
@@ -174,7 +171,7 @@ func (c *Conn) Backlog() int {
 	if c.queued == nil {
 		return c.inFlight
 	}
-	return c.inFlight + len(*c.queued)
+	return c.inFlight + len(*c.queued) + c.splices.size
 }
 
 // Drain waits until the backlog is at most limit. One task at a time may call it.
@@ -258,7 +255,7 @@ func (c *Conn) CloseWith(err error) {
 
 func (c *Conn) closeLocked(err error) {
 	if c.err == nil {
-		c.err, c.queued = err, nil
+		c.err, c.queued, c.splices = err, nil, splices{}
 		_ = c.stream.Close()
 	}
 }

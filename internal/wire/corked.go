@@ -64,8 +64,18 @@ func (c *corked) Write(p []byte) (int, error) {
 	if c.gathered == nil {
 		return c.Conn.Write(p)
 	}
-	*c.gathered = append(*c.gathered, p...)
-	return len(p), nil
+	if *c.gathered = append(*c.gathered, p...); len(*c.gathered) < maxWrite {
+		return len(p), nil
+	}
+	return len(p), c.sendGathered()
+}
+
+func (c *corked) sendGathered() (err error) {
+	if len(*c.gathered) > 0 {
+		_, err = c.Conn.Write(*c.gathered)
+		*c.gathered = (*c.gathered)[:0]
+	}
+	return err
 }
 
 func (c *corked) cork() {
@@ -77,7 +87,7 @@ func (c *corked) cork() {
 func (c *corked) uncork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, err := c.Conn.Write(*c.gathered)
+	err := c.sendGathered()
 	putBuffer(c.gathered)
 	c.gathered = nil
 	return err

@@ -105,13 +105,29 @@ func (s *tlsStream) Peer() pki.Identity { return s.peer }
 // Close skips TLS's closing alert, which could wait on a dead peer. Frames carry their own lengths.
 func (s *tlsStream) Close() error { return s.raw.Close() }
 
-// Write sends all of p's TLS records with one system call.
+// maxWrite keeps what TLS has encrypted in the processor's cache until it is sent.
+const maxWrite = 256 << 10
+
+// Write sends all of p's TLS records with one system call for each maxWrite bytes.
 func (s *tlsStream) Write(p []byte) (int, error) {
+	if err := s.writeParts([][]byte{p}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// writeParts is Write for the parts in a row.
+func (s *tlsStream) writeParts(parts [][]byte) error {
 	const record = 16 << 10
-	if len(p) <= record {
-		return s.Conn.Write(p)
+	if len(parts) == 1 && len(parts[0]) <= record {
+		_, err := s.Conn.Write(parts[0])
+		return err
 	}
 	s.raw.cork()
-	n, err := s.Conn.Write(p)
-	return n, errors.Join(err, s.raw.uncork())
+	for _, part := range parts {
+		if _, err := s.Conn.Write(part); err != nil {
+			return errors.Join(err, s.raw.uncork())
+		}
+	}
+	return s.raw.uncork()
 }
