@@ -106,7 +106,7 @@ func (m *member) checkpointed(c *checkpoint) error {
 
 func (m *member) compact() {
 	m.compacted = m.unstored
-	m.tail.compact(m.state.Stored().Index, m.keep())
+	m.tail.compact(min(m.state.Stored().Index, m.slowestInStep()), m.keep())
 }
 
 // noteOutrun notes that a follower must copy a store.

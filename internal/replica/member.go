@@ -58,6 +58,7 @@ type member struct {
 	handover
 	membership
 	peerSpace
+	throttle
 }
 
 // participate takes part in Raft until ctx ends or there is a reason to leave.
@@ -101,7 +102,9 @@ func (m *member) run(ctx context.Context) (err error) {
 		if err != nil || m.behind.leader != 0 {
 			return err
 		}
-		m.propose()
+		if m.resting = false; !m.throttled() {
+			m.propose()
+		}
 		m.advanceHandover()
 		if m.raft.HasReady() {
 			err = m.process(m.raft.Ready().Messages)
@@ -197,6 +200,7 @@ func (m *member) tick() {
 	m.Sizes = m.Share()
 	m.noteLeader()
 	m.noteShortage()
+	m.reviewFollowers()
 	m.checkpointIfDue()
 }
 
@@ -239,6 +243,7 @@ func (m *member) persist(message *raftpb.Message) {
 		state = hardState{message.GetTerm(), message.GetVote(), message.GetCommit()}
 	}
 	m.tail.append(state, message.Entries)
+	m.noteEntries(message.Entries)
 	switch {
 	case len(message.Entries) > 0 || state.term != before.term || state.vote != before.vote:
 		w := &write{

@@ -67,13 +67,25 @@ func (t *tail) compact(through uint64, keep int) {
 	for ; n > 0 && keep > 0; n-- {
 		keep -= weight(t.entries[n-1])
 	}
-	if n = min(n, int(through-t.base.Index)); n > 0 {
+	if n = min(n, int(max(through, t.base.Index)-t.base.Index)); n > 0 {
 		t.base, t.entries = pointOf(t.entries[n-1]), slices.Clone(t.entries[n:])
 	}
 }
 
 // weight is about the memory that an entry takes.
 func weight(e *raftpb.Entry) int { return len(e.Data) + 256 }
+
+// outweighs reports whether the entries after one index, through another, weigh more than a limit, or have left the log.
+// It is for the replica's task.
+func (t *tail) outweighs(after, through uint64, limit int) bool {
+	if after < t.base.Index {
+		return true
+	}
+	for i := through; i > after && limit >= 0; i-- {
+		limit -= weight(t.entries[i-t.base.Index-1])
+	}
+	return limit < 0
+}
 
 // after returns the state, and the entries that follow one. It fails if the log doesn't hold that one.
 func (t *tail) after(p store.Point) (hardState, []*raftpb.Entry, bool) {

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft commits at the pace of its quickest majority. Under an overload, a follower that is only a little slower would fall behind
+// the log in memory, and leave to copy a store, just when its group can least spare it. So the leader stops proposing while
+// such a follower lacks more than its peers keep. Two rules stop a dead or really slow follower from holding the shard up:
+//
+//   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, short of space, or given up.
+//   - It waits only on credit. It earns credit while it has full entries under way, and spends it at all other times.
+//     So a leader with time to spare never waits, and an overloaded one is idle for at most half of the time.
+//     When the credit runs out, it gives the follower up.
+//
+// This changes only when entries are proposed, so no safety rule depends on it.
+
+// maxCredit is the longest that a leader waits at a stretch, in election time-outs.
+const maxCredit = 3
+
+type throttle struct {
+	inStep   []uint64 // These are the followers that the leader would wait for.
+	credit   time.Duration
+	earning  bool          // A full entry was under way at the last look,
+	lookedAt time.Duration // which was at this time.
+	lastFull uint64        // This is the index of the newest full entry.
+}
+
+// noteEntries sees the entries that are added to the log. With a very short log in memory, less counts as full.
+func (m *member) noteEntries(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if len(e.Data) >= min(fullEntry, m.Sizes.Keep/8) {
+			m.lastFull = e.GetIndex()
+		}
+	}
+}
+
+// throttled reports whether the leader must hold back its proposals for a follower. It runs in every turn of the member.
+func (m *member) throttled() bool {
+	now := m.Runtime.Elapsed()
+	passed := now - m.lookedAt
+	if !m.earning {
+		passed = -passed
+	}
+	had := m.credit
+	if m.credit = min(max(had+passed, 0), maxCredit*m.Timeout()); had > 0 && m.credit == 0 {
+		m.reviewFollowers() // By the next tick it would have earned some again.
+	}
+	m.earning, m.lookedAt = m.term != 0 && m.lastFull > m.applied.Load(), now
+	if m.term == 0 || m.credit == 0 {
+		return false
+	}
+	return m.tooFarBehind(m.slowestInStep())
+}
+
+// tooFarBehind reports whether a follower that has the log up to an index lacks nearly as much as every replica keeps.
+// Within that, it can also catch up from the next leader.
+func (m *member) tooFarBehind(match uint64) bool {
+	return m.tail.outweighs(match, m.applied.Load(), m.Sizes.Keep*3/4)
+}
+
+// slowestInStep returns the index up to which all followers in step have the log.
+func (m *member) slowestInStep() uint64 {
+	slowest := uint64(math.MaxUint64)
+	if len(m.inStep) > 0 {
+		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if slices.Contains(m.inStep, id) {
+				slowest = min(slowest, p.Match)
+			}
+		})
+	}
+	return slowest
+}
+
+// reviewFollowers decides which of them are in step. It runs on each tick, and when the credit runs out.
+func (m *member) reviewFollowers() {
+	before := m.inStep
+	if m.inStep = nil; m.raft.BasicStatus().RaftState != raft.StateLeader { // A leader that has stalled for a moment keeps them.
+		return
+	}
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		inStep := false
+		switch {
+		case id == m.id || p.IsLearner || m.short[id] || m.Runtime.Elapsed()-m.heard[id] > m.Timeout():
+		case slices.Contains(before, id):
+			inStep = m.credit > 0 || !m.tooFarBehind(p.Match)
+		default:
+			inStep = p.State == tracker.StateReplicate && !m.tail.outweighs(p.Match, m.applied.Load(), m.Sizes.Keep/2)
+		}
+		if inStep {
+			m.inStep = append(m.inStep, id)
+		}
+	})
+}
