@@ -32,7 +32,7 @@ const (
 
 var errBadRecord = errors.New("the rollout's record cannot be read")
 
-// change is what a rollout commits. One field is set, or none in a record that only an abort has written.
+// change is what a rollout commits. One field is set, or none in a record that no run under its prefix has written.
 type change struct {
 	// Digest is the SHA-256 of the contents that every object gets.
 	Digest proof.Hash `json:"digest,omitzero"`
@@ -69,15 +69,15 @@ type record struct {
 
 	change            change
 	entries           map[string]entry // by the object's full name
-	matches           []string
+	matches           []string         // of the runs under this prefix that have completed the record
 	complete, aborted bool
 }
 
 func (r *record) add(s segment) {
 	r.segments++
 	r.change, r.aborted = cmp.Or(r.change, s.Change), r.aborted || s.Aborted
-	if s.Complete {
-		r.complete, r.matches = true, append(r.matches, s.Match)
+	if r.complete = r.complete || s.Complete; s.Complete && s.Change != (change{}) {
+		r.matches = append(r.matches, s.Match)
 	}
 	for _, e := range s.Entries {
 		e.Object = r.prefix + e.Object
@@ -143,7 +143,7 @@ func (r *record) extend(ctx context.Context, client Client, c change, match stri
 		for len(entries) > 0 && !r.lacks(entries[0]) && !r.contradicts(entries[0]) {
 			entries = entries[1:]
 		}
-		if len(entries) == 0 && slices.Contains(r.matches, match) {
+		if len(entries) == 0 && (slices.Contains(r.matches, match) || c == change{} && r.complete) {
 			return nil
 		}
 		s, room := segment{Change: c, Complete: true, Match: match}, maxSegment-4<<10 // the rest is for the other fields

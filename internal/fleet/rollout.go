@@ -168,6 +168,9 @@ func (r *run) prepare(ctx context.Context) error {
 		}
 	}
 	if !r.plan.DryRun {
+		if err := r.recordNeighbours(ctx); err != nil {
+			return err
+		}
 		if err := r.store(ctx, r.homes, r.change, r.plan.Match, r.allEntries()); err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func (s *survey) aimsAt(object string) bool {
 		case c.Digest.IsZero():
 			return listed && e.Digest.IsZero() != c.PerObject
 		}
-		return !r.complete || slices.ContainsFunc(r.matches, func(pattern string) bool { return Matches(pattern, object) })
+		return len(r.matches) == 0 || slices.ContainsFunc(r.matches, func(pattern string) bool { return Matches(pattern, object) })
 	})
 }
 

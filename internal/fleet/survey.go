@@ -155,9 +155,9 @@ func (s *survey) aborted(name string) bool {
 	return s.covered(name, func(r *record) bool { return r.aborted })
 }
 
-// recorded reports whether the starting heads of all objects with this name or prefix are known.
+// recorded reports whether a run that covered all objects with this name or prefix has stored their starting heads.
 func (s *survey) recorded(name string) bool {
-	return s.covered(name, func(r *record) bool { return r.complete })
+	return s.covered(name, func(r *record) bool { return len(r.matches) > 0 })
 }
 
 // changeOf returns the change of the widest record that covers a name and has one, or the zero change.
