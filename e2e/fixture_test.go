@@ -181,7 +181,7 @@ func (c cluster) neverLogged(pattern string) {
 // readStores reads every row of every store of a stopped cluster, and all contents. A running node would
 // mend what it can't read, and leaves much unread for longer than a test lasts.
 func readStores(dir string) error {
-	stores := must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "store", "*")))
+	stores := must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "store", "shard-*")))
 	if len(stores) == 0 {
 		return fmt.Errorf("%s holds no store", dir)
 	}
@@ -220,7 +220,7 @@ func TestAFixtureWithADamagedStoreFails(t *testing.T) {
 	dir := t.TempDir()
 	tar(t, "-xzf", filepath.Join(fixtures, "first-release.tar.gz"), "-C", dir)
 	check(t, readStores(dir))
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "node-2", deploy.DataDir, "store", "*"))) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "node-2", deploy.DataDir, "store", "shard-*"))) {
 		table := slices.MaxFunc(must(filepath.Glob(filepath.Join(path, "*.sst"))), func(a, b string) int { return len(read(a)) - len(read(b)) })
 		flipByte(t, table, 10)
 		if err := readStores(dir); !errors.Is(err, store.ErrCorrupt) {
