@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-const objects, period = 20, 20 * time.Millisecond
+const objects, period = 200, 200 * time.Millisecond
 
 // Start commits 1,000 times a second until the result is called, which describes the latencies.
 // Each runs from the time that its commit was due.

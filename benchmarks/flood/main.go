@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -111,14 +110,18 @@ func (f flood) start(ctx context.Context, credentials *pki.Credentials, address 
 	if err != nil {
 		return err
 	}
-	conn := wire.NewConn(host.Real, stream, new(pb.Hello))
-	context.AfterFunc(ctx, conn.Close)
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	if f.readsReplies {
 		go func() { _, _ = io.Copy(io.Discard, stream) }()
 	}
 	go func() {
-		for conn.Drain(ctx, 256<<10) == nil {
-			conn.Send(f.request())
+		// It sleeps between writes, or it would keep the bystander in this process from running. It still offers 3 MB/s.
+		for frames, err := wire.AppendFrame(nil, &pb.Hello{WireFormat: wire.Format}, 0), error(nil); err == nil; frames = frames[:0] {
+			for len(frames) < 16<<10 {
+				frames = wire.AppendFrame(frames, f.request(), 0)
+			}
+			_, err = stream.Write(frames)
+			time.Sleep(5 * time.Millisecond)
 		}
 	}()
 	return nil

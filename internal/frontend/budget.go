@@ -27,18 +27,18 @@ type Limits struct {
 	Stall time.Duration
 }
 
-// DefaultLimits let a gateway keep about 2,500 commits of 1 KiB under way on each node.
-var DefaultLimits = Limits{Conn: 4 << 20, Name: 6 << 20, Node: 256 << 20, Floor: 16 << 10, Stall: time.Minute}
+// DefaultLimits let a gateway keep about 1,200 commits of 1 KiB under way on each node.
+var DefaultLimits = Limits{Conn: 3 << 20, Name: 4 << 20, Node: 256 << 20, Floor: 16 << 10, Stall: time.Minute}
 
 const (
 	// callOverhead is the charge of a call beside its request: its state, and a reply with one proof.
-	callOverhead = 1 << 10
-	// evidenceCharge stands for the two signatures that are checked to admit evidence.
-	evidenceCharge = 64 << 10
+	callOverhead = 2 << 10
+	// These stand for the search of an ID's records, and for the two signatures that are checked to admit evidence.
+	searchCharge, evidenceCharge = 6 << 10, 64 << 10
 	// firstReplyGuess is the expected size of a connection's first reply with history.
 	firstReplyGuess = 8 << 10
 	// An admin's tools and a node's forwarding each stand for many callers.
-	adminShares, nodeShares = 4, 8
+	adminShares, nodeShares = 6, 12
 )
 
 // budget is shared by a node's loops.
@@ -133,8 +133,10 @@ func (c *Conn) chargeOf(call *Call) int {
 	case c.account.key.role == pki.Node:
 	case bringsHistory(request):
 		return call.Weight() + c.replyGuess
+	case request.GetResolve() != nil, request.GetLookup() != nil:
+		return call.Weight() + searchCharge
 	case request.GetEvidence() != nil:
-		return max(call.Weight(), min(evidenceCharge, c.loop.budget.Conn))
+		return call.Weight() + evidenceCharge
 	}
 	return call.Weight()
 }

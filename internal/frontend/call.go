@@ -12,7 +12,7 @@ import (
 
 // Call is a request on its way through a node. One task at a time holds it, and the last answers it, once.
 //
-// The calls of the hot path are reused. So after the answer nothing may point to the call, its request or its reply.
+// Clients' calls are reused. So after the answer nothing may point to the call, its request or its reply.
 type Call struct {
 	Request *pb.Request
 	Conn    *Conn // This is nil for a call of the node's own.
@@ -163,12 +163,10 @@ func newCall(frame []byte) (c *Call, err error) {
 // maxReused is the largest frame whose buffers are kept for another call.
 const maxReused = 8 << 10
 
-// recycle keeps a finished call for another request. It leaves all but the frequent kinds to the collector,
-// so that the code for the others may keep what it likes.
+// recycle keeps a finished call for another request. It leaves the calls of admins and nodes that name no object
+// to the collector, so that the code for those may keep what it likes.
 func (c *Call) recycle(poison bool) {
-	switch c.Request.Call.(type) {
-	case *pb.Request_Commit, *pb.Request_Read, *pb.Request_Prepare:
-	default:
+	if c.Request.Object == "" && c.Request.GetPing() == nil {
 		return
 	}
 	if poison {

@@ -246,7 +246,7 @@ func TestANameIsHeldToItsLimitAcrossConnectionsAndReconnects(t *testing.T) {
 func TestSmallCallsPeersAndAdminsGetThroughWhenTheNodesBudgetIsSpent(t *testing.T) {
 	eachDriver(t, small, func(t *testing.T, r *rig) {
 		for _, name := range []string{"a", "b", "c", "d"} {
-			r.dial(pki.Client, name).Send(commit(1, small.Conn-1100))
+			r.dial(pki.Client, name).Send(commit(1, small.Conn-2200))
 			<-r.calls
 		}
 		r.await("the budget is spent", func() bool { return r.Held() > small.Node-small.Floor })

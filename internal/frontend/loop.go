@@ -16,6 +16,8 @@ const (
 	maxEvents, maxMessages = 256, 64
 	// creditPoll is how soon a paused connection notices credit that another loop has freed.
 	creditPoll = 2 * time.Millisecond
+	// maxPause is the longest that it waits although it has credit.
+	maxPause = 10 * time.Millisecond
 )
 
 var knobRead = host.Knob("LL_READ", 6)
@@ -36,9 +38,10 @@ type loop struct {
 	replying   []*Conn   // These have replies in this turn.
 	pending    []message // These are taken from the mailbox, and not yet delivered.
 
-	now       time.Duration // This is when the turn began.
-	nextRead  time.Duration
-	nextSweep time.Duration
+	now        time.Duration // This is when the turn began.
+	nextRead   time.Duration
+	nextResume time.Duration
+	nextSweep  time.Duration
 
 	// These are scratch space.
 	events   []wire.Event
@@ -92,7 +95,13 @@ func (l *loop) run(ctx context.Context) {
 // readRound reads the connections that are ready, and sets the time of the next round.
 // It reports whether the loop should then wait for the network, and not for the clock.
 func (l *loop) readRound() (idle bool) {
-	l.resumeReads()
+	if len(l.paused) > 0 && l.now >= l.nextResume {
+		start := l.Runtime.Elapsed()
+		l.resumeReads()
+		// A name that is at its limit gets at most a quarter of the loop's time, since replying costs as much again.
+		now := l.Runtime.Elapsed()
+		l.nextResume = now + min(7*(now-start), maxPause)
+	}
 	l.events = l.poller.Poll(l.events[:0])
 	more := len(l.events) == cap(l.events)
 	for _, e := range l.events {
@@ -103,7 +112,7 @@ func (l *loop) readRound() (idle bool) {
 	if more {
 		return false
 	}
-	if round := l.Pace.Round()*time.Duration(knobRead)/6; round > 0 && len(l.events) > 0 {
+	if round := l.Pace.Round() * time.Duration(knobRead) / 6; round > 0 && len(l.events) > 0 {
 		l.nextRead = l.now + round
 		return false
 	}
@@ -133,7 +142,7 @@ func (l *loop) sleep(ctx context.Context, idle bool) {
 			return
 		}
 	case len(l.paused) > 0:
-		timeout = creditPoll
+		timeout = max(creditPoll, l.nextResume-l.now)
 	case len(l.freeTokens) < len(l.conns):
 		timeout = l.sweepEvery()
 	}
