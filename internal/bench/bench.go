@@ -73,6 +73,7 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	load.Collect()
 	if c.AwaitStart != nil {
 		if r.Start, err = c.AwaitStart(); err != nil {
 			return nil, err
@@ -143,6 +144,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 		From: r.Start.Add(r.Warmup).UTC(), Seconds: r.Duration.Seconds(),
 		Objects: len(r.objects), Parts: []int{r.Part}, Of: r.Parts, Kinds: map[string]load.Summary{},
 	}
+	report.SharedIntentLog = r.Fleet && !r.Blocking
 	r.Progress(fmt.Sprintf("measuring for %v", r.Duration))
 	if r.CPUProfile != nil {
 		if err := pprof.StartCPUProfile(r.CPUProfile); err != nil {

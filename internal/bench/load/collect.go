@@ -4,16 +4,18 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
+const bytesPerRate, most, growth = 4 << 10, 768 << 20, 4
+
 // SpaceCollections keeps the load's own garbage collections from passing for the servers' latency.
 // One stalls every call in the process, where real clients would each collect alone. So the heap gets room for a few
 // seconds of garbage at this rate, 0 being saturation, until the result is called. GOMEMLIMIT sets another size.
 func SpaceCollections(rate float64) (done func()) {
-	const bytesPerRate, most, growth = 4 << 10, 768 << 20, 4
 	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 {
 		debug.SetGCPercent(-1)
 		touch(int(limit) / 10 * 9)
@@ -27,6 +29,15 @@ func SpaceCollections(rate float64) (done func()) {
 	debug.SetGCPercent(growth * 100)
 	touch(growth * size)
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// Collect puts the next collection as far off as it can be. It is for a load whose setup has grown the heap, as a fleet's does.
+func Collect() {
+	runtime.GC()
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	room := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
+	touch(int(min(max(room, 0)/10*9, growth*most)))
 }
 
 // touch uses so much of the heap once, before anything is measured, since that is slow the first time.

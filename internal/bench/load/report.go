@@ -29,6 +29,8 @@ type Report struct {
 	Objects      int       `json:"objects"`
 	HeadsChecked int       `json:"heads_checked"`
 	Connections  int       `json:"connections,omitempty"` // opened in all
+	// SharedIntentLog is set if the clients of each part of a fleet kept their intents in one log.
+	SharedIntentLog bool `json:"shared_intent_log,omitempty"`
 
 	// Parts are the shares of the run that this report covers, numbered from 1 to Of.
 	Parts []int `json:"parts,omitempty"`
@@ -121,6 +123,9 @@ func (r *Report) String() string {
 	}
 	if r.Connections > 0 {
 		fmt.Fprintf(&b, " connections=%d", r.Connections)
+	}
+	if r.SharedIntentLog {
+		b.WriteString(" intent_log=shared")
 	}
 	fmt.Fprintf(&b, " heads_checked=%d", r.HeadsChecked)
 	problem := func(s Summary) {
