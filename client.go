@@ -57,7 +57,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnState != nil {
 		s.OnState(c.state)
 	}
-	c.pool.Remember(c.state)
+	if c.pool.Remember(c.state); !c.sharesState {
+		c.pool.RememberHome(c.state)
+	}
 	if c.intents == nil {
 		c.intents = c.state
 	}

@@ -35,6 +35,7 @@ const (
 	kindCertificate                   // a signing certificate that proofs name; no object
 	kindNodes                         // a pb.NodeList; no object
 	kindCommandCursor                 // the command's cursor, losses (4 bytes); it follows the object's heads
+	kindHome                          // the address to dial first, if any; its key stands in the object's place
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

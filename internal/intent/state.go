@@ -22,6 +22,7 @@ type state struct {
 	headBytes   int
 	signers     []signer
 	nodes       nodes
+	home        home
 }
 
 type key struct {
@@ -101,6 +102,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	case k == kindNodes:
 		s.nodes.apply(fields)
+	case k == kindHome:
+		s.home.apply(object, fields)
 	}
 }
 
@@ -112,7 +115,7 @@ func (s *state) forgetLog() {
 
 // forgetShared notes that the log lacks the records that belong to no object.
 func (s *state) forgetShared() {
-	s.nodes.unlogged = s.nodes.list != nil
+	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
 	for i := range s.signers {
 		s.signers[i].logged = false
 	}
@@ -125,7 +128,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	b = s.nodes.appendTo(b)
+	b = s.home.appendTo(s.nodes.appendTo(b))
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
 		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
 			b = s.appendHeads(b, h)

@@ -55,7 +55,7 @@ func (d *Directory) startWriter() {
 }
 
 func (d *Directory) unwritten() bool {
-	return len(d.queue) > 0 || len(d.state.dirty) > 0 || d.state.nodes.unlogged && d.loaded.Load()
+	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged) && d.loaded.Load()
 }
 
 // unlocked runs f, which may wait, without the mutex.

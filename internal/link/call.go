@@ -188,7 +188,7 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 func (p *Pool) owe(ctx context.Context, c *conn, w *Call) (wait time.Duration, ended bool) {
 	p.lastTag++
 	w.conn, w.request.Tag, w.sentAt, w.resendAfter = c, p.lastTag, p.rt.Elapsed(), 0
-	c.pending[p.lastTag], c.usedAt = w, w.sentAt
+	c.pending[p.lastTag], c.usedAt, w.request.WouldMove = w, w.sentAt, p.wouldMove(c, w.sentAt)
 	if c.owedSince <= c.heardAt() {
 		c.owedSince = w.sentAt
 	}

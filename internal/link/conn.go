@@ -30,13 +30,16 @@ type conn struct {
 
 	pending   map[uint64]*Call // by tag; nil once the connection is dropped
 	greeted   bool             // the node's Hello has arrived
-	greetBy   time.Duration    // no other node is dialed for want of it until then
-	owedSince time.Duration    // the first request since the node was last heard
-	usedAt    time.Duration    // the last request
-	servedAt  time.Duration    // the last reply that was OK, pongs aside
-	pongs     int              // since the last other reply
-	took      time.Duration    // for the last reply,
-	tookAt    time.Duration    // which came then
+	direct    bool             // the node was dialed by its own address, so no load balancer or NAT stands between
+	fastest   time.Duration    // the shortest round trip seen
+	standing  standing
+	greetBy   time.Duration // no other node is dialed for want of it until then
+	owedSince time.Duration // the first request since the node was last heard
+	usedAt    time.Duration // the last request
+	servedAt  time.Duration // the last reply that was OK, pongs aside
+	pongs     int           // since the last other reply
+	took      time.Duration // for the last reply,
+	tookAt    time.Duration // which came then
 	ping      struct {
 		tag    uint64 // 0 if no pong is owed
 		sentAt time.Duration
@@ -74,7 +77,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration) 
 		return nil, err
 	}
 	now := p.rt.Elapsed()
-	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now}
+	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.stream.at.Store(int64(now))
 	c.wire = wire.NewConn(p.rt, &c.stream, &pb.Hello{})
 	p.mu.Lock()
@@ -104,6 +107,11 @@ func refusal(address string, err error) error {
 // read is the connection's task.
 func (p *Pool) read(c *conn) {
 	hello, err := c.wire.ReceiveHello()
+	p.readAfter(c, hello, err)
+}
+
+// readAfter is read for a connection whose Hello has been waited for.
+func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 	if err == nil {
 		p.greet(c, hello)
 		p.learn(hello.Nodes)
@@ -140,11 +148,12 @@ func (p *Pool) read(c *conn) {
 func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.greeted = true
+	c.greeted, c.direct = true, hello.Address == c.address
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
 		p.search.succeeded()
+		p.checkHome(c)
 	}
 }
 
@@ -190,6 +199,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	w.reply, c.pongs = reply, 0
 	if w.request != nil { // not a watch
 		c.took, c.tookAt = now-w.sentAt, now
+		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {
+			p.tally(c, reply, now)
+		}
 	}
 	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
 	if served {
@@ -268,6 +280,9 @@ func (p *Pool) distrust(c *conn, why error) {
 			p.drop(direct, why)
 		}
 	}
+	if c == p.mover.leaving {
+		p.drop(c, why)
+	}
 	if p.main != nil && p.main.node == c.node {
 		p.main.doubt, p.main.trouble = why, why
 		p.startSearch()
@@ -294,6 +309,9 @@ func (p *Pool) drop(c *conn, why error) {
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address
 		p.stayInTouch()
+		if p.stopMoving(why); c.greeted {
+			p.mover.restFor(rest, p.rt.Elapsed())
+		}
 	}
 	if c.leader != nil {
 		c.leader.detach()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
@@ -14,10 +16,28 @@ var errNoConnection = errors.New("there is no connection")
 
 // Hold sends a Watch once, on the main connection, and waits for as long as its node holds it. It waits for no dial.
 // The node is pinged only after it has been silent for about a heartbeat, however many calls it holds.
-// An error means that no reply will come.
+// It follows the main connection to another node, if that moves. An error means that no reply will come.
 func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for {
+		if reply, err := p.hold(ctx, request, heartbeat); !errors.Is(err, errMoved) {
+			return reply, err
+		}
+	}
+}
+
+// failWatches ends the calls that the node holds. Closing the connection withdraws them.
+func (c *conn) failWatches(err error) {
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		if w := c.pending[tag]; w.request == nil {
+			delete(c.pending, tag)
+			w.fail(err, false)
+		}
+	}
+}
+
+func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
 	p.startSearch() // for next time, if the calls so far have all taken shortcuts
 	c := p.main
 	if c == nil {

@@ -1,6 +1,6 @@
 // Package link is a client's connections to its cluster. It delivers a request until some node answers it.
 //
-// A pool has one main connection, to any node, and a busy pool has more, to leaders (routes.go).
+// A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
 // Each connection has a task that reads it. Nothing else runs while no reply is owed: the calls that wait
 // are the ones that notice silence (conn.go), and that keep a search for another node going (search.go).
 // The one exception is a slow timer while the main connection is lost (addresses.go).
@@ -26,7 +26,9 @@ type Pool struct {
 	rt       host.Runtime
 	network  wire.Network
 	verifier *proof.Verifier
-	memory   Memory // may be nil
+	memory   Memory     // may be nil
+	homes    HomeMemory // may be nil
+	homeKey  string
 
 	mu      sync.Mutex // guards all below, and every conn and call
 	closed  bool
@@ -37,6 +39,7 @@ type Pool struct {
 	timing  timing
 	search  search
 	routes  routes
+	mover   mover
 
 	// What the authority has told this client.
 	clock      atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
@@ -118,6 +121,7 @@ func (p *Pool) Close() {
 	p.closed = true
 	p.inTouch()
 	p.search.stop()
+	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)
 	for _, l := range p.routes.leaders {
 		if l.cancel != nil {

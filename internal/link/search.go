@@ -20,6 +20,8 @@ type search struct {
 	asked, recalling  bool     // the memory has been asked, and has yet to answer
 	next, nextLearned int      // count through the addresses
 	avoid             string   // the node that last failed this client
+	begun             bool     // a dial has been started
+	home              string   // the remembered address that was dialed first, until some node greets this client
 
 	wake     host.Signal // of the task that starts dials; nil if none runs
 	attempts []*attempt  // the dials under way
@@ -106,6 +108,9 @@ func (p *Pool) startRound(first bool) {
 		s.thinPatientDials()
 	}
 	s.nextDial = now + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
+	if p.dialHome() {
+		return
+	}
 	address := s.stable[s.next%len(s.stable)]
 	p.startDial(address, 0)
 	// A learned address never takes the turn of a stable one.
@@ -137,7 +142,11 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 	s := &p.search
 	s.notify()
 	if !slices.Contains(s.stable, address) {
-		s.strayed++
+		if address == s.home && s.dials == 1 {
+			s.nextDial = 0
+		} else {
+			s.strayed++
+		}
 		return nil
 	}
 	s.failures++

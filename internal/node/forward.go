@@ -24,7 +24,7 @@ func (p *peer) forward(c *call) bool {
 	p.tag++
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
-		ForAdmin: forAdmin(c),
+		ForAdmin: forAdmin(c), WouldMove: r.WouldMove,
 	}
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)

@@ -43,7 +43,7 @@ func (h *handler) Replying(c *call) {
 	if c.Listing {
 		from.quota.lists.Add(-1)
 	}
-	if c.Reply == nil || c.Deadline == 0 {
+	if h.invite(c); c.Reply == nil || c.Deadline == 0 {
 		return
 	}
 	h.countReply(c)

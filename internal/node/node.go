@@ -89,6 +89,7 @@ type node struct {
 	reads       readers
 	watches     watches
 	quotas      quotas
+	invitations invitations
 	scheduler   control.Scheduler
 	generation  atomic.Uint64 // the newest key generation that any reply has named
 	rotated     host.Signal

@@ -19,7 +19,7 @@ func (n *node) accept(stream wire.Stream) {
 		return
 	}
 	now, nodes := n.timeFor(&who), n.nodeList()
-	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: now, EarliestMs: n.earliest.Load(), Nodes: nodes})
+	conn := wire.NewConn(n.Runtime, stream, &pb.Hello{TimeMs: now, EarliestMs: n.earliest.Load(), Nodes: nodes, Address: n.Map().Node(n.ID).GetAddress()})
 	c := &client{node: n, conn: conn, who: who, untimed: now == 0}
 	c.edition.Store(nodes.Edition)
 	forget, leave := n.conns.Add(conn, c), n.enter(c)

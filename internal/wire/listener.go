@@ -74,6 +74,9 @@ func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.exp
 
 func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 
+// SpareHandshakes allows for each of the gate's slots, which can do about five times as many.
+func (l *tlsListener) SpareHandshakes() int { return 400 * cap(l.gate.slots) }
+
 func (l *tlsListener) Serve(handle func(Stream)) error {
 	for {
 		raw, err := l.Accept()

@@ -44,5 +44,7 @@ type Listener interface {
 	JudgeExpiry(expired func(notAfter time.Time) bool)
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
+	// SpareHandshakes is how many handshakes a second take only a small share of this machine's processors.
+	SpareHandshakes() int
 	Close() error
 }

@@ -74,6 +74,8 @@ func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expire
 // ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
 func (l *listener) ClientSlots() int { return 1024 }
 
+func (l *listener) SpareHandshakes() int { return 20 }
+
 func (l *listener) Close() error {
 	w := l.process.world
 	w.listeners = slices.DeleteFunc(w.listeners, func(other *listener) bool { return other == l })

@@ -1,0 +1,64 @@
+package link
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
+// A client's home is a node that it has reached by that node's own address, and that has answered it without forwarding.
+// The next process dials it first, so a fleet that restarts need not move again.
+
+// HomeMemory keeps the address of the home for the next process. Its methods never wait.
+// The key stands for the profile's addresses: whoever changes those may want the client to take another way.
+type HomeMemory interface {
+	// Home returns "" if it has none for the key.
+	Home(key string) (address string)
+	// KeepHome forgets the home if the address is "".
+	KeepHome(key, address string)
+}
+
+// RememberHome gives the pool a memory of its home, before its first call.
+func (p *Pool) RememberHome(m HomeMemory) {
+	sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(p.search.stable)), "\n")))
+	p.homes, p.homeKey = m, hex.EncodeToString(sum[:8])
+}
+
+// keepHome remembers a connection's node. If that is nil or not direct, it forgets the home.
+func (p *Pool) keepHome(c *conn) {
+	switch {
+	case p.homes == nil:
+	case c != nil && c.direct:
+		p.homes.KeepHome(p.homeKey, c.address)
+	default:
+		p.homes.KeepHome(p.homeKey, "")
+	}
+}
+
+// dialHome makes the remembered home the first dial of a pool's life, and reports whether there is one.
+func (p *Pool) dialHome() bool {
+	s := &p.search
+	if s.begun || p.homes == nil {
+		return false
+	}
+	s.begun = true
+	if s.home = p.homes.Home(p.homeKey); s.home == "" {
+		return false
+	}
+	if i := slices.Index(s.stable, s.home); i >= 0 {
+		s.next = i
+	}
+	p.startDial(s.home, 0)
+	return true
+}
+
+// checkHome forgets a home that another node has beaten to the greeting, so that it slows no later start.
+func (p *Pool) checkHome(main *conn) {
+	if s := &p.search; s.home != "" {
+		if s.home != main.address {
+			p.keepHome(nil)
+		}
+		s.home = ""
+	}
+}
