@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"net"
@@ -119,8 +120,14 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.peer, err = pki.IdentityOf(s.ConnectionState().PeerCertificates[0]); err != nil {
+	certificates := s.ConnectionState().PeerCertificates
+	if s.peer, err = pki.IdentityOf(certificates[0]); err != nil {
 		return nil, err
+	}
+	// crypto/tls keeps the parsed certificates for as long as the connection lasts, and never reads them again.
+	// They are over half of what the garbage collector has to mark for a connection.
+	for _, c := range certificates {
+		*c = x509.Certificate{}
 	}
 	return s, raw.SetDeadline(time.Time{})
 }

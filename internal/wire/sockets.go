@@ -107,7 +107,9 @@ func (c *socket) handOver(shutdown func()) error {
 	if closed {
 		return net.ErrClosed
 	}
-	return c.Conn.Close()
+	conn := c.Conn
+	c.Conn = nil // Nothing uses it from now on, and a fleet's would add up.
+	return conn.Close()
 }
 
 // hungUp reports whether the peer has closed the connection, and left nothing to read.
