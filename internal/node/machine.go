@@ -23,6 +23,7 @@ type machine struct {
 	decoder pb.RequestDecoder
 	result  ledger.Result
 	answers []*call
+	touched int
 }
 
 func (g *group) openMachine(s *store.Store) (replica.Machine, error) {
@@ -49,6 +50,9 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	requests, calls := e.Requests, e.Calls
 	m.node.rounds.Count(max(len(requests), len(calls)))
 	m.store.Warm(requests)
+	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
+		m.touched += len(c.(*call).Entry)
+	}
 	for err == nil && (len(requests) > 0 || len(calls) > 0) {
 		var c *call
 		if len(calls) > 0 {
