@@ -18,7 +18,7 @@ type cache struct {
 	seed maphash.Seed
 	// slots is a hash table with linear probing. Its length is a power of two, and at most half of it is in use.
 	slots []cacheSlot
-	pages []*[pageObjects]cached
+	pages [][]cached // Pointers to arrays would each cost a read, to check for nil.
 	count int
 	names names
 	last  strings.Builder // holds the last page's names
@@ -74,7 +74,7 @@ func (c *cache) find(name string) *cached {
 // add takes an object that is not here yet.
 func (c *cache) add(name string, object Object) *cached {
 	if c.count%pageObjects == 0 {
-		c.pages, c.names, c.last = append(c.pages, new([pageObjects]cached)), append(c.names, ""), strings.Builder{}
+		c.pages, c.names, c.last = append(c.pages, make([]cached, pageObjects)), append(c.names, ""), strings.Builder{}
 		c.last.Grow(pageObjects * min(len(name), 32))
 	}
 	if c.count++; 2*c.count > len(c.slots) {

@@ -69,8 +69,11 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 // retire takes a table that Pebble now holds out of use.
 func (s *Store) retire(t *table) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stored, s.frozen, s.spare = t.through, nil, t
-	t.reset()
+	s.stored, s.frozen = t.through, nil
 	s.evict()
+	s.mu.Unlock()
+	t.reset() // This takes a while, so entries are applied meanwhile.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spare = t
 }

@@ -94,6 +94,8 @@ func openDB(c Config) (*db, error) {
 		MemTableSize: 16 << 20,
 		// A compaction rewrites all heads. This has it wait for four checkpoints in place of two.
 		L0CompactionThreshold: 8,
+		// It also rewrites all milestones in the level below, so that level is kept small.
+		LBaseMaxBytes: 8 << 20,
 	}
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{lastInFile(start[0]) + 1}, nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -102,7 +101,9 @@ func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Foun
 		at = o.headAt
 	}
 	for _, t := range s.tables() {
-		at = cmp.Or(at, t.milestones[milestone{object, version}])
+		if at == 0 {
+			at = t.milestone(object, version)
+		}
 	}
 	end := firstOf(s.stored.Index + 1)
 	s.mu.Unlock()

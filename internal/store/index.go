@@ -22,12 +22,20 @@ type index struct {
 	// ids are their lists, for look-ups. Most tables see none, so entries go there only when one needs them.
 	ids idLists
 	// milestones has every milestoneEvery-th version. Each receipt leads to the one before it.
-	milestones map[milestone]position
+	milestones []milestone
+	// byVersion has the first of them, for look-ups.
+	byVersion map[objectVersion]position
 }
 
 const milestoneEvery = 16
 
 type milestone struct {
+	objectVersion
+	locator uint64
+	at      position
+}
+
+type objectVersion struct {
 	object  string
 	version proof.Version
 }
@@ -88,11 +96,15 @@ func (s seed) slotOf(id proof.ID, locator uint64) (slot, fingerprint) {
 func (s slot) prefix() []byte { return binary.BigEndian.AppendUint64([]byte{idRow}, uint64(s)) }
 
 func versionPrefix(locator uint64, v proof.Version) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{versionRow}, locator), uint64(v))
+	return appendVersionPrefix(nil, locator, v)
+}
+
+func appendVersionPrefix(b []byte, locator uint64, v proof.Version) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, versionRow), locator), uint64(v))
 }
 
 func newIndex(s seed) *index {
-	return &index{seed: s, milestones: map[milestone]position{}}
+	return &index{seed: s, byVersion: map[objectVersion]position{}}
 }
 
 // add notes a record. Object is the statement's, in a string that may be kept.
@@ -100,7 +112,7 @@ func (x *index) add(st *proof.Statement, object string, locator uint64, at posit
 	slot, fingerprint := x.seed.slotOf(st.ID, locator)
 	x.entries = append(x.entries, idEntry{slot, fingerprint, at})
 	if st.Kind == proof.Receipt && st.Head.Version%milestoneEvery == 0 {
-		x.milestones[milestone{object, st.Head.Version}] = at
+		x.milestones = append(x.milestones, milestone{objectVersion{object, st.Head.Version}, locator, at})
 	}
 }
 
@@ -128,9 +140,18 @@ func (x *index) list(s slot) []byte {
 	return x.ids.bySlot[s].entries
 }
 
+// milestone returns the position of a milestone's receipt, or 0.
+func (x *index) milestone(object string, version proof.Version) position {
+	for _, m := range x.milestones[len(x.byVersion):] {
+		x.byVersion[m.objectVersion] = m.at
+	}
+	return x.byVersion[objectVersion{object, version}]
+}
+
 func (x *index) reset() {
 	clear(x.milestones)
-	x.entries, x.ids = x.entries[:0], idLists{}
+	clear(x.byVersion)
+	x.entries, x.ids, x.milestones = x.entries[:0], idLists{}, x.milestones[:0]
 }
 
 // appendMatches appends the positions in a list that have a fingerprint.
@@ -153,7 +174,9 @@ func (x *index) writeTo(b *pebble.Batch) {
 	for _, slot := range slices.Sorted(maps.Keys(lists.bySlot)) {
 		_ = b.Set(lists.bySlot[slot].first.appendTo(slot.prefix()), lists.bySlot[slot].entries, nil)
 	}
-	for m, at := range x.milestones { // the keys differ, so their order in the batch has no effect
-		_ = b.Set(at.appendTo(versionPrefix(proof.Locate(m.object), m.version)), nil, nil)
+	var key []byte
+	for _, m := range x.milestones {
+		key = m.at.appendTo(appendVersionPrefix(key[:0], m.locator, m.version))
+		_ = b.Set(key, nil, nil)
 	}
 }

@@ -101,14 +101,15 @@ func (s *Store) InMemory(name string) bool {
 
 // Warm brings what applying some requests will read into the processor's cache. Done together, the waits for memory overlap.
 func (s *Store) Warm(requests []Request) {
-	const header, line = 320, 64
+	// A commit's contents lie between its header and its trailer, and applying doesn't read them.
+	const header, trailer, line = 320, 40, 64
 	var sum byte
 	for _, r := range requests {
-		for at := 0; at < min(len(r.Data), header); at += line {
-			sum += r.Data[at]
-		}
-		if len(r.Data) > 0 {
-			sum += r.Data[len(r.Data)-1]
+		if last := len(r.Data) - 1; last >= 0 {
+			for at := 0; at <= min(last, header); at += line {
+				sum += r.Data[at]
+			}
+			sum += r.Data[max(last-trailer, 0)] + r.Data[last]
 		}
 	}
 	s.mu.Lock()
