@@ -18,11 +18,14 @@ import (
 // This file measures the node's disk, and turns away what it has no room for. internal/replica/space.go has the thresholds.
 //
 // A part of the reserve is ballast: space that an empty file has set aside. The node deletes that file when the disk is
-// nearly full, so that it can start and read even if another program has taken all the rest.
+// nearly full, so that it can start and read even if another program has taken all the rest. It waits until the free
+// space has stopped falling, or that program would take the ballast too.
 
 const (
 	ballastFile = "reserve"
 	maxBallast  = 64 << 20
+	// steadyAfter is the number of measurements in a row that must find no less space, before the ballast goes.
+	steadyAfter = 10
 )
 
 // diskWatcher belongs to the task that measures the disk.
@@ -30,6 +33,7 @@ type diskWatcher struct {
 	*node
 	ballast     int64
 	nextAttempt time.Duration // to set it aside
+	steady      int           // measurements since the free space last fell
 }
 
 // watchDisk measures the disk once, so that the node can start on a full one, and then goes on in a task.
@@ -46,16 +50,19 @@ func (n *node) watchDisk() {
 
 func (w *diskWatcher) measure() {
 	usage, _ := w.StoreFS.GetDiskUsage(w.StoreDir) // a size of 0 says that it is not known
-	was := w.log.Disk().Short
+	was := w.log.Disk()
 	w.log.NoteDisk(int64(usage.TotalBytes), int64(usage.AvailBytes), w.ballast)
 	disk := w.log.Disk()
-	if disk.Short && !was {
+	if disk.Short && !was.Short {
 		w.Logger.Error("the disk is short of space: make room, or set a retention", "free_bytes", disk.Free, "reserve_bytes", disk.Reserve)
-	} else if was && !disk.Short {
+	} else if was.Short && !disk.Short {
 		w.Logger.Info("the disk has room again", "free_bytes", disk.Free)
 	}
+	if w.steady++; disk.Free < was.Free {
+		w.steady = 0
+	}
 	switch now := w.Runtime.Elapsed(); {
-	case w.ballast > 0 && disk.Free < disk.Reserve/4:
+	case w.ballast > 0 && disk.Free < disk.Reserve/4 && w.steady >= steadyAfter:
 		w.dropBallast()
 		w.measure()
 	case w.ballast == 0 && disk.Reserve > 0 && !disk.Short && now >= w.nextAttempt:
