@@ -1,104 +1,95 @@
 package node
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/access"
+	"github.com/ledgerlock/ledgerlock/internal/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shard"
 )
 
 // handler is the node as one of its event loops sees it. It implements frontend.Handler.
 type handler struct {
 	*node
-	batch batch
+	batch shard.Batch
 }
 
-// Handle authorizes a call, and routes it.
-func (h *handler) Handle(c *call) {
-	from := clientOf(c)
-	if from.who.Role != pki.Node {
-		from.heard.Store(int64(c.Arrived))
-		c.Deadline = c.Arrived + h.patience()
+// Handle admits a call, and passes it to the part that serves it.
+func (h *handler) Handle(c *frontend.Call) {
+	from := access.Of(c)
+	if from.Who.Role != pki.Node {
+		c.Deadline = c.Arrived + h.RouteTimeout()
 	}
-	if status, err := permit(from.who, c.Request); err != nil {
-		c.Fail(status, "%v", err)
-	} else if err := checkSize(c.Request, c.Size); err != nil {
-		c.Fail(pb.Reply_INVALID, "%v", err)
-	} else if from.vouch(c) && from.admitList(c) {
-		h.dispatch(c, &h.batch)
+	if !from.Admit(c) {
+		return
+	}
+	switch c.Request.Call.(type) {
+	case *pb.Request_Ping:
+		h.pong(from, c)
+	case *pb.Request_NodeStatus:
+		h.Runtime.Go(func() { c.Answer(&pb.Reply{NodeStatus: h.Status()}) })
+	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap:
+		h.admin.Serve(from, c)
+	case *pb.Request_Watch:
+		h.watches.Watch(&from.Watches, c)
+	case *pb.Request_Unwatch:
+		h.watches.Unwatch(&from.Watches, c.Request.Tag)
+		c.Answer(nil)
+	default:
+		h.router.Route(c, &h.batch)
 	}
 }
 
 // Flush proposes what has been admitted.
-func (h *handler) Flush() { h.batch.flush() }
+func (h *handler) Flush() { h.batch.Flush() }
 
-// Complete makes the reply for a result. A read of history that is not in memory goes to the disk's readers first.
-func (h *handler) Complete(c *call) bool {
-	h.replyTo(c)
-	return c.Reply.Status != pb.Reply_OK || c.Request.GetRead().GetLimit() == 0 || h.reads.addHistory(c)
-}
+// Complete makes the reply for a result.
+func (h *handler) Complete(c *frontend.Call) bool { return h.shards.Complete(c) }
 
-// Replying counts a reply, and notes which keys its client now knows of.
-func (h *handler) Replying(c *call) {
-	from := clientOf(c)
-	if c.Listing {
-		from.quota.lists.Add(-1)
+// Replying counts a reply to a client.
+func (h *handler) Replying(c *frontend.Call) {
+	if c.Reply != nil && c.Deadline != 0 {
+		h.countReply(c)
 	}
-	if h.invite(c); c.Reply == nil || c.Deadline == 0 {
-		return
-	}
-	h.countReply(c)
-	if generation := c.Reply.KeyGeneration; generation != 0 {
-		from.told.Store(generation)
-		h.noteGeneration(generation)
-	}
+	access.Of(c).Replying(c)
 }
 
 // Broken tells the peer what it did wrong.
 func (h *handler) Broken(conn *frontend.Conn, err error) {
-	h.Logger.Warn("closing a connection", "peer", conn.Owner.(*client).who.Name, "error", err)
+	h.Logger.Warn("closing a connection", "peer", conn.Owner.(*access.Client).Who.Name, "error", err)
 	conn.Push(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}, nil)
 }
 
 // Closed forgets a connection.
 func (h *handler) Closed(conn *frontend.Conn) {
-	c := conn.Owner.(*client)
-	h.watches.unwatchAll(c)
-	h.clients.Add(-1)
-	c.release()
+	c := conn.Owner.(*access.Client)
+	h.watches.UnwatchAll(&c.Watches)
+	c.Release()
 }
 
-// replyTo makes the reply for a call's result, with its statement still to be signed.
-func (n *node) replyTo(c *call) {
-	request, result := c.Request, &c.Result
-	served := request.Object != "" && result.Status == pb.Reply_OK
-	reply := c.NewReply()
-	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(result.Shard.Generation())
-	hideAlarm(c, reply)
-	lacksKeys := request.KeyGeneration != reply.KeyGeneration
-	if result.Status == pb.Reply_TOO_OLD || lacksKeys {
-		reply.EarliestMs = result.Shard.Earliest()
-	}
-	if !served {
+// pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
+func (n *node) pong(from *access.Client, c *frontend.Call) {
+	if c.Deadline != 0 && n.router.CutOff() {
+		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		return
 	}
-	if result.Statement.Kind != 0 {
-		c.AddStatement(n.gate.Cluster)
+	reply := &pb.Reply{Detail: n.router.HoldingUp(from)}
+	if from.Untimed {
+		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
+			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)
+			return
+		}
 	}
-	if !result.Committed {
-		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
-	}
-	if lacksKeys {
-		reply.Keys = result.Shard.Keys(request.Object, n.clock.Now())
-		reply.Keys.PeriodMs = n.Map().Settings.RotateEveryMs
-	}
+	c.Answer(reply)
 }
 
 // signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.
 func (n *node) signer() *pki.Credentials {
-	current := n.Signer.Current()
+	current := n.config.Signer.Current()
 	if current != n.knownSigner.Load() {
-		if err := n.gate.Verifier.Learn(current.Certificate.Raw); err != nil {
-			n.stop(err)
+		if err := n.verifier.Learn(current.Certificate.Raw); err != nil {
+			n.Stop(err)
 		}
 		n.knownSigner.Store(current)
 	}

@@ -18,7 +18,7 @@ type Monitor interface {
 type View struct{ node *node }
 
 // Status describes the node and its replicas.
-func (v View) Status() *pb.NodeStatus { return v.node.status() }
+func (v View) Status() *pb.NodeStatus { return v.node.Status() }
 
 // Health is the part of the status that says what is wrong, for those who ask often.
 func (v View) Health() *pb.NodeStatus { return v.node.health() }
@@ -35,14 +35,8 @@ func (v View) Ready() error {
 	if problem := v.Health().Problem; problem != "" {
 		return errors.New(problem)
 	}
-	if v.node.cutOff() {
+	if v.node.router.CutOff() {
 		return errors.New("it knows of no leader")
 	}
 	return nil
-}
-
-func (n *node) showToMonitor() {
-	if n.Monitor != nil {
-		n.Monitor.Watch(View{n})
-	}
 }

@@ -6,26 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/access"
+	"github.com/ledgerlock/ledgerlock/internal/adminapi"
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
-	"github.com/ledgerlock/ledgerlock/internal/clock"
-	"github.com/ledgerlock/ledgerlock/internal/control"
+	"github.com/ledgerlock/ledgerlock/internal/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/hosting"
+	"github.com/ledgerlock/ledgerlock/internal/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
+	"github.com/ledgerlock/ledgerlock/internal/route"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shard"
 	"github.com/ledgerlock/ledgerlock/internal/store"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
+	"github.com/ledgerlock/ledgerlock/internal/watch"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -67,41 +70,30 @@ type Config struct {
 // What all of a node's stores may keep in memory, and open.
 const storeCache, storeFiles = 128 << 20, 192
 
+// node is the parts of a running node. They are all set before it accepts a connection, and never change.
 type node struct {
-	Config
-	ctx      context.Context // ends when the node stops
-	stop     context.CancelCauseFunc
-	tasks    *host.Group
-	conns    wire.Conns
-	election time.Duration // the election time-out, which sets every other wait between machines
-	gate     ledger.Gate
-	dialer   *wire.Patient // which is also the Network
+	*nodeenv.Env
+	config Config
 
-	anchors *anchor.Set
-	log     *replica.Log
+	verifier *proof.Verifier
+	rounds   *host.Pace
+	log      *replica.Log
+	anchors  *anchor.Set
 
-	pace
-	timekeeping
-	mapping
-	router
-	frontend    *frontend.Server
-	rounds      *host.Pace
-	reads       readers
-	watches     watches
-	quotas      quotas
-	invitations invitations
-	scheduler   control.Scheduler
-	generation  atomic.Uint64 // the newest key generation that any reply has named
-	rotated     host.Signal
-	clients     atomic.Int64
-	earliest    atomic.Int64 // the least date for a new ID, in milliseconds
-	seeding     atomic.Bool  // an admin is sending a backup
-	figures     figures
-	knownSigner atomic.Pointer[pki.Credentials] // that the verifier last learned
+	frontend *frontend.Server
+	clients  *access.Clients
+	router   *route.Router
+	shards   *shard.Set
+	hosting  *hosting.Host
+	watches  *watch.Hub
+	cluster  *cluster.Cluster
+	time     *cluster.Timekeeper
+	dating   *cluster.Dating
+	admin    *adminapi.API
 
-	hosting
-	salvage
-	dating
+	mapChanged  host.Signal // This is for the task that closes the connections of revoked clients.
+	metrics     metrics
+	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
 }
 
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
@@ -121,95 +113,115 @@ func Run(ctx context.Context, c Config) error {
 	defer stores.Cache.Unref()
 	defer stores.Files.Unref()
 
-	n, err := newNode(c, disk)
+	n, err := newNode(c, disk, stores)
 	if err != nil {
 		return err
 	}
-	defer n.closeReplicas()
-	defer n.stop(nil)
+	defer n.hosting.Close()
+	defer n.Stop(nil)
 	if !c.ReadOnly {
-		n.watchDisk()
+		n.hosting.WatchDisk()
 	}
-	n.showToMonitor()
-	n.frontend, err = frontend.Start(n.ctx, n.tasks, frontend.Config{
+	if c.Monitor != nil {
+		c.Monitor.Watch(View{n})
+	}
+	n.frontend, err = frontend.Start(n.Ctx, n.Tasks, frontend.Config{
 		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: cmp.Or(c.Limits, frontend.DefaultLimits), Pace: n.rounds,
 		NewHandler: func() frontend.Handler { return &handler{node: n} },
-		Signer:     n.signer, Certificate: n.gate.Verifier.Certificate, Poison: c.Poison,
+		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
 	})
 	if err != nil {
 		return err
 	}
-	n.reads.start(n)
-	n.start(func() error { return n.host(disk, logs, stores) })
-	n.tasks.Go(n.measurePace)
-	n.tasks.Go(n.gossip)
-	n.tasks.Go(n.keepTime)
-	n.tasks.Go(n.releaseHeirs)
-	n.tasks.Go(n.retry)
-	n.tasks.Go(n.retain)
-	n.tasks.Go(n.date)
-	n.tasks.Go(n.scrub)
-	n.tasks.Go(n.announceRotations)
-	n.tasks.Go(n.dismissRevoked)
-	c.Listener.JudgeExpiry(n.expired)
-	n.start(func() error { return c.Listener.Serve(n.accept) })
+	n.shards.StartReaders()
+	n.Start(func() error { return n.hosting.Run(logs) })
+	n.Tasks.Go(n.MeasureLoad)
+	n.Tasks.Go(n.cluster.Gossip)
+	n.Tasks.Go(n.time.Run)
+	n.Tasks.Go(n.shards.FinishSplits)
+	n.Tasks.Go(n.router.Run)
+	n.Tasks.Go(n.shards.Retain)
+	n.Tasks.Go(n.dating.Run)
+	n.Tasks.Go(n.hosting.Scrub)
+	n.Tasks.Go(n.clients.AnnounceRotations)
+	n.Tasks.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
+	c.Listener.JudgeExpiry(n.time.Expired)
+	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
-	n.tasks.Go(func() {
-		c.Runtime.NewSignal().Wait(n.ctx, host.Forever)
+	n.Tasks.Go(func() {
+		c.Runtime.NewSignal().Wait(n.Ctx, host.Forever)
 		failed.Notify()
 	})
 	if !failed.Wait(ctx, host.Forever) {
-		n.retire()
+		n.hosting.Retire()
 	}
-	n.stop(nil)
+	n.Stop(nil)
 	_ = c.Listener.Close()
-	n.conns.Close()
-	n.tasks.Wait()
-	n.awaitReplicas()
-	if err := context.Cause(n.ctx); !errors.Is(err, context.Canceled) {
+	n.Conns.Close()
+	n.Tasks.Wait()
+	n.hosting.Wait()
+	if err := context.Cause(n.Ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
 }
 
-func newNode(c Config, disk *wal.Log) (*node, error) {
-	rt, dialer := c.Runtime, wire.NewPatient(c.Runtime, c.Network)
-	c.Network = dialer
-	rounds := host.NewPace(rt, c.PaceStep)
-	n := &node{
-		Config: c, dialer: dialer, tasks: host.NewGroup(rt), rounds: rounds, log: replica.NewLog(rt, disk, rounds),
-		election: time.Duration(c.Map.Settings.ElectionTimeoutMs) * time.Millisecond,
-		gate:     ledger.Gate{Cluster: c.Credentials.CA.Cluster, Verifier: proof.NewVerifier(c.Credentials.CA)},
-		router:   router{parked: host.NewMailbox[*call](rt), moved: rt.NewSignal()},
-		rotated:  rt.NewSignal(), dating: dating{prompted: rt.NewSignal()},
-		salvage: salvage{sought: rt.NewSignal()},
-	}
-	n.clock, n.gate.LatestID = clock.New(rt), n.latestID
-	if err := n.gate.Verifier.Learn(c.Signer.Certificate.Raw); err != nil {
+// newNode makes the parts, from the bottom up.
+func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
+	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
+	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep), mapChanged: c.Runtime.NewSignal()}
+	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	if err := n.loadMap(); err != nil {
+	n.log = replica.NewLog(c.Runtime, disk, n.rounds)
+	n.clients = access.New(env, c.Listener, n.rounds)
+	n.router = route.New(env, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
+		return n.frontend.NewCall(request, done)
+	})
+	env.Map = n.router.Map
+	n.watches = watch.NewHub(env, n.router)
+	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
+	n.dating = cluster.NewDating(n.cluster, n.time)
+	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
+	n.shards = shard.NewSet(shard.Config{
+		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteGeneration: n.clients.NoteGeneration,
+		Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+	}, c.Map)
+	n.router.Attach(c.Map, n.shards)
+	n.cluster.FollowMap(c.Map)
+	saved, err := hosting.LoadMap(c.LogDir)
+	if err != nil {
 		return nil, err
 	}
-	n.scheduler = control.Scheduler{
-		Runtime: n.clock, Map: c.Map, Roots: c.RootKeys, Wake: rt.NewSignal(),
-		Leading: n.group(control.Group).leadingControl, Send: n.ask,
-	}
-	n.anchors = anchor.NewSet(n.ctx, n.tasks, anchor.SetConfig{
-		Runtime: rt, Network: c.Network, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.election,
+	n.router.Learn(saved)
+	n.dismissRemoved(c.Map) // The saved map may have removed this node.
+	n.anchors = anchor.NewSet(n.Ctx, n.Tasks, anchor.SetConfig{
+		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors:  n.Map().AnchorsOf(c.Map.Node(c.ID)),
-		Anchored: n.log.Anchored, Superseded: n.stop,
+		Anchored: n.log.Anchored, Superseded: n.Stop,
 	})
-	n.onMap(func(_, latest *pb.ClusterMap) { n.anchors.Move(latest.Anchors) })
-	n.onMap(n.announceNodes)
-	n.onMap(n.followLevel)
-	n.onMap(func(_, latest *pb.ClusterMap) {
-		_, floor := control.LatestLoss(latest)
-		n.noteEarliest(floor)
+	n.hosting = hosting.New(hosting.Config{
+		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile,
+		Cluster: ca.Cluster, RootKeys: c.RootKeys, FolderMap: c.Map.Version, Anchors: n.anchors, WAL: disk, Log: n.log, LogDir: c.LogDir,
+		StoreFS: c.StoreFS, StoreDir: c.StoreDir, ReadOnly: c.ReadOnly, Sizes: c.Sizes, ReplicaFailed: c.ReplicaFailed, Stores: stores,
 	})
+	n.router.OnMap(n.followMap)
 	return n, nil
+}
+
+// followMap tells the parts of each map that the node learns. Old is nil the first time.
+func (n *node) followMap(old, latest *pb.ClusterMap) {
+	n.dismissRemoved(old)
+	n.anchors.Move(latest.Anchors)
+	n.clients.AnnounceNodes(old, latest)
+	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
+	n.shards.FollowMap(latest)
+	n.mapChanged.Notify()
+	n.cluster.FollowMap(latest)
+	if latest != n.config.Map {
+		n.hosting.FollowMap()
+	}
 }
 
 // beside is the log's directory, for files that can be fetched again. Only the log syncs it: a failed sync may lose
@@ -217,27 +229,3 @@ func newNode(c Config, disk *wal.Log) (*node, error) {
 type beside struct{ host.Dir }
 
 func (beside) SyncDir() error { return nil }
-
-// start runs a task whose failure stops the node.
-func (n *node) start(task func() error) {
-	n.tasks.Go(func() {
-		if err := task(); err != nil {
-			n.stop(err)
-		}
-	})
-}
-
-// retire hands over this node's leaderships, so that a planned stop costs its callers no election.
-func (n *node) retire() {
-	for _, g := range n.groups() {
-		if r := g.replica.Load(); r != nil {
-			r.Retire()
-		}
-	}
-	for end := n.Runtime.Elapsed() + 2*n.election; slices.ContainsFunc(n.groups(), (*group).leads); {
-		if n.Runtime.Elapsed() > end || !host.Sleep(n.ctx, n.Runtime, 5*time.Millisecond) {
-			return
-		}
-	}
-	host.Sleep(n.ctx, n.Runtime, n.election/10) // for the votes that its successors need
-}

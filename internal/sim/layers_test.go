@@ -18,7 +18,10 @@ const module = "github.com/ledgerlock/ledgerlock"
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
 	shared = [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "wire"}, {"seal"}}
-	server = [][]string{{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend"}, {"node"}}
+	server = [][]string{
+		{"anchor", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
+		{"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route"}, {"shard"}, {"hosting"}, {"node"},
+	}
 	client = [][]string{{"intent", "link", "profile"}, {"fleet", "setup", adminLibrary}, {library}}
 )
 

@@ -1,0 +1,37 @@
+package nodeenv
+
+import (
+	"runtime"
+	"time"
+)
+
+// A node that is short of processor time is late with its own writes, and in reading its peers' answers. If it took that
+// for their silence, or for a dead disk, it would give up leaders that work, and every waiting call would be routed again.
+// So it measures how long its tasks wait for a processor, and stretches its time-outs to fit.
+
+const (
+	// turnsPerRound is about how often a round of Raft waits for a processor, on its way through disk, anchors and peers.
+	turnsPerRound = 16
+	maxStretch    = 16
+	// relaxOver is the time, in election time-outs, in which a stretch falls to about a third.
+	relaxOver = 8
+)
+
+// Timeout is the election time-out, or more while this node is overloaded.
+func (e *Env) Timeout() time.Duration { return e.Election + time.Duration(e.stretch.Load()) }
+
+// MeasureLoad keeps Timeout up to date until the node stops.
+// It needs two late turns in a row, since a pause of the whole process says nothing about what follows it.
+func (e *Env) MeasureLoad() {
+	period := e.Election / 5
+	var before, stretch time.Duration
+	for start := e.Runtime.Elapsed(); e.Sleep(period); {
+		runtime.Gosched() // A timer's task jumps the queue.
+		now := e.Runtime.Elapsed()
+		late := now - start - period
+		stretch -= time.Duration(float64(stretch) * min(float64(now-start)/float64(relaxOver*e.Election), 1))
+		stretch = max(stretch, min(turnsPerRound*min(late, before), maxStretch*e.Election)-e.Election)
+		e.stretch.Store(int64(stretch))
+		start, before = now, late
+	}
+}
