@@ -26,8 +26,6 @@ const (
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
-	// With this many intents, the writer gathers for twice as long.
-	largeCrowd = 8 * host.Crowd
 )
 
 // logFile is what the writer knows of the log.
@@ -155,11 +153,7 @@ func (d *Directory) flush(withHeads bool) error {
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
 func (d *Directory) gather() {
-	gap := host.Gather
-	if len(d.state.intents) >= largeCrowd {
-		gap *= 2
-	}
-	if left := d.log.wroteAt + gap - d.rt.Elapsed(); left > 0 && d.busy() {
+	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && d.busy() {
 		d.wait(context.Background(), d.rt.NewSignal(), left)
 	}
 	d.log.wroteAt = d.rt.Elapsed()
