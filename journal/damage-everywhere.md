@@ -60,3 +60,9 @@ The new ones fail each read of a scrub in turn.
 ## What is left
 
 A shard still refuses if an entry that is in no store is damaged in every log that had it, or if all stores are damaged in their rows of heads, or in the same records.
+
+## A large damaged block is slow to fail
+
+After a wrong checksum, Pebble 2.1.7 looks for a flipped bit: it sums the block again for each bit of its first 40 KiB, and has no option to skip that.
+With contents of 1 MB inside a store, one such read had not failed after 23 s on a busy machine. Meanwhile that version can't be read, and the store can't be closed.
+With such damage on all three replicas, the shard was out of service for over 15 s, and a salvage then had every version.
