@@ -57,6 +57,10 @@ func (w *diskWatcher) measure() {
 		w.steady = 0
 	}
 	switch now := w.Runtime.Elapsed(); {
+	case w.Map().Node(w.ID) == nil: // A node that has been removed has nothing left to start or read.
+		if w.ballast > 0 {
+			w.dropBallast()
+		}
 	case w.ballast > 0 && disk.Free < disk.Reserve/4 && w.steady >= steadyAfter:
 		w.dropBallast()
 		w.measure()
