@@ -21,8 +21,8 @@ import (
 //
 // This changes only when entries are proposed, so no safety rule depends on it.
 
-// maxCredit is the longest that a leader waits at a stretch, in election time-outs.
-const maxCredit = 3
+// maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
+func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.ElectionTimeout) }
 
 type throttle struct {
 	inStep   []uint64 // These are the followers that the leader would wait for.
@@ -49,7 +49,7 @@ func (m *member) throttled() bool {
 		passed = -passed
 	}
 	had := m.credit
-	if m.credit = min(max(had+passed, 0), maxCredit*m.Timeout()); had > 0 && m.credit == 0 {
+	if m.credit = min(max(had+passed, 0), m.maxCredit()); had > 0 && m.credit == 0 {
 		m.reviewFollowers() // By the next tick it would have earned some again.
 	}
 	m.earning, m.lookedAt = m.term != 0 && m.lastFull > m.applied.Load(), now
