@@ -53,6 +53,8 @@ type write struct {
 	mine    contents      // These are what that answer is compared with.
 	cause   error         // This is why the application has given the change up.
 
+	provisional provisional
+
 	buffer     []byte // The first request is built here.
 	bufferHeld bool   // The state directory may still have that.
 
@@ -178,7 +180,11 @@ func (w *write) computed(r result) action {
 }
 
 func (w *write) freshenKeys() action {
-	if w.stale || !w.hasFreshKeys() {
+	switch w.provisional.under = 0; {
+	case !w.stale && w.hasFreshKeys():
+	case !w.stale && w.maySealProvisionally():
+		w.provisional.under = w.view.keys.Next
+	default:
 		w.stale = false
 		return action{do: doPrepare, then: (*write).ready}
 	}
@@ -241,6 +247,9 @@ func (w *write) durable(r result) action {
 
 // answered takes the proven answer to the request that was sent.
 func (w *write) answered(r result) action {
+	if t := w.turnedBack(r); t != nil {
+		return w.rewrap(t, r)
+	}
 	if r.err != nil {
 		return w.fail(r.err)
 	}
@@ -286,7 +295,7 @@ func (w *write) conclude() action {
 	w.verdict = w.report(f.verdictOn(w.mine))
 	// A receipt comes without hints only if it was just made, which spares the usual commit a hash of its contents.
 	if f.Reason != proof.Resolved && (w.hinted || f.Kind != proof.Receipt) {
-		w.verdict.Earlier = w.sent == nil || f.Binding != w.sent.binding()
+		w.verdict.Earlier = w.sent == nil || f.Binding != w.sent.binding() && f.Binding != w.provisional.replaced
 	}
 	if w.verdict.Outcome == Closed {
 		w.verdict.Cause = w.cause

@@ -24,6 +24,7 @@ type call struct {
 	seen      Head   // the newest proven head when the last request was sent
 	seenEpoch uint32 // the latest that was then known to have it
 	hinted    bool   // the last reply gave the head and fence beside its proofs
+	oldKey    []byte // the last reply turned a provisional request back, and this opens its wrap
 }
 
 // fact is a statement whose proof has been verified.
@@ -141,6 +142,9 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if k.view.keys.Active == 0 {
 		return nil, errors.New("the node sent no keys")
 	}
+	if k.oldKey = nil; len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
+		k.oldKey = reply.Contents[0].GetKey()
+	}
 	facts := make([]fact, len(reply.Proofs))
 	for i, p := range reply.Proofs {
 		statement, err := k.verifier.Verify(p)
@@ -179,7 +183,8 @@ func newPrepare() *pb.Request { return &pb.Request{Call: &pb.Request_Prepare{Pre
 // hasFreshKeys is false if a rotation may have passed the keys by. Keys for the active generation
 // are good across one more rotation, so a request that is sealed now won't be closed by the next.
 func (k *call) hasFreshKeys() bool {
-	return k.view.keys.Active != 0 && k.pool.IsCurrent(k.view.keys.Active, k.view.period/2)
+	generation, _ := k.pool.CurrentGeneration(k.view.period)
+	return generation != 0 && generation == k.view.keys.Active
 }
 
 // freshen fetches the keys, unless they are fresh.

@@ -3,8 +3,6 @@ package ledgerlock
 import (
 	"context"
 	"fmt"
-
-	"github.com/ledgerlock/ledgerlock/internal/pb"
 )
 
 // InDoubt returns the unsettled requests in the intent store that would commit these contents to the object, oldest first.
@@ -39,7 +37,5 @@ func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([
 // Expected returns the version that the request would follow. It is required if the change is closed at any other,
 // as that of a Commit is. A Put or an Update makes another attempt.
 func (r *Request) Expected() (version Version, required bool) {
-	t := new(pb.Transaction)
-	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote it
-	return Version(t.Expected.GetVersion()), r.attempt == 0
+	return Version(r.parse().Expected.GetVersion()), r.attempt == 0
 }

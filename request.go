@@ -53,11 +53,14 @@ func (r *Request) transaction() []byte {
 	return r.saved[requestHeader+len(r.object) : len(r.saved)-crc32.Size]
 }
 
-func (r *Request) binding() Hash {
+// parse returns a transaction that points into the request.
+func (r *Request) parse() *pb.Transaction {
 	t := new(pb.Transaction)
 	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote it
-	return proof.Binding(r.cluster, r.object, t)
+	return t
 }
+
+func (r *Request) binding() Hash { return proof.Binding(r.cluster, r.object, r.parse()) }
 
 // MarshalBinary returns the request as bytes, for an outbox.
 func (r *Request) MarshalBinary() ([]byte, error) { return slices.Clone(r.saved), nil }

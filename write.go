@@ -159,7 +159,7 @@ func (w *write) build() *Request {
 	}
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
-	w.view.keys.Seal(&t, w.object, contents, scratch)
+	w.sealingKeys().Seal(&t, w.object, contents, scratch)
 	if w.sending != nil { // The store has an earlier request until this one replaces it.
 		return newRequest(nil, w.cluster, w.object, &t)
 	}

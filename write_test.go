@@ -30,7 +30,9 @@ func TestPutTakesOneRoundTripWithFreshKeysAndTwoWithout(t *testing.T) {
 		}{
 			{"first", func() {}, "[Prepare Commit]"},
 			{"second", func() {}, "[Commit]"},
-			{"after a notice", func() { s.rotate(false); s.sleep(time.Second) }, "[Prepare Commit]"},
+			{"after a notice", func() { s.rotate(false); s.sleep(time.Second) }, "[Commit]"},
+			{"after two notices", func() { s.rotate(false); s.rotate(false); s.sleep(time.Second) }, "[Prepare Commit]"},
+			{"after an emergency", func() { s.rotate(true); s.sleep(time.Second) }, "[Prepare Commit]"},
 			{"after a short silence", func() { s.sleep(period / 3) }, "[Commit]"},
 			{"after a long silence", func() { s.sleep(period / 2) }, "[Prepare Commit]"},
 			{"on a new connection", func() { s.Pipes()[0].Reset(); s.sleep(time.Second) }, "[Prepare Commit]"},

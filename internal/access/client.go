@@ -2,7 +2,7 @@
 //
 // A call must be permitted by its caller's certificate (permit.go), pass the revocations (revoked.go), and fit its name's
 // share of the node (quota.go). Only admins learn what has halted a shard (alarm.go). Connected clients are told
-// of new keys and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
+// of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
 //
 // A node has one Clients, which any task may use. A Client's Admit and Replying run on its event loop.
 package access
@@ -36,7 +36,9 @@ type Clients struct {
 	served      atomic.Int64 // This many connections are with the event loops.
 
 	generation atomic.Uint64 // This is the newest key generation that any reply has named.
-	rotated    host.Signal   // This says that generation has risen.
+	rotation   atomic.Pointer[rotation]
+	lossFloor  atomic.Int64
+	rotated    host.Signal // This says that generation has risen.
 }
 
 // New returns an empty set.
@@ -58,8 +60,8 @@ type Client struct {
 	conn    *wire.Conn                    // Once the Hellos are exchanged, this is only for closing.
 	served  atomic.Pointer[frontend.Conn] // This is nil until an event loop has the connection.
 	release func()
-	quota   *quota        // This is shared by the connections of its name.
-	told    atomic.Uint64 // This is the last key generation that a reply named, or 0 after a notice.
+	quota   *quota // This is shared by the connections of its name.
+	keys    keyNotices
 	edition atomic.Uint64 // This is the edition of the last list of nodes that it was sent.
 	heard   atomic.Int64  // This is when its last request came.
 	checked uint64        // This is one more than the version of the last map that had not revoked it. It belongs to the loop.
@@ -100,14 +102,17 @@ func (c *Client) Release() {
 }
 
 // Serve hands the connection to an event loop, whose handler releases it in the end.
-func (c *Client) Serve(loops *frontend.Server, stream wire.Stream) error {
+func (c *Client) Serve(loops *frontend.Server, stream wire.Stream, hello *pb.Hello) error {
 	if err := c.conn.Drain(c.all.Ctx, 0); err != nil {
 		return err
 	}
 	c.all.served.Add(1)
+	c.keys.warnsTwice = hello.Level > 0
 	served := loops.NewConn(stream, c)
 	c.served.Store(served)
+	c.keys.replied.Store(hello.KeyGeneration) // A client that has moved here may have missed a rotation meanwhile.
 	served.Serve()
+	c.tellRotation()
 	c.tellNodes() // They may have changed during the greeting.
 	return nil
 }
@@ -135,9 +140,12 @@ func (c *Client) Replying(call *frontend.Call) {
 		c.quota.lists.Add(-1)
 	}
 	c.all.invite(call)
+	if call.Reply.GetKeys().GetActive() != 0 {
+		c.all.describeRotation(call.Reply)
+	}
 	if generation := call.Reply.GetKeyGeneration(); generation != 0 && call.Deadline != 0 {
-		c.told.Store(generation)
-		c.all.NoteGeneration(generation)
+		c.keys.replied.Store(generation)
+		c.all.noteGeneration(generation)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	soonestMove, latestMove = 250 * time.Millisecond, 2 * time.Second
 	// A node that is busy enough to gather its work into rounds invites this many times fewer.
 	busySlowdown = 10
+	// A node that is short of processor time slows down as much as it has stretched its time-outs, and stops beyond this.
+	maxStretch = 4
 	// Invitations leave one in this many client slots for those that have lost their nodes.
 	reservedSlots = 20
 )
@@ -45,10 +47,11 @@ func (s *Clients) invite(c *frontend.Call) {
 	if !c.Request.WouldMove || Of(c).Who.Role != pki.Node || c.Reply == nil || c.Reply.Status != pb.Reply_OK {
 		return
 	}
-	if overloaded := s.Timeout() > s.Election; overloaded || s.Map().Node(s.ID).GetLeaving() {
+	stretched := s.Timeout()
+	if stretched > maxStretch*s.Election || s.Map().Node(s.ID).GetLeaving() {
 		return
 	}
-	interval := time.Second / time.Duration(s.listener.SpareHandshakes())
+	interval := time.Second / time.Duration(s.listener.SpareHandshakes()) * stretched / s.Election
 	if s.rounds.Round() > 0 {
 		interval *= busySlowdown
 	}

@@ -25,28 +25,6 @@ func (s *Clients) announce(tell func(*Client) (sent bool)) {
 	}
 }
 
-// NoteGeneration has the clients told of a key generation, if it is the newest.
-func (s *Clients) NoteGeneration(generation uint64) {
-	if known := s.generation.Load(); generation > known && s.generation.CompareAndSwap(known, generation) {
-		s.rotated.Notify()
-	}
-}
-
-// AnnounceRotations tells clients that their keys are no longer the newest, so that they fetch new
-// ones before they seal. An idle client is told once, and then left alone.
-func (s *Clients) AnnounceRotations() {
-	for s.rotated.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
-		s.announce(func(c *Client) bool {
-			generation, told := s.generation.Load(), c.told.Load()
-			if told == 0 || told >= generation || !c.told.CompareAndSwap(told, 0) {
-				return false
-			}
-			c.push(&pb.Reply{KeyGeneration: generation}, nil)
-			return true
-		})
-	}
-}
-
 // AnnounceNodes keeps the clients' lists of nodes current. Any node may die before it can name its successors.
 func (s *Clients) AnnounceNodes(old, latest *pb.ClusterMap) {
 	if old != nil && old.NodesEdition() != latest.NodesEdition() {

@@ -24,6 +24,10 @@ func LatestID(clock, earliest int64) int64 {
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
 
+// ErrRewrap means that a provisional transaction was overtaken by a rotation, or has overtaken one.
+// Its client gets keys, and no verdict.
+var ErrRewrap = errors.New("the request must be wrapped for the active key generation")
+
 var errReplaced = errors.New("the client has keys from a later restore of this cluster, which may have decided the ID: this one must be stopped for good")
 
 // Gate is what admission needs from the node.
@@ -131,6 +135,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	if retired(t, active) {
 		admitted.Ciphertext = nil
 		return &a.request, nil // it can't commit, but its ID may have a verdict
+	}
+	if seal.IsProvisional(t) && (t.Wraps[1].Generation == uint64(active) || t.Wraps[0].Generation == s.Keyring.GetNext()) {
+		return nil, ErrRewrap
 	}
 	if seal.WrapFor(t, active) == nil {
 		return nil, ErrAhead

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -23,10 +24,8 @@ const (
 // giving it up would waste that work, and more dials would only lengthen the queue.
 type attempt struct {
 	round   int // the search's count of dials when it started
-	start   time.Duration
 	reachBy time.Duration
 	reached bool
-	took    time.Duration // to reach a machine
 	alone   time.Duration // no dial starts beside it until then
 	cancel  context.CancelFunc
 }
@@ -56,7 +55,7 @@ func (p *Pool) startDial(address string, delay time.Duration) {
 	s := &p.search
 	ctx, cancel := context.WithCancel(context.Background())
 	start := p.rt.Elapsed() + delay
-	a := &attempt{round: s.dials, start: start, reachBy: start + max(p.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook), cancel: cancel}
+	a := &attempt{round: s.dials, reachBy: start + max(p.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook), cancel: cancel}
 	s.attempts = append(s.attempts, a)
 	timeout := p.timing.dial(s.dials)
 	p.rt.Go(func() {
@@ -64,16 +63,14 @@ func (p *Pool) startDial(address string, delay time.Duration) {
 			return
 		}
 		ctx := context.WithValue(ctx, reachedKey{}, func() bool { return p.reached(a) })
-		c, err := p.dial(wire.OnAnswer(ctx, func() { p.answered(a) }), address, timeout)
+		c, err := p.dial(wire.OnAnswer(ctx, func() { p.answered(a) }), address, timeout, new(pb.Hello))
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		wanted := slices.Contains(s.attempts, a)
 		s.abandon(func(other *attempt) bool { return other == a })
 		switch {
 		case err == nil && wanted:
-			if c.greetBy = a.alone; a.reached {
-				c.fastest = a.took
-			}
+			c.greetBy = a.alone
 			p.install(c)
 			p.rt.Go(func() { p.read(c) }) // on a new stack: the handshake has grown this one
 		case err == nil:
@@ -101,7 +98,7 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 		slowdown += 2
 	}
 	s.nextDial = p.rt.Elapsed() + p.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
-	a.reached, a.took = true, p.rt.Elapsed()-a.start
+	a.reached = true
 	alone := s.inOutage()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
 	s.reachedIn = s.dials

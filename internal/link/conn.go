@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -32,14 +31,15 @@ type conn struct {
 	greeted   bool             // the node's Hello has arrived
 	direct    bool             // the node was dialed by its own address, so no load balancer or NAT stands between
 	fastest   time.Duration    // the shortest round trip seen
-	standing  standing
-	greetBy   time.Duration // no other node is dialed for want of it until then
-	owedSince time.Duration // the first request since the node was last heard
-	usedAt    time.Duration // the last request
-	servedAt  time.Duration // the last reply that was OK, pongs aside
-	pongs     int           // since the last other reply
-	took      time.Duration // for the last reply,
-	tookAt    time.Duration // which came then
+	standing  standing         // towards the node that answers most requests
+	level     uint32           // the node's feature level
+	greetBy   time.Duration    // no other node is dialed for want of it until then
+	owedSince time.Duration    // the first request since the node was last heard
+	usedAt    time.Duration    // the last request
+	servedAt  time.Duration    // the last reply that was OK, pongs aside
+	pongs     int              // since the last other reply
+	took      time.Duration    // for the last reply,
+	tookAt    time.Duration    // which came then
 	ping      struct {
 		tag    uint64 // 0 if no pong is owed
 		sentAt time.Duration
@@ -70,7 +70,7 @@ func (s *heardStream) Read(p []byte) (int, error) {
 func (c *conn) heardAt() time.Duration { return time.Duration(c.stream.at.Load()) }
 
 // dial connects, and sends the Hello. The caller holds no lock.
-func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration) (*conn, error) {
+func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, hello *pb.Hello) (*conn, error) {
 	start := p.rt.Elapsed()
 	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
 	if err != nil {
@@ -79,7 +79,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration) 
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.stream.at.Store(int64(now))
-	c.wire = wire.NewConn(p.rt, &c.stream, &pb.Hello{})
+	c.wire = wire.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.timing.measure((now - start) / 2) // TCP and TLS take a round trip each
@@ -148,7 +148,7 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.greeted, c.direct = true, hello.Address == c.address
+	c.greeted, c.direct, c.level = true, hello.Address == c.address, hello.Level
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
@@ -166,8 +166,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		return nil
 	}
 	if reply.KeyGeneration != 0 {
-		p.generation = max(p.generation, proof.KeyGeneration(reply.KeyGeneration))
-		p.informant, p.informedAt = c, now
+		p.hearGeneration(c, reply, now)
 	}
 	p.setClock(reply.Keys.GetTimeMs(), now)
 	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
@@ -303,8 +302,8 @@ func (p *Pool) drop(c *conn, why error) {
 	c.failAll(fmt.Errorf("the connection to %s has ended: %w", c.address, why), false)
 	c.pending = nil
 	c.wire.CloseWith(why)
-	if p.informant == c {
-		p.informant, p.generation = nil, 0 // the next may be in a cluster that was restored from a backup
+	if p.keys.informant == c {
+		p.keys = keyNews{} // the next may be in a cluster that was restored from a backup
 	}
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
 // This file moves the main connection to the node that answers most of a client's requests, which spares the cluster
@@ -22,7 +23,8 @@ const (
 	// A client's first move needs the least lead, and each move or failed dial quadruples that.
 	// Over a slow link forwarding costs the client nothing, and a handshake may cost money, so that needs the most.
 	minLead, maxLead = 2, 128
-	slowLink         = 25 * time.Millisecond
+	// A satellite's modem may answer TCP by itself, so a link also counts as slow if no answer was quicker than this.
+	slowAnswer = 400 * time.Millisecond
 	// A client rests for between half of this and all of it after it has lost its node or its leader, since either may soon
 	// be back. It does so after a move too, twice as long each time, up to maxRests doublings.
 	rest     = time.Minute
@@ -53,7 +55,7 @@ func (p *Pool) wouldMove(c *conn, now time.Duration) bool {
 	if c != p.main || !c.direct || m.favourite == c.address || m.cancel != nil || now < m.restUntil {
 		return false
 	}
-	if c.fastest > slowLink {
+	if c.fastest > slowAnswer || wire.IsDistant(c.stream.Stream) {
 		return m.lead == maxLead
 	}
 	if now-m.restUntil > forgetMoves {
@@ -96,7 +98,7 @@ func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
 		ctx, cancel := context.WithCancel(context.Background())
 		m.cancel = cancel
 		to, wait, timeout := m.favourite, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait), p.timing.dial(0)
-		p.rt.Go(func() { p.move(ctx, c, to, wait, timeout) })
+		p.rt.Go(func() { p.move(ctx, c, to, reply.KeyGeneration, wait, timeout) })
 	}
 }
 
@@ -110,11 +112,12 @@ const (
 )
 
 // move is the task that replaces the main connection. It changes nothing unless the other node greets it in time.
-func (p *Pool) move(ctx context.Context, from *conn, address string, wait, timeout time.Duration) {
+// That node is asked for the notices of rotations after a generation, so the client's keys stay fresh.
+func (p *Pool) move(ctx context.Context, from *conn, address string, generation uint64, wait, timeout time.Duration) {
 	var c *conn
 	var hello *pb.Hello
 	if host.Sleep(ctx, p.rt, wait) {
-		c, hello = p.dialAndGreet(ctx, address, timeout)
+		c, hello = p.dialAndGreet(ctx, address, timeout, &pb.Hello{KeyGeneration: generation})
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -126,7 +129,7 @@ func (p *Pool) move(ctx context.Context, from *conn, address string, wait, timeo
 	case p.main != from || p.closed:
 		c.wire.Close()
 	default:
-		c.direct, c.fastest, c.standing = hello.Address == address, from.fastest, atHome
+		c.direct, c.level, c.fastest, c.standing = hello.Address == address, hello.Level, from.fastest, atHome
 		p.rt.Go(func() { p.readAfter(c, hello, nil) })
 		p.keepHome(c)
 		p.handOver(ctx, from, c)
@@ -136,8 +139,8 @@ func (p *Pool) move(ctx context.Context, from *conn, address string, wait, timeo
 }
 
 // dialAndGreet returns nil unless a node sends its Hello in time. One that is full closes the connection instead.
-func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Duration) (*conn, *pb.Hello) {
-	c, err := p.dial(ctx, address, timeout)
+func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Duration, own *pb.Hello) (*conn, *pb.Hello) {
+	c, err := p.dial(ctx, address, timeout, own)
 	if err != nil {
 		return nil, nil
 	}
@@ -164,6 +167,9 @@ func (p *Pool) handOver(ctx context.Context, old, c *conn) {
 	old.failWatches(errMoved)
 	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
 		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })
+	}
+	if p.keys.informant == old && c.pending != nil {
+		p.keys.informant = c
 	}
 	p.drop(old, errMoved)
 }

@@ -42,11 +42,9 @@ type Pool struct {
 	mover   mover
 
 	// What the authority has told this client.
-	clock      atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
-	earliest   atomic.Int64 // the least date for a new ID, in milliseconds
-	generation proof.KeyGeneration
-	informant  *conn // the last connection to name a generation, while it is up
-	informedAt time.Duration
+	clock    atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
+	earliest atomic.Int64 // the least date for a new ID, in milliseconds
+	keys     keyNews
 }
 
 // New returns a pool that dials one of the addresses when it is first used.
@@ -104,14 +102,6 @@ func (p *Pool) setClock(millis int64, now time.Duration) {
 	if millis > 0 {
 		p.clock.Store(time.UnixMilli(millis).Add(-now).UnixMicro())
 	}
-}
-
-// IsCurrent reports whether a key generation is the highest that this client has lately heard of, and a connection
-// that would bring the notice of a newer one has been heard from within the given time.
-func (p *Pool) IsCurrent(generation proof.KeyGeneration, within time.Duration) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return generation == p.generation && p.informant != nil && p.informant.doubt == nil && p.rt.Elapsed()-p.informedAt < within
 }
 
 // Close ends every connection and call.

@@ -120,7 +120,7 @@ func (p *Pool) forwarded(m *pb.Route, now time.Duration) {
 
 // keep dials a leader, and closes the connection once it is idle.
 func (p *Pool) keep(ctx context.Context, l *leader, timeout time.Duration) {
-	c, err := p.dial(ctx, l.address, timeout)
+	c, err := p.dial(ctx, l.address, timeout, new(pb.Hello))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l.failures++

@@ -185,7 +185,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.dating = cluster.NewDating(n.cluster, n.time)
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
 	n.shards = shard.NewSet(shard.Config{
-		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteGeneration: n.clients.NoteGeneration,
+		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 		Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)
 	n.router.Attach(c.Map, n.shards)
@@ -217,6 +217,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.clients.AnnounceNodes(old, latest)
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)
+	n.clients.FollowMap(latest)
 	n.mapChanged.Notify()
 	n.cluster.FollowMap(latest)
 	if latest != n.config.Map {

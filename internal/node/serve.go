@@ -31,7 +31,7 @@ func (n *node) accept(stream wire.Stream) {
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
 	case hello.Purpose == pb.Hello_REQUESTS:
-		if err = c.Serve(n.frontend, stream); err == nil {
+		if err = c.Serve(n.frontend, stream, hello); err == nil {
 			return
 		}
 	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:

@@ -24,12 +24,21 @@ type dialLog struct {
 	*client
 	addresses []string
 	times     []time.Duration
+	distant   bool // The system says so of each connection.
 }
 
 func (d *dialLog) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
 	d.addresses, d.times = append(d.addresses, address), append(d.times, d.cluster.Now())
-	return d.process.Dial(ctx, strings.Replace(address, "balancer", "b", 1), role, timeout)
+	stream, err := d.process.Dial(ctx, strings.Replace(address, "balancer", "b", 1), role, timeout)
+	if err == nil && d.distant {
+		stream = distantStream{stream}
+	}
+	return stream, err
 }
+
+type distantStream struct{ wire.Stream }
+
+func (distantStream) Distant() bool { return true }
 
 func (c *cluster) newLoggedClient(disk *machine.Disk, addresses ...string) *dialLog {
 	id := applianceID
@@ -58,6 +67,15 @@ func (k *client) reads(name string, times int, pause time.Duration) {
 	for range times {
 		get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, name) })
 		k.cluster.RunFor(pause)
+	}
+}
+
+// objectIn returns the name of an object that an appliance may write, in a shard.
+func objectIn(shard *pb.ShardInfo) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(object, i); shard.First <= proof.Locate(name) && proof.Locate(name) <= shard.Last {
+			return name
+		}
 	}
 }
 
@@ -227,15 +245,24 @@ func TestClientStaysWhereAMoveGainsLittle(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		must.Equal(t, k.dialed(), "b")
 	})
-	t.Run("slow link", func(t *testing.T) {
-		c := newCluster(t)
-		c.Latency = 40 * time.Millisecond
-		k := c.newLoggedClient(c.NewDisk("state"), "b")
-		k.reads(object, 120, 0)
-		must.Equal(t, k.dialed(), "b")
-		k.reads(object, 20, 100*time.Millisecond)
-		must.Equal(t, k.nodes(), "a")
-	})
+	for _, link := range []string{"distant", "satellite"} {
+		t.Run(link, func(t *testing.T) {
+			c := newCluster(t)
+			k := c.newLoggedClient(c.NewDisk("state"), "b")
+			if k.distant = link == "distant"; !k.distant {
+				k.DialTime = 410 * time.Millisecond
+				c.OnConnect = func(pipe *machine.Pipe) {
+					if pipe.From == k.process {
+						pipe.OnWrite = func([]byte) { c.After(450*time.Millisecond, pipe.Hold()) }
+					}
+				}
+			}
+			k.reads(object, 120, time.Second)
+			must.Equal(t, k.nodes(), "b")
+			k.reads(object, 20, time.Second)
+			must.Equal(t, k.nodes(), "a")
+		})
+	}
 	t.Run("two shards", func(t *testing.T) {
 		c := newCluster(t, func(m *pb.ClusterMap) {
 			m.Shards = control.Place(m.Nodes, 3, 3)
@@ -244,11 +271,8 @@ func TestClientStaysWhereAMoveGainsLittle(t *testing.T) {
 		c.RunFor(patience)
 		var names []string // Each is in another shard that node b does not lead.
 		for _, shard := range c.layout.Shards[1:] {
-			for i := 0; shard.Members[0].Node != 2; i++ {
-				if name := fmt.Sprint(object, i); shard.First <= proof.Locate(name) && proof.Locate(name) <= shard.Last {
-					names = append(names, name)
-					break
-				}
+			if shard.Members[0].Node != 2 {
+				names = append(names, objectIn(shard))
 			}
 		}
 		k := c.newLoggedClient(c.NewDisk("state"), "b")

@@ -105,7 +105,9 @@ func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte, all *Scra
 		all.wraps[i].DataKey = encrypt(sealed, under, all.dataKey[:], label(all.label[:0], t, object, generation))
 	}
 	wrap(0, k.Active, k.ActiveKey)
-	wrap(1, k.Next, k.NextKey)
+	if wrap(1, k.Next, k.NextKey); k.NextKey == (ObjectKey{}) {
+		clear(all.wraps[1].DataKey) // See Rotated.
+	}
 	sealed := append(slices.Grow(all.ciphertext[:0], len(contents)+Overhead), random[2*nonce:][:nonce]...)
 	all.ciphertext = encrypt(sealed, all.dataKey, contents, label(all.label[:0], t, object, 0))
 	t.Digest, t.Wraps, t.Ciphertext = all.digest[:], all.list[:], all.ciphertext

@@ -46,6 +46,8 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
 		switch logged, err := g.admit(c.Request, r, &b.scratch); {
+		case errors.Is(err, ledger.ErrRewrap):
+			g.prepare(c)
 		case errors.Is(err, ledger.ErrAhead):
 			c.Busy(err.Error())
 		case errors.As(err, new(noRoomError)):
@@ -97,20 +99,22 @@ func (g *Shard) overdue() bool {
 	return g.set.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*g.set.period()+time.Minute
 }
 
-// prepare answers a Prepare. It leaves an object that is not in memory to the disk's readers.
+// prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
 func (g *Shard) prepare(c *frontend.Call) {
-	l := g.ledger.Load()
+	l, rewrap := g.ledger.Load(), c.Request.GetCommit() != nil
 	answer := func() {
 		if err := l.Hint(c.Request, &c.Result); err != nil {
 			g.ReadFailed(c, err)
 		} else if c.Result.Readmit {
 			g.set.Router.Park(c)
 		} else {
-			g.set.replyTo(c)
+			if g.set.replyTo(c); rewrap && c.Reply.Status == pb.Reply_OK {
+				c.Reply.Contents = l.KeyForRewrap(c.Request)
+			}
 			c.Answer(c.Reply)
 		}
 	}
-	if l.InMemory(c.Request.Object) {
+	if !rewrap && l.InMemory(c.Request.Object) {
 		answer()
 	} else {
 		g.set.reads.add(c, answer)

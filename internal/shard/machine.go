@@ -126,7 +126,9 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		if m.keyed.Store(now); before != 0 && m.ledger.Generation() != before {
 			m.rotated.Store(now)
 		}
-		s.NoteGeneration(uint64(m.ledger.Generation()))
+		if m.ledger.Generation() != before {
+			s.NoteRotation(uint64(m.ledger.Generation()), at.TimeMillis)
+		}
 	}
 	switch {
 	case c == nil:

@@ -40,9 +40,9 @@ type Config struct {
 	Router *route.Router
 	Time   *cluster.Timekeeper
 	Dating *cluster.Dating
-	// ChangeMap has the control group make a change, and NoteGeneration tells the node's clients of new keys.
-	ChangeMap      func(change *pb.MapChange, done func(*pb.Reply))
-	NoteGeneration func(uint64)
+	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
+	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
+	NoteRotation func(generation uint64, atMillis int64)
 
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier

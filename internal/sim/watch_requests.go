@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/seal"
 )
 
 // requestWatcher checks that a commit leaves a client only after its intent is synced, that nothing is
@@ -67,6 +68,9 @@ func (s *sim) request(at scene, request *pb.Request) {
 		if !slices.ContainsFunc(at.actor.durable, holds) && !slices.Contains(at.actor.resolved, id) {
 			s.failf("%s sent ID %s before its intent was durable", at.actor, id)
 		}
+		if seal.IsProvisional(call.Commit) {
+			s.counts["provisional requests"]++
+		}
 		s.reach(commitSent, at)
 	case *pb.Request_Resolve:
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
@@ -81,6 +85,12 @@ func (s *sim) request(at scene, request *pb.Request) {
 }
 
 func (s *sim) reply(at scene, reply *pb.Reply) {
+	if reply.MoveAfterMs != 0 && at.pipe.To.Identity.Role == pki.Client {
+		s.counts["invitations to move"]++
+	}
+	if len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
+		s.counts["provisional requests overtaken"]++
+	}
 	if len(reply.Proofs) == 0 {
 		return
 	}

@@ -12,20 +12,21 @@ import (
 const distant = 50 * time.Millisecond
 
 // suitLink asks for BBR on a distant link, where CUBIC takes each loss as a reason to halve its speed.
-// It is for speed alone: the system may refuse.
-func suitLink(conn net.Conn) {
+// It is for speed alone: the system may refuse. It reports whether the link is known to be distant.
+func suitLink(conn net.Conn) (isDistant bool) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return
+		return false
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return
+		return false
 	}
 	_ = raw.Control(func(fd uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && time.Duration(info.Rtt)*time.Microsecond >= distant {
+		if isDistant = err == nil && time.Duration(info.Rtt)*time.Microsecond >= distant; isDistant {
 			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		}
 	})
+	return isDistant
 }

@@ -4,4 +4,4 @@ package wire
 
 import "net"
 
-func suitLink(net.Conn) {}
+func suitLink(net.Conn) (isDistant bool) { return false }

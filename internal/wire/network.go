@@ -15,6 +15,13 @@ type Stream interface {
 	Peer() pki.Identity
 }
 
+// IsDistant reports whether the system has measured a long round trip on a stream that this end has dialed.
+// Unlike a time that a program takes, that does not depend on how busy either end is.
+func IsDistant(s Stream) bool {
+	d, ok := s.(interface{ Distant() bool })
+	return ok && d.Distant()
+}
+
 // Network dials in the name of one identity.
 type Network interface {
 	// Dial connects to an address where a holder of the role must answer.

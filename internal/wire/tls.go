@@ -69,8 +69,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 	if err != nil {
 		return nil, err
 	}
-	suitLink(raw)
-	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials}
+	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials, distant: suitLink(raw)}
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
 		if s.peer, err = t.Credentials.CA.Check(state.PeerCertificates[0]); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
@@ -95,10 +94,13 @@ func ignoreClosed(err error) error {
 
 type tlsStream struct {
 	*tls.Conn
-	raw  *corked
-	peer pki.Identity
-	own  *pki.Credentials // nil unless this end has dialed
+	raw     *corked
+	peer    pki.Identity
+	own     *pki.Credentials // nil unless this end has dialed
+	distant bool
 }
+
+func (s *tlsStream) Distant() bool { return s.distant }
 
 func (s *tlsStream) Peer() pki.Identity { return s.peer }
 
