@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// laneRate is how many calls a second one goroutine of a pipelined stream starts. That takes about a third of a core.
-const laneRate = 40_000
+// laneRate is how many calls a second one goroutine of a pipelined stream starts. That takes under half of a core.
+const laneRate = 30_000
 
 // Pending is a call of a pipelined stream. The stream uses it again once it has ended.
 type Pending struct {
@@ -52,7 +52,7 @@ type pipelinedLane struct {
 }
 
 func (s Stream) runPipelined(ctx context.Context, r *Recorder, inFlight int) {
-	lanes := max(1, runtime.GOMAXPROCS(0)/2)
+	lanes := (runtime.GOMAXPROCS(0) + 1) / 2
 	if s.Rate > 0 {
 		lanes = min(lanes, int(math.Ceil(s.Rate/laneRate)))
 	}
