@@ -9,8 +9,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
-	"unsafe"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -26,11 +26,12 @@ import (
 // It relies on two things that crypto/tls does: a read that fails with a temporary net.Error can be repeated,
 // and a write hands whole records to the connection before it returns.
 type epoller struct {
+	rt      host.Runtime
 	sockets int      // This is the epoll set of the sockets.
 	alarm   *os.File // This is the set that fires once.
 	alarmFD int
 	events  []unix.EpollEvent
-	yielded time.Time // This is when Await last yielded.
+	yielded time.Duration // This is when Await last yielded.
 
 	// These serve one socket's call at a time, so an idle socket holds no buffer.
 	received []byte // The TLS layer reads from this.
@@ -40,7 +41,7 @@ type epoller struct {
 
 // NewSystemPoller returns the best Poller that this system has for the streams of a TLS listener.
 func NewSystemPoller(rt host.Runtime, wake host.Signal) (_ Poller, err error) {
-	p := &epoller{sockets: -1}
+	p := &epoller{rt: rt, sockets: -1}
 	if p.alarmFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
@@ -84,9 +85,9 @@ func (p *epoller) Poll(events []Event) []Event { return p.Await(events, 0) }
 const yieldEvery = 4 * time.Millisecond
 
 func (p *epoller) Await(events []Event, timeout time.Duration) []Event {
-	if timeout > 0 && time.Since(p.yielded) > yieldEvery {
+	if timeout > 0 && p.rt.Elapsed()-p.yielded > yieldEvery {
 		runtime.Gosched()
-		p.yielded = time.Now()
+		p.yielded = p.rt.Elapsed()
 	}
 	room := cap(events) - len(events)
 	if len(p.events) < room {
