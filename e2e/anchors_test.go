@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // statusSays waits until the status has all the phrases at once.
@@ -50,7 +50,7 @@ func TestASecondAnchorIsNotReplacedWhileANodeIsDown(t *testing.T) {
 func TestTwoDeadAnchorsOfFiveAreReplacedInTurn(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Anchors: 5})
-	ports := must(deploy.ReservePorts(1))
+	ports := must(topology.ReservePorts(1))
 	defer ports.Release()
 	c.resize(failed, "anchor", "replace", "anchor-1", "--profile", c.Path("admin.toml"), "--dir", t.TempDir()).says("stop anchor-1 first")
 	c.each([]string{"anchor-1", "anchor-2"}, c.Kill)

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -23,14 +23,14 @@ func TestDataDirectoryInUseOrForeign(t *testing.T) {
 		check(t, c.Stop(name))
 		own := must(c.SaveData(name))
 
-		check(t, c.RestoreData(name, filepath.Join(other, name, deploy.DataDir)))
+		check(t, c.RestoreData(name, filepath.Join(other, name, folder.DataDir)))
 		sh.run(failed, "serve", c.Path(name)).says(c.DataDir(name), "from another cluster")
 		check(t, c.RestoreData(name, must(c.SaveData("node-2"))))
 		sh.run(failed, "serve", c.Path(name)).says("from another machine: node-2, not " + name)
 
 		check(t, c.RestoreData(name, own))
-		path := filepath.Join(c.DataDir(name), deploy.MarkerFile)
-		newer := deploy.Marker{Format: deploy.DiskFormat + 1, Cluster: c.AdminProfile().Credentials.CA.Cluster.String(), Machine: name}
+		path := filepath.Join(c.DataDir(name), folder.MarkerFile)
+		newer := folder.Marker{Format: folder.DiskFormat + 1, Cluster: c.AdminProfile().Credentials.CA.Cluster.String(), Machine: name}
 		check(t, os.WriteFile(path, newer.Bytes(), 0o600))
 		sh.run(failed, "serve", c.Path(name)).says("disk format 2, and this release reads format 1")
 

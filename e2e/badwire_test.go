@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -50,7 +50,7 @@ func TestBadFramesEndOnlyTheirConnection(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	load := c.startLoad()
-	client := must(deploy.Enroll(c.AdminProfile(), "appliance", nil, []string{"mine/"}))
+	client := must(enrolment.Enroll(c.AdminProfile(), "appliance", nil, []string{"mine/"}))
 	greeting := hello(wire.Format, pb.Hello_REQUESTS)
 	for _, bad := range []struct {
 		name, cause string
@@ -82,7 +82,7 @@ func TestBadFramesEndOnlyTheirConnection(t *testing.T) {
 func TestNodeJudgesRequestsItself(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	conn := c.dial(must(deploy.Enroll(c.AdminProfile(), "appliance", []string{"shared/"}, []string{"mine/"})))
+	conn := c.dial(must(enrolment.Enroll(c.AdminProfile(), "appliance", []string{"shared/"}, []string{"mine/"})))
 	must(conn.Write(hello(wire.Format, pb.Hello_REQUESTS)))
 	readFrame(t, conn)
 	id, nonce := proof.NewID(time.Now()), make([]byte, 16)

@@ -14,9 +14,10 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 func TestDemo(t *testing.T) {
@@ -29,9 +30,9 @@ func TestDemo(t *testing.T) {
 	}
 }
 
-// topology returns a file with five replicas and two anchor sets, on ports that stay reserved for the test.
-func topology(t *testing.T) string {
-	ports := must(deploy.ReservePorts(11))
+// topologyFile returns a file with five replicas and two anchor sets, on ports that stay reserved for the test.
+func topologyFile(t *testing.T) string {
+	ports := must(topology.ReservePorts(11))
 	t.Cleanup(ports.Release)
 	text := "development = true\r\nreplicas = 5\r\nshards = 2\r\n"
 	for i, address := range ports.Addresses {
@@ -49,7 +50,7 @@ func TestFoldersStandAlone(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	sh := newShell(t, filepath.Join(dir, "admin.toml"))
-	sh.run(ok, "init", "--dir", dir, "--topology", topology(t))
+	sh.run(ok, "init", "--dir", dir, "--topology", topologyFile(t))
 	client := filepath.Join(dir, "client.toml")
 	sh.run(ok, "enroll", "client", "--write", "a", "--out", client)
 
@@ -67,7 +68,7 @@ func TestFoldersStandAlone(t *testing.T) {
 		return nil
 	}))
 
-	nodes, anchors, err := deploy.Folders(dir)
+	nodes, anchors, err := folder.List(dir)
 	check(t, err)
 	var servers []*command
 	for _, name := range append(nodes, anchors...) {
@@ -87,7 +88,7 @@ func TestFoldersStandAlone(t *testing.T) {
 func TestUp(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	sh, layout := newShell(t, filepath.Join(dir, "admin.toml")), topology(t)
+	sh, layout := newShell(t, filepath.Join(dir, "admin.toml")), topologyFile(t)
 	up := func() *command {
 		cmd := sh.spawn("up", "--dir", dir, "--topology", layout)
 		t.Cleanup(func() {
@@ -99,7 +100,7 @@ func TestUp(t *testing.T) {
 		return cmd
 	}
 	noOrphans := func() bool {
-		for _, data := range must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir))) {
+		for _, data := range must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir))) {
 			lock, err := must(host.OpenDir(data)).Lock()
 			if err != nil {
 				return false

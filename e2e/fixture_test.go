@@ -23,11 +23,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/replica"
 	"github.com/ledgerlock/ledgerlock/internal/store"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 	"github.com/ledgerlock/ledgerlock/internal/wal"
 )
 
@@ -80,7 +82,7 @@ const fixturePort = 7461
 // holdFixturePorts takes turns with other runs of the tests on this machine, by a UDP socket that serves as a lock.
 func holdFixturePorts(t *testing.T) {
 	for t.Context().Err() == nil {
-		if hold, err := net.ListenPacket("udp", deploy.PortsFrom(fixturePort, 1)[0]); err == nil {
+		if hold, err := net.ListenPacket("udp", topology.PortsFrom(fixturePort, 1)[0]); err == nil {
 			t.Cleanup(func() { _ = hold.Close() })
 			return
 		} else if !errors.Is(err, syscall.EADDRINUSE) {
@@ -129,10 +131,10 @@ func openFixture(t *testing.T, archive string) {
 	var known facts
 	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
 	// As the operator of a cluster that has stood still for years would.
-	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "renew", dir)
-	newShell(t, filepath.Join(dir, deploy.AdminProfile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
+	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir)
+	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
-	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "records", "witness"))) {
+	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness"))) {
 		newShell(t, "").run(ok, "anchor", "confirm-move", filepath.Join(witness, "..", "..", ".."))
 	}
 	check(t, readStores(dir))
@@ -181,7 +183,7 @@ func (c cluster) neverLogged(pattern string) {
 // readStores reads every row of every store of a stopped cluster, and all contents. A running node would
 // mend what it can't read, and leaves much unread for longer than a test lasts.
 func readStores(dir string) error {
-	stores := must(filepath.Glob(filepath.Join(dir, "*", deploy.DataDir, "store", "shard-*")))
+	stores := must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "store", "shard-*")))
 	if len(stores) == 0 {
 		return fmt.Errorf("%s holds no store", dir)
 	}
@@ -220,7 +222,7 @@ func TestAFixtureWithADamagedStoreFails(t *testing.T) {
 	dir := t.TempDir()
 	tar(t, "-xzf", filepath.Join(fixtures, "first-release.tar.gz"), "-C", dir)
 	check(t, readStores(dir))
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "node-2", deploy.DataDir, "store", "shard-*"))) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "node-2", folder.DataDir, "store", "shard-*"))) {
 		table := slices.MaxFunc(must(filepath.Glob(filepath.Join(path, "*.sst"))), func(a, b string) int { return len(read(a)) - len(read(b)) })
 		flipByte(t, table, 10)
 		if err := readStores(dir); !errors.Is(err, store.ErrCorrupt) {
@@ -241,7 +243,7 @@ func flipByte(t *testing.T, path string, offset int64) {
 // same requires the verdict that the fixture's release gave, whose proof must still verify.
 func (want change) same(c cluster, what string, got ledgerlock.Verdict) {
 	c.t.Helper()
-	old := must(ledgerlock.Verify(want.Verdict, read(c.Path(deploy.CAFile))))
+	old := must(ledgerlock.Verify(want.Verdict, read(c.Path(profile.CAFile))))
 	if got.Outcome != old.Outcome || got.ID != old.ID || !reflect.DeepEqual(got.Receipt, old.Receipt) || !reflect.DeepEqual(got.Closure, old.Closure) {
 		c.t.Errorf("%s gives %s, and it was %s", what, must(json.Marshal(got)), want.Verdict)
 	}
@@ -270,7 +272,7 @@ func (f *facts) checkAll(c cluster) {
 	for _, want := range all {
 		want.same(c, "a look-up", must(client.Lookup(ctx, want.Object, want.ID)))
 		want.same(c, "a retry", must(client.Put(ctx, want.Object, want.Contents, ledgerlock.WithID(want.ID))))
-		if must(ledgerlock.Verify(want.Verdict, read(c.Path(deploy.CAFile)))).Receipt == nil {
+		if must(ledgerlock.Verify(want.Verdict, read(c.Path(profile.CAFile)))).Receipt == nil {
 			continue
 		}
 		if v := must(client.Put(ctx, want.Object, []byte("other contents"), ledgerlock.WithID(want.ID))); v.Outcome != ledgerlock.Reused {

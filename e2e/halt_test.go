@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -21,7 +21,7 @@ func TestTheFirstReleaseIgnoresARehearsalAndItsAlarmIsHiddenOnceUpgraded(t *test
 	const secret = "other/secret-project"
 	released, _ := buildFirstRelease(t)
 	dir, backup, installed := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	admin := newShell(t, filepath.Join(dir, deploy.AdminProfile))
+	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
 	oldAdmin := admin.using(released)
 	oldAdmin.run(ok, "init", "--dir", dir, "--shards", "1")
 	install(t, released, installed)

@@ -4,15 +4,15 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 func TestNamedAdminsWaitForTheLastNodeOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	released, _ := buildFirstRelease(t)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	admin := newShell(t, filepath.Join(dir, deploy.AdminProfile))
+	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
 	admin.using(released).run(ok, "init", "--dir", dir)
 	install(t, released, installed)
 	c := launchBinary(t, dir, installed)

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // monitored is a cluster whose machines serve their metrics, and log all that they can, as JSON.
@@ -33,7 +33,7 @@ type monitored struct {
 
 func startMonitored(t *testing.T) monitored {
 	c := monitored{start(t, local.Options{}), map[string]string{}}
-	ports := must(deploy.ReservePorts(len(c.Machines())))
+	ports := must(topology.ReservePorts(len(c.Machines())))
 	t.Cleanup(ports.Release)
 	for i, name := range c.Machines() {
 		c.addresses[name] = ports.Addresses[i]

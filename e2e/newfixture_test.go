@@ -19,8 +19,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+fixtures+", under this `release`")
@@ -92,7 +92,7 @@ func (a *author) reshape() {
 	admin.run(ok, "shard", "split", "1")
 	admin.run(ok, "enroll", "revoked", "--read", "", "--out", a.Path(fixtureRevoked))
 	admin.run(ok, "revoke", "revoked")
-	admin.run(ok, "node", "add", "--address", deploy.PortsFrom(fixturePort+len(a.Machines()), 1)[0])
+	admin.run(ok, "node", "add", "--address", topology.PortsFrom(fixturePort+len(a.Machines()), 1)[0])
 	added := admin.spawn("serve", a.Path("node-4"))
 	admin.run(ok, "node", "remove", "node-3")
 	admin.run(ok, "shard", "list", "--wait")

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
@@ -42,15 +42,15 @@ func (s shell) isRevoked(object string) {
 // adminElsewhere is the first admin on another machine, which has the CA's key and no copy of the register.
 func (c cluster) adminElsewhere() shell {
 	dir := c.t.TempDir()
-	for _, name := range []string{deploy.AdminProfile, profile.CAKeyFile} {
+	for _, name := range []string{profile.AdminFile, profile.CAKeyFile} {
 		check(c.t, os.WriteFile(filepath.Join(dir, name), read(c.Path(name)), 0o600))
 	}
-	return newShell(c.t, filepath.Join(dir, deploy.AdminProfile))
+	return newShell(c.t, filepath.Join(dir, profile.AdminFile))
 }
 
 // unrecorded returns a client as the first release enrolled it, of which no register knows.
 func (c cluster) unrecorded(name string, write ...string) shell {
-	return newShell(c.t, file(c.t, must(deploy.Enroll(c.AdminProfile(), name, nil, write)).Marshal()))
+	return newShell(c.t, file(c.t, must(enrolment.Enroll(c.AdminProfile(), name, nil, write)).Marshal()))
 }
 
 func TestRevokeRefusesWhatItCannotShutOut(t *testing.T) {

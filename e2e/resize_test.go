@@ -15,9 +15,9 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // resize runs a command that changes the map, with all the patience of a test.
@@ -172,7 +172,7 @@ func TestAnchorsAreReplacedAndAdded(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	l := c.startLoad()
-	ports := must(deploy.ReservePorts(2))
+	ports := must(topology.ReservePorts(2))
 	defer ports.Release()
 	c.resize(failed, "anchor", "replace", "anchor-1").says("stop anchor-1 first")
 	for i, name := range c.Anchors() {
@@ -253,7 +253,7 @@ func zoned(t *testing.T, addresses []string) string {
 
 func TestNodesAreAddedWithTheirAddressesZonesAndAnchorSets(t *testing.T) {
 	t.Parallel()
-	ports := must(deploy.ReservePorts(11))
+	ports := must(topology.ReservePorts(11))
 	defer ports.Release()
 	c, spare := startZoned(t, ports.Addresses), ports.Addresses[6:]
 	l := c.startLoad()
@@ -337,7 +337,7 @@ func TestASetOfAnchorsIsGivenUp(t *testing.T) {
 
 func TestATopologyGrowsAcrossZones(t *testing.T) {
 	t.Parallel()
-	ports := must(deploy.ReservePorts(9))
+	ports := must(topology.ReservePorts(9))
 	defer ports.Release()
 	c := startZoned(t, ports.Addresses)
 	l := c.startLoad()

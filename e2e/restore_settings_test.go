@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/backup"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
@@ -40,7 +40,7 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 
 	// The first release's manifests name no root key.
-	manifest := must(rescue.Load(deploy.ReadOnly(during)))
+	manifest := must(rescue.Load(folder.ReadOnly(during)))
 	manifest.RootKey = ""
 	check(t, backup.SaveManifest(must(host.OpenDir(during)), manifest))
 

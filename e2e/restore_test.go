@@ -8,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 func TestNodeRepairsItselfUnderLoad(t *testing.T) {
@@ -174,7 +175,7 @@ func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
 
 func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	t.Parallel()
-	ports := must(deploy.ReservePorts(8))
+	ports := must(topology.ReservePorts(8))
 	defer ports.Release()
 	c, backup := startZoned(t, ports.Addresses), t.TempDir()
 	c.admin().run(ok, "backup", "create", backup)
@@ -220,7 +221,7 @@ func TestMachinesThatAreAddedAfterARestoreGetItsTag(t *testing.T) {
 	restored.resize(ok, "node", "add", "--name", "oslo")
 	restored.resize(ok, "node", "add", "--name", "bonn"+tag) // as a try that was cut short advises
 	restored.resize(ok, "anchor", "add", "east")
-	nodes, anchors, err := deploy.Folders(dir)
+	nodes, anchors, err := folder.List(dir)
 	check(t, err)
 	got, want := strings.Join(slices.Concat(nodes, anchors), " "), "bonn* node-1* node-2* node-3* node-7* oslo* anchor-1* anchor-2* anchor-3* anchor-4* anchor-5* anchor-6*"
 	if want = strings.ReplaceAll(want, "*", tag); got != want {

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	history "github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 // firstRelease is the commit that defines version 1 of every format.
@@ -50,7 +50,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	released, releasedLoad := buildFirstRelease(t)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	oldAdmin := newShell(t, filepath.Join(dir, deploy.AdminProfile)).using(released)
+	oldAdmin := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	oldAdmin.run(ok, "init", "--dir", dir, "--rotate-every", "5s")
 	install(t, released, installed)
 	c := launchBinary(t, dir, installed)

@@ -14,8 +14,9 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 // Cluster is a running cluster. Its methods fail the test if they can't do their job.
@@ -31,15 +32,15 @@ func Start(t testing.TB) *Cluster {
 func (c *Cluster) Admin() *ledgerlock.Profile { return c.local.AdminProfile() }
 
 // AdminFile is the path of that profile, for a program under test.
-func (c *Cluster) AdminFile() string { return c.local.Path(deploy.AdminProfile) }
+func (c *Cluster) AdminFile() string { return c.local.Path(profile.AdminFile) }
 
 // CAFile is the path of the CA's certificate, which verifies verdicts offline.
-func (c *Cluster) CAFile() string { return c.local.Path(deploy.CAFile) }
+func (c *Cluster) CAFile() string { return c.local.Path(profile.CAFile) }
 
 // Enroll returns the profile of a new client, which may write and read the objects under the prefixes.
 func (c *Cluster) Enroll(t testing.TB, name string, prefixes ...string) *ledgerlock.Profile {
 	t.Helper()
-	profile, err := deploy.Enroll(c.Admin(), name, nil, prefixes)
+	profile, err := enrolment.Enroll(c.Admin(), name, nil, prefixes)
 	check(t, err)
 	return profile
 }

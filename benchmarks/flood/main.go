@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -81,7 +81,7 @@ func (f flood) measure(ctx context.Context) error {
 	if _, err := other.Put(ctx, object, make([]byte, ledgerlock.MaxContents)); err != nil {
 		return err
 	}
-	profile, err := deploy.Enroll(cluster.AdminProfile(), "flood", nil, []string{object})
+	profile, err := enrolment.Enroll(cluster.AdminProfile(), "flood", nil, []string{object})
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
@@ -106,7 +106,7 @@ func serveCrowd(ctx context.Context) error {
 	t := &tally{reached: map[ledgerlock.Version]int{0: end - first}}
 	for i := first; i < end; i++ {
 		object := objectName(i % *objects)
-		profile, err := deploy.Enroll(admin, fmt.Sprint("watcher-", i), []string{object}, nil)
+		profile, err := enrolment.Enroll(admin, fmt.Sprint("watcher-", i), []string{object}, nil)
 		if err != nil {
 			return err
 		}

@@ -7,8 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 func anchorCommand() *cobra.Command {
@@ -25,7 +26,7 @@ Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wa
 That takes a write from every node of the set, so the command refuses the next while one of them is down.`,
 		Args: arguments("NAME"),
 	}
-	var machine deploy.Machine
+	var machine topology.Machine
 	var wish anchor.Replacement
 	addPlaceFlags(cmd, &machine, "the old one")
 	cmd.Flags().BoolVar(&wish.OthersIntact, "others-intact", false, "no other anchor of its set was emptied or restored: replace it at its old address, though the cluster waits for it")
@@ -36,7 +37,7 @@ That takes a write from every node of the set, so the command refuses the next w
 		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, wish); err != nil {
 			return err
 		}
-		return r.printFolders([]deploy.Machine{machine}, "The nodes then fill it by themselves. It counts against anchor_budget until every node of its set has.")
+		return r.printFolders([]topology.Machine{machine}, "The nodes then fill it by themselves. It counts against anchor_budget until every node of its set has.")
 	})
 }
 
@@ -55,12 +56,12 @@ Never run it on data from an earlier time. The cluster could then report a commi
 	}
 	earlier := cmd.Flags().Bool("earlier-copies", false, "the data was copied more than once, and each time was a move")
 	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
-		for _, folder := range folders {
-			marked, err := deploy.ConfirmMove(folder, *earlier)
+		for _, path := range folders {
+			marked, err := folder.ConfirmMove(path, *earlier)
 			if err != nil {
 				return err
 			}
-			text := quote(folder) + " counts as moved. Start it with: " + commandLine("serve", []string{folder}, nil)
+			text := quote(path) + " counts as moved. Start it with: " + commandLine("serve", []string{path}, nil)
 			if len(marked) > 0 {
 				text += "\nIt was a copy before that, and still counts as one for " + strings.Join(marked, ", ") + ". If that was a move too, add --earlier-copies."
 			}
@@ -110,7 +111,7 @@ func anchorRemoveCommand() *cobra.Command {
 		}
 		for _, name := range names {
 			if m.Anchor(name) == nil {
-				return deploy.NoAnchor(m, name)
+				return topology.NoAnchor(m, name)
 			}
 		}
 		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveAnchors: names}); err != nil {

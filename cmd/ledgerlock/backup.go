@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
@@ -146,7 +147,7 @@ func backupVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify DIR", Short: "Check a backup's files, chains and contents, offline", Args: arguments("DIR")}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.verifyBackup(cmd, deploy.ReadOnly(args[0]))
+		return f.verifyBackup(cmd, folder.ReadOnly(args[0]))
 	}
 	return cmd
 }
@@ -159,7 +160,7 @@ func backupSeedCommand() *cobra.Command {
 the rest from their peers. A replica still rejoins only with all that it promised, so this can roll nothing back.`,
 		Args: arguments("DIR", "FOLDER"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			shards, err := deploy.Seed(deploy.ReadOnly(args[0]), args[1])
+			shards, err := deploy.Seed(folder.ReadOnly(args[0]), args[1])
 			if err != nil {
 				return err
 			}

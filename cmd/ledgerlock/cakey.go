@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 )
 
 func caCommand() *cobra.Command {
@@ -26,7 +26,7 @@ It needs no running cluster. Other copies of the old profile still hold the key:
 		if err != nil {
 			return err
 		}
-		path, err := deploy.SplitCAKey(admin)
+		path, err := enrolment.SplitCAKey(admin)
 		if err != nil {
 			return err
 		}

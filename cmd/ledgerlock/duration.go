@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // lifetime is a flag's duration, which may be in days.
@@ -23,7 +23,7 @@ func addLifetimeFlag(cmd *cobra.Command) *lifetime {
 }
 
 func (l *lifetime) Set(text string) error {
-	d, err := deploy.ParseDuration(text)
+	d, err := topology.ParseDuration(text)
 	if err != nil || d < time.Second || d > maxDays*day {
 		return errors.New("it must be from 1s to 36500d, with its unit")
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -37,7 +37,7 @@ With --request the private key stays on the client's machine. See: ledgerlock re
   ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --request 'requests/{name}.csr' --out profiles`,
 	}
 	f, list, lifetime := addClientFlags(cmd), addListFlags(cmd), addLifetimeFlag(cmd)
-	var e deploy.Enrolment
+	var e enrolment.Enrolment
 	cmd.Flags().StringArrayVar(&e.Write, "write", nil, "it may write and read the objects under this `prefix`")
 	cmd.Flags().StringArrayVar(&e.Read, "read", nil, "it may read the objects under this `prefix`")
 	cmd.Flags().StringVar(&e.Request, "request", "", "certify the key in the certificate request in this `file`")
@@ -61,8 +61,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		case given("key-file") && e.Request == "":
 			return usageErrorf("--key-file goes with --request")
-		case list.path != "" && e.Request != "" && !strings.Contains(e.Request, deploy.NamePlace):
-			return usageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", deploy.NamePlace)
+		case list.path != "" && e.Request != "" && !strings.Contains(e.Request, enrolment.NamePlace):
+			return usageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", enrolment.NamePlace)
 		}
 		if e.Admin, err = f.loadProfile(); err != nil {
 			return err
@@ -92,7 +92,7 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 			return f.print(cmd, map[string]any{"name": names[0], "profile": *out},
 				fmt.Sprintf("Wrote the profile of %s to %s. It holds %s.", quote(names[0]), quote(*out), secrecy))
 		}
-		written, took, err := showProgress(cmd, func(p *deploy.Progress) error { return e.SaveAll(cmd.Context(), names, *out, p) })
+		written, took, err := showProgress(cmd, func(p *enrolment.Progress) error { return e.SaveAll(cmd.Context(), names, *out, p) })
 		if err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 }
 
 // connect does without the cluster if no node is running, as before its first start.
-func (f *clientFlags) connect(cmd *cobra.Command, e *deploy.Enrolment) error {
+func (f *clientFlags) connect(cmd *cobra.Command, e *enrolment.Enrolment) error {
 	if !anyListens(cmd.Context(), e.Admin.Addresses) {
 		note(cmd, "no node answers, so a name that has been revoked stays shut out")
 		return nil

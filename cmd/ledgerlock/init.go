@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // layoutFlags are the flags of init and up.
@@ -45,10 +47,10 @@ func addMachineFlags(cmd *cobra.Command) *layoutFlags {
 	return f
 }
 
-func (f *layoutFlags) adminProfile() string { return filepath.Join(f.dir, deploy.AdminProfile) }
+func (f *layoutFlags) adminProfile() string { return filepath.Join(f.dir, profile.AdminFile) }
 
 // create makes the cluster.
-func (f *layoutFlags) create(cmd *cobra.Command) (*deploy.Topology, error) {
+func (f *layoutFlags) create(cmd *cobra.Command) (*topology.Topology, error) {
 	t, err := f.machines(cmd)
 	if err == nil {
 		_, err = deploy.Init(f.dir, t)
@@ -57,7 +59,7 @@ func (f *layoutFlags) create(cmd *cobra.Command) (*deploy.Topology, error) {
 }
 
 // machines describes the cluster. A flag that was given overrides the topology file.
-func (f *layoutFlags) machines(cmd *cobra.Command) (t *deploy.Topology, err error) {
+func (f *layoutFlags) machines(cmd *cobra.Command) (t *topology.Topology, err error) {
 	given, machines := cmd.Flags().Changed, f.nodes+f.anchors
 	switch {
 	case f.dir == "":
@@ -69,18 +71,18 @@ func (f *layoutFlags) machines(cmd *cobra.Command) (t *deploy.Topology, err erro
 	case given("base-port") && (f.basePort < 1 || f.basePort > 65536-machines):
 		return nil, usageErrorf("--base-port is 1 to %d, for %d machines", 65536-machines, machines)
 	case given("topology"):
-		if t, err = deploy.LoadTopology(f.topology); err != nil {
+		if t, err = topology.Load(f.topology); err != nil {
 			return nil, err
 		}
 	case given("base-port"):
-		t = deploy.Loopback(deploy.PortsFrom(f.basePort, machines), f.nodes)
+		t = topology.Loopback(topology.PortsFrom(f.basePort, machines), f.nodes)
 	default:
-		ports, err := deploy.ReservePorts(machines)
+		ports, err := topology.ReservePorts(machines)
 		if err != nil {
 			return nil, err
 		}
 		ports.Release()
-		t = deploy.Loopback(ports.Addresses, f.nodes)
+		t = topology.Loopback(ports.Addresses, f.nodes)
 	}
 	if given("shards") {
 		t.Shards = f.shards
@@ -123,7 +125,7 @@ Without --topology it is a development cluster on loopback.`,
 }
 
 // report says what has been made, and what to do next.
-func (f *layoutFlags) report(cmd *cobra.Command, t *deploy.Topology) error {
+func (f *layoutFlags) report(cmd *cobra.Command, t *topology.Topology) error {
 	var table table
 	for _, m := range append(t.Nodes, t.Anchors...) {
 		table.row(quote(filepath.Join(f.dir, m.Name)), m.Address)

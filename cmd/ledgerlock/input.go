@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 )
 
 // readInput reads a file, or standard input for "-". It stops reading just past the limit.
@@ -96,14 +96,14 @@ func addListFlags(cmd *cobra.Command) *listFlags {
 
 func (f *listFlags) names(cmd *cobra.Command, args []string) ([]string, error) {
 	if f.path == "" {
-		name, err := deploy.ParseName(args[0])
+		name, err := enrolment.ParseName(args[0])
 		return []string{name}, err
 	}
-	data, err := readInput(cmd, f.path, deploy.MaxList)
+	data, err := readInput(cmd, f.path, enrolment.MaxList)
 	if err != nil {
 		return nil, err
 	}
-	names, repeated, err := deploy.ParseNames(data, f.column)
+	names, repeated, err := enrolment.ParseNames(data, f.column)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", quote(f.path), err)
 	}

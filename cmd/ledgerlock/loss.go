@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 )
 
@@ -39,7 +39,7 @@ If the command is interrupted, run it again.`,
 			return usageErrorf("a shard is named by its number, not %s", quote(args[0]))
 		}
 		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
-			plan, err := admin.Assess(c.ctx, uint32(shard), deploy.ReadOnly(*from))
+			plan, err := admin.Assess(c.ctx, uint32(shard), folder.ReadOnly(*from))
 			if err != nil {
 				return err
 			}

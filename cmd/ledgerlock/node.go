@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 func nodeCommand() *cobra.Command {
 	return parentCommand("node", "Add or remove a node", nodeAddCommand(), nodeRemoveCommand())
 }
 
-func addPlaceFlags(cmd *cobra.Command, m *deploy.Machine, byDefault string) {
+func addPlaceFlags(cmd *cobra.Command, m *topology.Machine, byDefault string) {
 	cmd.Flags().StringVar(&m.Address, "address", "", "the `host:port` that others dial (default: "+byDefault+")")
 	cmd.Flags().StringVar(&m.Listen, "listen", "", "the `host:port` that it listens on (default: its address)")
 }
@@ -31,13 +31,13 @@ Once it runs, replicas and leaders move to it by themselves. This machine must b
 With --topology it adds every [[node]] of that file that the cluster lacks.`,
 		Args: arguments(),
 	}
-	var node deploy.Machine
+	var node topology.Machine
 	flags := cmd.Flags()
 	addPlaceFlags(cmd, &node, "a free port, in a cluster on loopback")
 	flags.StringVar(&node.Name, "name", "", "its `name` (default: the next of node-1, node-2, ...)")
 	flags.StringVar(&node.Zone, "zone", "", "its `zone`, if the other nodes have one")
 	flags.StringVar(&node.AnchorSet, "anchor-set", "", "its anchor `set` (default: the one with the fewest nodes)")
-	topology := flags.String("topology", "", "the cluster's topology `file`, with more nodes than before")
+	topologyFile := flags.String("topology", "", "the cluster's topology `file`, with more nodes than before")
 	rootKeys := flags.String("root-keys", "", "a copy of any node's root-keys `file` (default: from a folder in D)")
 	for _, name := range []string{"address", "listen", "name", "zone", "anchor-set"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", name)
@@ -47,9 +47,9 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 		if err != nil {
 			return err
 		}
-		nodes := []deploy.Machine{node}
-		if *topology != "" {
-			if nodes, err = missingNodes(cmd, m, *topology); err != nil {
+		nodes := []topology.Machine{node}
+		if *topologyFile != "" {
+			if nodes, err = missingNodes(cmd, m, *topologyFile); err != nil {
 				return err
 			}
 		}
@@ -68,8 +68,8 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 	})
 }
 
-func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topology string) ([]deploy.Machine, error) {
-	t, err := deploy.LoadTopology(topology)
+func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topologyFile string) ([]topology.Machine, error) {
+	t, err := topology.Load(topologyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ The cluster finishes the job even if this command is interrupted. The time-out r
 		if err != nil {
 			return err
 		}
-		if err := deploy.CheckRenamed(before, name); err != nil {
+		if err := topology.CheckRenamed(before, name); err != nil {
 			return err
 		}
 		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveNode: name}); err != nil {

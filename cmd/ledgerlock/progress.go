@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 )
 
 const (
@@ -61,8 +61,8 @@ func (b *progressBar) clear() {
 }
 
 // showProgress runs a job that checks files and then writes them, with a bar.
-func showProgress(cmd *cobra.Command, job func(*deploy.Progress) error) (written int, took time.Duration, err error) {
-	var p deploy.Progress
+func showProgress(cmd *cobra.Command, job func(*enrolment.Progress) error) (written int, took time.Duration, err error) {
+	var p enrolment.Progress
 	bar, start, ticks, done := newProgressBar(cmd), time.Now(), time.Tick(100*time.Millisecond), make(chan error)
 	defer bar.clear()
 	go func() { done <- job(&p) }()

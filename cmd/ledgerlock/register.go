@@ -8,12 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
-func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*deploy.Registrar, error) {
-	return deploy.OpenRegistrar(admin, func(format string, args ...any) { note(cmd, format, args...) })
+func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Registrar, error) {
+	return enrolment.OpenRegistrar(admin, func(format string, args ...any) { note(cmd, format, args...) })
 }
 
 // syncRegister brings the first admin's copy of the register and the cluster's up to date with each other.
@@ -29,7 +30,7 @@ func (c *conversation) syncRegister() {
 		err = registrar.Connect(c.ctx, c.timeout)
 	}
 	if err != nil && c.ctx.Err() == nil {
-		note(c.cmd, "cannot bring %s up to date: %v", deploy.RegisterDir, err)
+		note(c.cmd, "cannot bring %s up to date: %v", profile.RegisterDir, err)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 )
 
 func renewCommand() *cobra.Command {
@@ -26,7 +26,7 @@ running machines and clients take it with no restart.`,
 		if err != nil {
 			return err
 		}
-		files, err := deploy.Certificates(args)
+		files, err := enrolment.Certificates(args)
 		if err != nil {
 			return err
 		}
@@ -35,7 +35,7 @@ running machines and clients take it with no restart.`,
 			return err
 		}
 		expires := lifetime.end()
-		renewed, took, err := showProgress(cmd, func(p *deploy.Progress) error { return registrar.Renew(cmd.Context(), files, expires, p) })
+		renewed, took, err := showProgress(cmd, func(p *enrolment.Progress) error { return registrar.Renew(cmd.Context(), files, expires, p) })
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 )
 
 const defaultKeyFile = "key.pem"
@@ -19,7 +19,7 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 	}
 	keyFile := cmd.Flags().String("key-file", defaultKeyFile, "the private key's `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		request, made, err := deploy.Request(args[0], *keyFile)
+		request, made, err := enrolment.Request(args[0], *keyFile)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // resizing is a conversation that changes the map.
@@ -31,7 +33,7 @@ func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) erro
 		if *dir == "" {
 			*dir = filepath.Dir(f.profile)
 		} else if !cmd.Flags().Changed("profile") {
-			f.profile = filepath.Join(*dir, deploy.AdminProfile)
+			f.profile = filepath.Join(*dir, profile.AdminFile)
 		}
 		return f.converse(cmd, func(c *conversation) error {
 			resizer, err := deploy.NewResizer(f.profile)
@@ -46,7 +48,7 @@ func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) erro
 }
 
 // printFolders says how to start new machines.
-func (r *resizing) printFolders(machines []deploy.Machine, then string) error {
+func (r *resizing) printFolders(machines []topology.Machine, then string) error {
 	type folder struct {
 		Name    string `json:"name"`
 		Address string `json:"address"`

@@ -10,8 +10,11 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
@@ -60,7 +63,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if cmd.Flags().Changed("history-retention") {
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
-			r, err := deploy.PrepareRestore(profile, deploy.ReadOnly(*from), options)
+			r, err := deploy.PrepareRestore(profile, folder.ReadOnly(*from), options)
 			if err != nil {
 				return err
 			}
@@ -100,7 +103,7 @@ func describeInherited(r *deploy.Restore) string {
 			strings.Join(r.SpareRootKeys, ", "))
 	}
 	text += fmt.Sprintf("\nIt will keep the %s that the backup has, and later ones that %s knows of. Repeat any other as soon as it runs.",
-		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"), deploy.RegisterDir)
+		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"), profile.RegisterDir)
 	kept := admin.Retention{
 		Contents: time.Duration(m.Settings.ContentsRetentionMs) * time.Millisecond, History: time.Duration(m.Settings.HistoryRetentionMs) * time.Millisecond,
 	}
@@ -111,7 +114,7 @@ func describeInherited(r *deploy.Restore) string {
 }
 
 // describePlace says where clients will have to find the new cluster.
-func describePlace(layout *layoutFlags, t *deploy.Topology) string {
+func describePlace(layout *layoutFlags, t *topology.Topology) string {
 	if layout.topology == "" {
 		return "Without --topology, this makes a development cluster on loopback."
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/daemon"
 	"github.com/ledgerlock/ledgerlock/internal/web"
 )
 
@@ -51,7 +51,7 @@ directory, and wiping is emptying it.`,
 		} else {
 			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
-		err := deploy.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
+		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
 		if err != nil && *format == "json" { // so that every line is JSON
 			slog.Error("cannot go on", "error", err)
 			return exitError

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -21,7 +21,7 @@ func short(t *testing.T) Config {
 // The subtests share their objects, so each also shows that a run continues what another left.
 func TestRun(t *testing.T) {
 	admin := local.StartTest(t, local.Options{RotateEvery: time.Second}).AdminProfile()
-	limited, err := deploy.Enroll(admin, "site", nil, []string{"site/"})
+	limited, err := enrolment.Enroll(admin, "site", nil, []string{"site/"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/intent"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
@@ -83,7 +83,7 @@ func (c *clients) several(n int) ([]*ledgerlock.Client, error) {
 
 // appliance returns a client with a new identity, which may write only the object.
 func (c *clients) appliance(object string, shareState bool) (*ledgerlock.Client, error) {
-	profile, err := deploy.Enroll(c.profile, object, nil, []string{object})
+	profile, err := enrolment.Enroll(c.profile, object, nil, []string{object})
 	if err != nil {
 		return nil, err
 	}

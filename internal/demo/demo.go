@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -46,7 +46,7 @@ func Run(ctx context.Context, binary string, out io.Writer) (err error) {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
-	if d.profile, err = deploy.Enroll(d.cluster.AdminProfile(), "appliance-17", nil, []string{"appliance-17/"}); err != nil {
+	if d.profile, err = enrolment.Enroll(d.cluster.AdminProfile(), "appliance-17", nil, []string{"appliance-17/"}); err != nil {
 		return err
 	}
 	if err := d.boot(); err != nil {

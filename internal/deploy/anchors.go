@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // replacedDir gets the folders of anchors that were replaced.
@@ -23,7 +24,7 @@ const replacedDir = "replaced"
 
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
 // An empty address is a free port on loopback.
-func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []Machine, _ error) {
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []topology.Machine, _ error) {
 	c, err := r.forAnchors()
 	if err != nil {
 		return nil, err
@@ -32,14 +33,14 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	if err != nil {
 		return nil, err
 	}
-	t := topologyOf(m)
-	if members := t.anchorSet(set); len(members) > 0 {
+	t := topology.Of(m)
+	if members := t.AnchorsIn(set); len(members) > 0 {
 		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
 	}
 	change := new(pb.MapChange)
 	for _, address := range addresses {
-		a := Machine{Name: freeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
-		if a.Address, err = addressOrFreePort(t, address); err != nil {
+		a := topology.Machine{Name: topology.FreeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
+		if a.Address, err = topology.AddressOrFreePort(t, address); err != nil {
 			return nil, err
 		}
 		if err := MustBeFree(filepath.Join(dir, a.Name)); err != nil {
@@ -48,11 +49,11 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
 		t.Anchors, m.Anchors, change.Anchors = append(t.Anchors, a), append(m.Anchors, info), append(change.Anchors, info)
 	}
-	if err := t.checkMachines(); err != nil {
+	if err := t.CheckMachines(); err != nil {
 		return nil, err
 	}
 	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
-	if err := t.checkAliases(anchors...); err != nil {
+	if err := t.CheckAliases(anchors...); err != nil {
 		return nil, err
 	}
 	if _, err := r.Change(ctx, change); err != nil {
@@ -68,7 +69,7 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
 // With OthersIntact it tells them nothing, since a cluster that waits for the anchor can't hear of a change.
-func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, wish anchor.Replacement) error {
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, wish anchor.Replacement) error {
 	status, err := r.pool.ClusterStatus(ctx) // if too few anchors work, the control group can't answer
 	if err != nil {
 		return err
@@ -101,27 +102,27 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *Machine, wis
 }
 
 // writeAnchor puts an anchor's folder aside, and writes one with no records.
-func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
+func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine) error {
 	c, err := r.forAnchors()
 	if err != nil {
 		return err
 	}
-	t := topologyOf(m)
-	i := slices.IndexFunc(t.Anchors, func(old Machine) bool { return old.Name == a.Name })
+	t := topology.Of(m)
+	i := slices.IndexFunc(t.Anchors, func(old topology.Machine) bool { return old.Name == a.Name })
 	if i < 0 {
-		return NoAnchor(m, a.Name)
+		return topology.NoAnchor(m, a.Name)
 	}
 	old := t.Anchors[i]
 	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
-	if f, err := readFolder(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
-		a.Listen = cmp.Or(a.Listen, f.listen)
+	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
+		a.Listen = cmp.Or(a.Listen, f.Listen)
 	}
 	t.Anchors[i] = *a
-	if err := t.checkMachines(); err != nil {
+	if err := t.CheckMachines(); err != nil {
 		return err
 	}
 	if *a = t.Anchors[i]; a.Address != old.Address {
-		if err := t.checkAliases(*a); err != nil {
+		if err := t.CheckAliases(*a); err != nil {
 			return err
 		}
 	}
@@ -131,29 +132,16 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *Machine) error {
 	return c.install(dir, pki.Anchor, a)
 }
 
-// HasSetOfThree reports whether some set has three anchors, and so needs all of them after a power cut.
-func (t *Topology) HasSetOfThree() bool {
-	return slices.ContainsFunc(t.Anchors, func(a Machine) bool { return len(t.anchorSet(a.AnchorSet)) == 3 })
-}
-
-// NoAnchor is the error for a name that no anchor has.
-func NoAnchor(m *pb.ClusterMap, name string) error {
-	if set := topologyOf(m).anchorSet(name); name != "" && set != nil {
-		return fmt.Errorf("%q is a set, not an anchor: it has %s", name, strings.Join(set, " "))
-	}
-	return cmp.Or(CheckRenamed(m, name), fmt.Errorf("the cluster has no anchor %q", name))
-}
-
 // forAnchors returns what writes an anchor's folder with no records. Each node then writes its own.
 func (r *Resizer) forAnchors() (newCluster, error) { return r.newCluster(new(pb.ClusterMap)) }
 
 // putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.
 func putAside(dir, name string) error {
-	folder := filepath.Join(dir, name)
-	if _, err := os.Lstat(folder); errors.Is(err, fs.ErrNotExist) {
+	home := filepath.Join(dir, name)
+	if _, err := os.Lstat(home); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	data, err := host.OpenDir(filepath.Join(folder, DataDir))
+	data, err := host.OpenDir(filepath.Join(home, folder.DataDir))
 	if err != nil {
 		return err
 	}
@@ -165,5 +153,5 @@ func putAside(dir, name string) error {
 	if _, err := host.OpenDir(filepath.Join(dir, replacedDir)); err != nil {
 		return err
 	}
-	return os.Rename(folder, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
+	return os.Rename(home, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
 }

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -35,11 +37,11 @@ func (r copyRig) shell(script string) {
 // run starts the anchor and the node's side, and reports whether the node trusts it. If so, it runs the steps while both are up.
 func (r copyRig) run(steps ...func()) (trusted bool) {
 	r.t.Helper()
-	folder := filepath.Join(r.dir, "anchor-1")
-	a, n := must.Get(readFolder(folder)), must.Get(readFolder(filepath.Join(r.dir, "node-1")))
+	home := filepath.Join(r.dir, "anchor-1")
+	a, n := must.Get(folder.Read(home)), must.Get(folder.Read(filepath.Join(r.dir, "node-1")))
 	log := slog.New(slog.DiscardHandler)
-	listener := must.Get(wire.TLS{Credentials: a.credentials}.Listen(a.listen, log))
-	records, identify, err := openRecords(folder)
+	listener := must.Get(wire.TLS{Credentials: a.Credentials}.Listen(a.Listen, log))
+	records, identify, err := folder.OpenRecords(home)
 	must.Do(err)
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	tasks := host.NewGroup(host.Real)
@@ -49,7 +51,7 @@ func (r copyRig) run(steps ...func()) (trusted bool) {
 		must.Do(anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Identify: identify, Logger: log}))
 	})
 	set := anchor.NewSet(ctx, tasks, anchor.SetConfig{
-		Runtime: host.Real, Network: wire.TLS{Credentials: n.credentials}, Anchors: n.clusterMap.Anchors, Timeout: 10 * time.Second,
+		Runtime: host.Real, Network: wire.TLS{Credentials: n.Credentials}, Anchors: n.Map.Anchors, Timeout: 10 * time.Second,
 		Anchored: func(uint64) {}, Superseded: func(error) {},
 	})
 	for host.Sleep(ctx, host.Real, 5*time.Millisecond) {
@@ -83,10 +85,10 @@ func onEachFileSystem(t *testing.T, name string, test func(*testing.T, copyRig))
 			if _, err := exec.LookPath("rsync"); err != nil && strings.HasPrefix(name, "rsync") {
 				t.Skip("rsync is not installed")
 			}
-			dir, ports := must.Get(os.MkdirTemp(mount, "ledgerlock-")), must.Get(ReservePorts(2))
+			dir, ports := must.Get(os.MkdirTemp(mount, "ledgerlock-")), must.Get(topology.ReservePorts(2))
 			defer ports.Release()
 			t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
-			must.Get(Init(dir, Loopback(ports.Addresses, 1)))
+			must.Get(Init(dir, topology.Loopback(ports.Addresses, 1)))
 			test(t, copyRig{t, dir})
 		})
 	}
@@ -115,7 +117,7 @@ func TestAnAnchorNoticesThatItWasPutBack(t *testing.T) {
 			r.shell(way.putBack)
 			must.Equal(t, r.run(), false)
 			must.Equal(t, r.run(), false)
-			must.Equal(t, len(must.Get(ConfirmMove(filepath.Join(r.dir, "anchor-1"), false))), 0)
+			must.Equal(t, len(must.Get(folder.ConfirmMove(filepath.Join(r.dir, "anchor-1"), false))), 0)
 			must.Equal(t, r.run(), true)
 		})
 	}
@@ -123,16 +125,17 @@ func TestAnAnchorNoticesThatItWasPutBack(t *testing.T) {
 
 func TestARunningAnchorReplacesItsWitness(t *testing.T) {
 	onEachFileSystem(t, "in place", func(t *testing.T, r copyRig) {
-		witness := filepath.Join(r.dir, "anchor-1", DataDir, recordsDir, "witness")
+		_, identify, err := folder.OpenRecords(filepath.Join(r.dir, "anchor-1"))
+		must.Do(err)
 		var last string
 		must.Equal(t, r.run(func() {
-			first := must.Get(identifyFile(witness))
+			first := must.Get(identify("witness"))
 			for end := time.Now().Add(30 * time.Second); last == "" || last == first; time.Sleep(10 * time.Millisecond) {
 				must.Equal(t, time.Now().Before(end), true)
-				last = must.Get(identifyFile(witness))
+				last = must.Get(identify("witness"))
 			}
 		}), true)
-		must.Equal(t, must.Get(identifyFile(witness)) != last, true) // and again as it stops
+		must.Equal(t, must.Get(identify("witness")) != last, true) // and again as it stops
 	})
 }
 

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/link"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -20,6 +21,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -54,7 +56,7 @@ func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.Cluster
 
 // AddNode registers a node with its anchors and with the control group, and writes its folder in dir.
 // It fills in the node's defaults. The root keys come from a file, or if that is empty, from another node's folder.
-func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKeysPath string) error {
+func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machine, rootKeysPath string) error {
 	m, err := r.Change(ctx, nil)
 	if err != nil {
 		return err
@@ -69,7 +71,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 	if err := r.checkRootKeys(ctx, c.rootKeys); err != nil {
 		return err
 	}
-	info, err := completeNode(m, node)
+	info, err := topology.CompleteNode(m, node)
 	if err != nil {
 		return err
 	}
@@ -105,26 +107,6 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *Machine, rootKe
 	return nil
 }
 
-// NodesNotIn returns the topology's nodes that a cluster has never had, and those that it has removed. A node with no name of its own
-// goes by its address, since its place in the file need not match the order in which nodes were added.
-func (t *Topology) NodesNotIn(m *pb.ClusterMap) (missing, removed []Machine) {
-	for _, n := range t.Nodes {
-		if n.unnamed {
-			n.Name = ""
-		}
-		here := func(other *pb.NodeInfo) bool { return strings.EqualFold(other.Address, n.Address) }
-		i := slices.IndexFunc(m.Nodes, here)
-		switch {
-		case i >= 0 && (n.unnamed || m.Nodes[i].Name == n.Name || tagged(m.Nodes[i].Name, n.Name)):
-		case m.Removed(nameIn(m, n.Name)) || n.unnamed && slices.ContainsFunc(m.FormerNodes, here):
-			removed = append(removed, n)
-		default:
-			missing = append(missing, n)
-		}
-	}
-	return missing, removed
-}
-
 // Forget takes a removed node's address out of the profile, unless it has no other.
 func (r *Resizer) Forget(address string) error {
 	if rest := r.addressesBut(address); len(rest) > 0 && len(rest) < len(r.profile.Addresses) {
@@ -147,7 +129,7 @@ func (r *Resizer) setAddresses(addresses []string) error {
 		return err
 	}
 	r.profile.Addresses = addresses
-	return (&newFile{path, r.profile.Marshal(), info}).write()
+	return enrolment.ReplaceFile(path, r.profile.Marshal(), info)
 }
 
 func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {
@@ -157,14 +139,14 @@ func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {
 
 func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, error) {
 	if path != "" {
-		return profile.ParseFile(path, parseRootKeys)
+		return profile.ParseFile(path, folder.ParseRootKeys)
 	}
 	for _, n := range m.Nodes {
-		if keys, err := parseFile(filepath.Join(dir, n.Name), rootKeysFile, parseRootKeys); !errors.Is(err, fs.ErrNotExist) {
+		if keys, err := profile.ParseFile(filepath.Join(dir, n.Name, folder.RootKeysFile), folder.ParseRootKeys); !errors.Is(err, fs.ErrNotExist) {
 			return keys, err
 		}
 	}
-	return nil, fmt.Errorf("%s has no node's folder to take the root keys from: give --root-keys, with a copy of any node's %s", dir, rootKeysFile)
+	return nil, fmt.Errorf("%s has no node's folder to take the root keys from: give --root-keys, with a copy of any node's %s", dir, folder.RootKeysFile)
 }
 
 // checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
@@ -177,97 +159,7 @@ func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
 		r.root = strings.Clone(status.GetKeyring().GetRoot())
 	}
 	if r.root != "" && keys.Named(r.root) == nil {
-		return fmt.Errorf("the cluster uses the root key %s, which those at hand lack: give --root-keys, with a copy of a running node's %s", r.root, rootKeysFile)
+		return fmt.Errorf("the cluster uses the root key %s, which those at hand lack: give --root-keys, with a copy of a running node's %s", r.root, folder.RootKeysFile)
 	}
 	return nil
-}
-
-// topologyOf describes a running cluster's machines, so that a new one meets the checks of init.
-func topologyOf(m *pb.ClusterMap) *Topology {
-	t := &Topology{Development: m.Settings.Development, AnchorBudget: new(int(m.Settings.AnchorBudget))}
-	for _, a := range m.Anchors {
-		t.Anchors = append(t.Anchors, Machine{Name: a.Name, Address: a.Address, AnchorSet: a.Set})
-	}
-	for _, n := range m.Nodes {
-		t.Nodes = append(t.Nodes, Machine{Name: n.Name, Address: n.Address, Zone: n.Zone, AnchorSet: m.Anchor(n.Anchors[0]).GetSet()})
-	}
-	return t
-}
-
-// checkMachines is complete, for the machines of a running cluster.
-func (t *Topology) checkMachines() error {
-	for _, step := range []func() error{t.completeMachines, t.completeAnchorSets, t.checkHosts} {
-		if err := step(); err != nil {
-			if field, ok := errors.AsType[*fieldError](err); ok {
-				return fmt.Errorf("%s: %s", field.key, field.cause)
-			}
-			return err
-		}
-	}
-	return nil
-}
-
-// completeNode picks the next name, a free port in a cluster on loopback, and the anchor set with the fewest nodes.
-func completeNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
-	t := topologyOf(m)
-	if node.Name == "" {
-		node.Name = freeName(m, "node", len(m.Nodes)+len(m.FormerNodes))
-	}
-	if node.Name = nameIn(m, node.Name); m.Removed(node.Name) {
-		return nil, fmt.Errorf("%s was removed, and a node's name is never used again", node.Name)
-	}
-	if node.Address == "" && node.Listen != "" {
-		return nil, fmt.Errorf("others must know how to reach a node that listens on %s: give --address", node.Listen)
-	}
-	if node.Address, err = addressOrFreePort(t, node.Address); err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(t.Nodes, func(n Machine) bool { return n.Name == node.Name && n.Address == node.Address }); i >= 0 {
-		node.AnchorSet, t.Nodes = t.Nodes[i].AnchorSet, slices.Delete(t.Nodes, i, i+1) // an earlier try was cut short
-	} else if node.AnchorSet == "" {
-		users := map[string]int{}
-		for _, n := range t.Nodes {
-			users[n.AnchorSet]++
-		}
-		node.AnchorSet = slices.MinFunc(t.Anchors, func(a, b Machine) int { return cmp.Compare(users[a.AnchorSet], users[b.AnchorSet]) }).AnchorSet
-	}
-	if node.Zone == "" && len(m.Nodes) > 0 && m.Nodes[0].Zone != "" {
-		return nil, fmt.Errorf("the cluster's nodes have zones, such as %q: give --zone", m.Nodes[0].Zone)
-	}
-	t.Nodes = append(t.Nodes, *node)
-	if err = t.checkMachines(); err == nil {
-		err = t.checkAliases(t.Nodes[len(t.Nodes)-1])
-	}
-	*node = t.Nodes[len(t.Nodes)-1]
-	return &pb.NodeInfo{Name: node.Name, Address: node.Address, Zone: node.Zone, Anchors: t.anchorSet(node.AnchorSet)}, err
-}
-
-func freeName(m *pb.ClusterMap, table string, index int) string {
-	for ; ; index++ {
-		if name := nameIn(m, defaultName(table, index)); m.NodeNamed(name) == nil && m.Anchor(name) == nil && !m.Removed(name) {
-			return name
-		}
-	}
-}
-
-func addressOrFreePort(t *Topology, address string) (string, error) {
-	if address != "" {
-		return address, nil
-	}
-	var taken []string
-	for _, m := range t.machines {
-		if host, _ := hostOf(m.Address); host != "localhost" {
-			return "", errors.New("the cluster is not on loopback: give the machine's address, as host:port")
-		}
-		taken = append(taken, m.Address)
-	}
-	for address == "" || slices.Contains(taken, address) { // by a machine that is down
-		ports, err := ReservePorts(1)
-		if err != nil {
-			return "", err
-		}
-		ports.Release()
-		address = ports.Addresses[0]
-	}
-	return address, nil
 }

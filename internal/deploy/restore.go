@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -20,6 +22,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 	"github.com/ledgerlock/ledgerlock/internal/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 	"github.com/ledgerlock/ledgerlock/internal/wire"
 )
 
@@ -43,7 +46,7 @@ func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin,
 
 // Seed verifies the parts of a backup that a node had replicas of, puts them in its folder, and returns their shards.
 func Seed(from host.Dir, path string) (shards []uint32, err error) {
-	f, err := readFolder(path)
+	f, err := folder.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -51,11 +54,11 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := mustOwn(filepath.Join(path, DataDir, logDir), filepath.Join(path, DataDir), path); err != nil {
+	if err := mustOwn(filepath.Join(path, folder.DataDir, folder.LogDir), filepath.Join(path, folder.DataDir), path); err != nil {
 		return nil, err
 	}
-	self := f.credentials.Identity
-	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
+	self := f.Credentials.Identity
+	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.Credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
 		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
 	}
 	for _, part := range b.Parts {
@@ -90,8 +93,8 @@ func mustOwn(dirs ...string) error {
 	return nil
 }
 
-func seed(from host.Dir, part *pb.Part, folder string, shard uint32) error {
-	log, err := host.OpenDir(filepath.Join(folder, DataDir, logDir))
+func seed(from host.Dir, part *pb.Part, home string, shard uint32) error {
+	log, err := host.OpenDir(filepath.Join(home, folder.DataDir, folder.LogDir))
 	if err != nil {
 		return err
 	}
@@ -108,7 +111,7 @@ type Restore struct {
 	LaterRootKey string
 	from         host.Dir
 	tag          string
-	registrar    *Registrar
+	registrar    *enrolment.Registrar
 	newCluster
 }
 
@@ -127,14 +130,14 @@ type RestoreOptions struct {
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
 func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
-	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:tagLength])}
+	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
-	if r.registrar, err = OpenRegistrar(admin, nil); err != nil {
+	if r.registrar, err = enrolment.OpenRegistrar(admin, nil); err != nil {
 		return nil, err
 	}
-	if r.rootKeys, err = parseFile("", o.RootKeysPath, parseRootKeys); err != nil {
+	if r.rootKeys, err = profile.ParseFile(o.RootKeysPath, folder.ParseRootKeys); err != nil {
 		return nil, err
 	}
 	if r.Backup, err = rescue.Load(from); err != nil {
@@ -211,54 +214,16 @@ func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error 
 	return nil
 }
 
-const tagLength = 6
-
-func addTag(name, tag string) string {
-	const longestName = 63
-	return fmt.Sprintf("%.*s-%s", longestName-1-len(tag), name, tag)
-}
-
-// nameIn returns what a cluster calls a new machine. One that was restored adds the tag that all its machines have.
-func nameIn(m *pb.ClusterMap, name string) string {
-	if m.Settings.GetFirstEpoch() == 0 {
-		return name
-	}
-	other := m.Anchors[0].Name
-	tag := other[strings.LastIndex(other, "-")+1:]
-	return addTag(strings.TrimSuffix(name, "-"+tag), tag)
-}
-
-// tagged reports whether a name could be what a restore has made of another.
-func tagged(name, original string) bool {
-	tag, ok := strings.CutPrefix(name, original+"-")
-	return ok && len(tag) == tagLength
-}
-
-// CheckRenamed returns an error if no machine has a name, but one has it with a restore's tag.
-func CheckRenamed(m *pb.ClusterMap, name string) error {
-	if m.NodeNamed(name) != nil || m.Anchor(name) != nil {
-		return nil
-	}
-	for _, machine := range topologyOf(m).machines {
-		if tagged(machine.Name, name) {
-			return fmt.Errorf("the cluster has no machine %q: did you mean %s?", name, machine.Name)
-		}
-	}
-	return nil
-}
-
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
-func (r *Restore) Write(dir string, t *Topology) error {
-	for at, m := range t.machines {
-		m.Name = addTag(cmp.Or(m.Name, defaultName(at.table, at.index)), r.tag)
-	}
+func (r *Restore) Write(dir string, t *topology.Topology) error {
+	t.Tag(r.tag)
 	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster
-		if c.clusterMap, err = rescue.Restored(r.Backup, t.clusterMap(), time.Now()); err != nil {
+		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		r.registrar.carryOver(c.clusterMap)
+		r.registrar.CarryOver(c.clusterMap)
 		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]

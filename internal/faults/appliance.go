@@ -15,7 +15,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
@@ -78,7 +78,7 @@ func newAppliance(f *fleet, number uint32) *appliance {
 // install enrolls the appliance, and starts it with a session.
 func (a *appliance) install(ctx context.Context) (err error) {
 	name := fmt.Sprint("appliance-", a.number)
-	if a.profile, err = deploy.Enroll(a.fleet.admin, name, nil, []string{a.object, a.fleet.sharedPrefix()}); err != nil {
+	if a.profile, err = enrolment.Enroll(a.fleet.admin, name, nil, []string{a.object, a.fleet.sharedPrefix()}); err != nil {
 		return err
 	}
 	if err = a.boot(); err == nil {

@@ -12,13 +12,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // cluster is a local cluster, with or without proxies between its machines.
 type cluster struct {
 	*local.Cluster
 	binary     string
-	ports      *deploy.Ports
+	ports      *topology.Ports
 	listen     map[string]string // by machine
 	spare      string            // a free address, for a clone
 	spareInUse sync.Mutex
@@ -35,12 +36,12 @@ type layout struct {
 func startCluster(ctx context.Context, dir, binary string, l layout) (c *cluster, err error) {
 	c = &cluster{binary: binary, listen: map[string]string{}}
 	machines := l.nodes + l.anchors
-	if c.ports, err = deploy.ReservePorts(machines + 1); err != nil {
+	if c.ports, err = topology.ReservePorts(machines + 1); err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, c.ports.Release)
 	c.spare = c.ports.Addresses[machines]
-	t := deploy.Loopback(c.ports.Addresses[:machines], l.nodes)
+	t := topology.Loopback(c.ports.Addresses[:machines], l.nodes)
 	t.RotateEvery.Duration, t.ContentsRetention.Duration = l.rotateEvery, l.retention
 	if _, err := deploy.Init(dir, t); err != nil {
 		return nil, err

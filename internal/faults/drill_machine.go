@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/local"
 )
 
@@ -65,7 +65,7 @@ func (m *machine) crashed() error {
 	return errors.Join(fmt.Errorf("%s has stopped by itself", filepath.Base(m.folder)), m.process.Wait())
 }
 
-func (m *machine) data(suffix string) string { return filepath.Join(m.folder, deploy.DataDir+suffix) }
+func (m *machine) data(suffix string) string { return filepath.Join(m.folder, folder.DataDir+suffix) }
 
 func (m *machine) save(context.Context) error { return replaceDir(m.data(""), m.data(".saved")) }
 

@@ -14,6 +14,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // playDrill plays every machine's part on loopback, on a cluster with one shard. The report must pass, and have the wanted texts.
@@ -26,10 +28,10 @@ func playDrill(t *testing.T, steps string, wanted ...string) (*Drill, []string) 
 	}
 	binary, err := local.Binary()
 	must(err)
-	ports, err := deploy.ReservePorts(6)
+	ports, err := topology.ReservePorts(6)
 	must(err)
 	defer ports.Release()
-	dir, topology := t.TempDir(), deploy.Loopback(ports.Addresses, 3)
+	dir, topology := t.TempDir(), topology.Loopback(ports.Addresses, 3)
 	topology.Shards = 1
 	_, err = deploy.Init(dir, topology)
 	must(err)
@@ -43,7 +45,7 @@ func playDrill(t *testing.T, steps string, wanted ...string) (*Drill, []string) 
 	for _, m := range append(topology.Nodes, topology.Anchors...) {
 		servers.Go(func() error { return d.Serve(serving, binary, filepath.Join(dir, m.Name), io.Discard) })
 	}
-	profile, work := filepath.Join(dir, deploy.AdminProfile), t.TempDir()
+	profile, work := filepath.Join(dir, profile.AdminFile), t.TempDir()
 	digests := []string{filepath.Join(work, "admin"), filepath.Join(work, "1"), filepath.Join(work, "2")}
 	clients.Go(func() error { return d.Admin(t.Context(), profile, digests[0]+recordSuffix, digests[0], t.Output()) })
 	for part := 1; part <= 2; part++ {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/profile"
 )
 
 // restoreCluster loses every machine for good, and goes on from a backup, at the same addresses and with the same clients.
@@ -86,7 +86,7 @@ func (o *operator) restore(backup string) {
 	}
 	args := []string{
 		"restore", "--from", backup, "--dir", dir, "--topology", topology,
-		"--profile", filepath.Join(old, deploy.AdminProfile), "--root-keys", filepath.Join(old, o.cluster.Nodes()[0], "root-keys"),
+		"--profile", filepath.Join(old, profile.AdminFile), "--root-keys", filepath.Join(old, o.cluster.Nodes()[0], "root-keys"),
 	}
 	var shown struct{ Confirm string }
 	if out, err := o.command(o.ctx, append(args, "--json")...); json.Unmarshal(out, &shown) != nil || shown.Confirm == "" {
@@ -110,7 +110,7 @@ func (o *operator) restore(backup string) {
 	} else {
 		o.must(err)
 	}
-	if _, err := os.Stat(filepath.Join(dir, deploy.CAFile)); err == nil { // the kill came too late
+	if _, err := os.Stat(filepath.Join(dir, profile.CAFile)); err == nil { // the kill came too late
 		o.must(os.RemoveAll(dir))
 	}
 	o.do(args...)

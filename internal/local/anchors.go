@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 )
 
 // ConfirmMoves tells every anchor that its data was only moved. After RestoreData that hides the restore from the cluster,
 // as a snapshot of a block device would. The anchors must be down.
 func (c *Cluster) ConfirmMoves() error {
 	for _, name := range c.Anchors() {
-		if _, err := deploy.ConfirmMove(c.Path(name), true); err != nil {
+		if _, err := folder.ConfirmMove(c.Path(name), true); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/topology"
 )
 
 // Options describe a new cluster. Zero values mean the defaults: three nodes and three anchors.
@@ -34,7 +36,7 @@ type Options struct {
 type Cluster struct {
 	dir, binary    string
 	temporary      bool
-	ports          *deploy.Ports
+	ports          *topology.Ports
 	admin          *profile.Profile
 	nodes, anchors []string
 	exits          chan error
@@ -79,12 +81,12 @@ func Launch(dir, binary string) (*Cluster, error) {
 
 func (c *Cluster) create(o Options) (err error) {
 	nodes := cmp.Or(o.Nodes, 3)
-	if c.ports, err = deploy.ReservePorts(nodes + cmp.Or(o.Anchors, 3)); err != nil {
+	if c.ports, err = topology.ReservePorts(nodes + cmp.Or(o.Anchors, 3)); err != nil {
 		return err
 	}
-	t := deploy.Loopback(c.ports.Addresses, nodes)
+	t := topology.Loopback(c.ports.Addresses, nodes)
 	t.Shards, t.Replicas, t.RotateEvery.Duration, t.ElectionTimeout.Duration = o.Shards, o.Replicas, o.RotateEvery, o.ElectionTimeout
-	for _, machines := range [][]deploy.Machine{t.Nodes, t.Anchors} {
+	for _, machines := range [][]topology.Machine{t.Nodes, t.Anchors} {
 		for i := 0; i < len(machines) && o.Advertise != nil; i++ {
 			m := &machines[i]
 			m.Listen = m.Address
@@ -98,7 +100,7 @@ func (c *Cluster) create(o Options) (err error) {
 }
 
 func (c *Cluster) launch() (err error) {
-	if c.admin, err = profile.Load(c.Path(deploy.AdminProfile)); err != nil {
+	if c.admin, err = profile.Load(c.Path(profile.AdminFile)); err != nil {
 		return err
 	}
 	c.processes, c.exits = map[string]*Process{}, make(chan error, maxExits)
@@ -128,7 +130,7 @@ func (c *Cluster) list(names *[]string) []string {
 // Adopt starts the machines whose folders have been added to the cluster's directory.
 func (c *Cluster) Adopt() error {
 	known := c.Machines()
-	nodes, anchors, err := deploy.Folders(c.dir)
+	nodes, anchors, err := folder.List(c.dir)
 	if err != nil {
 		return err
 	}

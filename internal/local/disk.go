@@ -8,11 +8,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/folder"
 )
 
 // DataDir is where a machine keeps all its state.
-func (c *Cluster) DataDir(name string) string { return filepath.Join(c.Path(name), deploy.DataDir) }
+func (c *Cluster) DataDir(name string) string { return filepath.Join(c.Path(name), folder.DataDir) }
 
 // SaveData copies a machine's data directory, and returns the copy's path. The copy of a running machine
 // may be torn, as that of a real backup may be.

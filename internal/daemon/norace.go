@@ -1,0 +1,6 @@
+//go:build !race
+
+package daemon
+
+// raceDetector says whether this build has it, and so is one for tests.
+const raceDetector = false

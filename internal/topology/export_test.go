@@ -1,0 +1,4 @@
+package topology
+
+// LookupHost lets a test replace name resolution.
+var LookupHost = &lookupHost
