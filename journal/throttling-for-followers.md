@@ -21,7 +21,7 @@ The hard part is to tell a healthy follower under an overload from a sick one, w
 | Count the time for which it blocks proposals | A follower that is 10% slower blocks them nearly always, while the pipeline stays busy |
 
 We chose a credit of time (`replica/throttle.go`). The leader earns it while it has full entries under way, and spends it otherwise. So a leader with time to spare has none, and never waits.
-A follower that leaves an overloaded leader idle more than half of the time uses it up, and is given up until it has caught up by itself. The credit is at most 0.9 s, or twice that on a starved node.
+A follower that leaves an overloaded leader idle more than a quarter of the time uses it up, and is given up until it has caught up by itself. The credit is at most 0.9 s, or twice that on a starved node.
 
 The leader waits once a follower lacks three quarters of what every replica keeps in memory. So that follower can also catch up from the next leader, and memory hardly grows.
 
@@ -32,17 +32,19 @@ One shard, 250,000 commits/s offered for 8 s, two nodes on 6 cores, and the thir
 | The follower has | | Commits/s | Looks at `status`, of 7, that found it stale |
 |---|---|--:|--:|
 | Half of a core | Before | 118,000 | 3 |
-| | After | 128,000 | 0 |
+| | After | 124,000 | 0 |
+| A third of a core | After | 111,000 | 3 |
 | A seventh of a core | Before | 125,000 | 6 |
-| | After | 88,000 | 4 |
+| | After | 144,000 | 6 |
 
-The last row is the price: a follower that turns really slow during an overload holds the shard to its own speed until the credit is spent.
-That run still let the credit stretch with the election time-out, up to 16 times, which is why it now has a cap.
+The price is that a follower near the boundary costs up to about a quarter of the rate, and one beyond it a wait of up to the credit.
+At first the leader could be idle for half of the time. The follower with a seventh of a core then held the shard at 88,000, 88,000 and 75,000/s in three runs.
+We blamed the credit's growth on a starved node, and capped that, to no effect. A trace showed the credit hovering just above zero for seconds, exactly as the rule allowed.
 An earlier set, beside a test suite that used the same disk, reached only 51,000 to 62,000/s, and no follower left.
 
 ## What went wrong on the way
 
-- The follower was given up on the next tick after the credit ran out. By then the leader had earned a little again, so it went on at half speed. It is now given up at once.
+- The follower was given up on the next tick after the credit ran out. By then the leader had earned a little again, so it went on waiting. It is now given up at once.
 - A leader that stalled for a moment forgot which followers were in step, and outran them.
 - The leader kept its log for a follower with a full disk. An existing scenario caught that.
 - Our first test failed before the fix for the wrong reason: it took any new connection for a copy. The next one passed without the fix. Only breaking the rule on purpose showed that.

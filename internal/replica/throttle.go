@@ -16,10 +16,13 @@ import (
 //
 //   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, short of space, or given up.
 //   - It waits only on credit. It earns credit while it has full entries under way, and spends it at all other times.
-//     So a leader with time to spare never waits, and an overloaded one is idle for at most half of the time.
+//     So a leader with time to spare never waits, and an overloaded one is idle for at most a quarter of the time.
 //     When the credit runs out, it gives the follower up.
 //
 // This changes only when entries are proposed, so no safety rule depends on it.
+
+// workPerWait is how long a leader must be busy for each unit of time that it may wait.
+const workPerWait = 3
 
 // maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
 func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.ElectionTimeout) }
@@ -44,12 +47,12 @@ func (m *member) noteEntries(entries []*raftpb.Entry) {
 // throttled reports whether the leader must hold back its proposals for a follower. It runs in every turn of the member.
 func (m *member) throttled() bool {
 	now := m.Runtime.Elapsed()
-	passed := now - m.lookedAt
-	if !m.earning {
-		passed = -passed
+	gain := m.lookedAt - now
+	if m.earning {
+		gain = (now - m.lookedAt) / workPerWait
 	}
 	had := m.credit
-	if m.credit = min(max(had+passed, 0), m.maxCredit()); had > 0 && m.credit == 0 {
+	if m.credit = min(max(had+gain, 0), m.maxCredit()); had > 0 && m.credit == 0 {
 		m.reviewFollowers() // By the next tick it would have earned some again.
 	}
 	m.earning, m.lookedAt = m.term != 0 && m.lastFull > m.applied.Load(), now
