@@ -67,7 +67,7 @@ type Config struct {
 // Defaults is the standard load, without a rate.
 func Defaults() Config {
 	return Config{
-		Call: Session, Size: 1024, Objects: 60_000, Connections: 8, InFlight: 4096, Part: 1, Parts: 1,
+		Call: Session, Size: 1024, Objects: 60_000, Connections: 8, InFlight: 16384, Part: 1, Parts: 1,
 		Warmup: load.Warmup, Duration: 30 * time.Second, Interval: time.Second, Timeout: 30 * time.Second,
 	}
 }

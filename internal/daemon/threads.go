@@ -6,7 +6,6 @@ import (
 	"runtime"
 
 	"github.com/ledgerlock/ledgerlock/internal/folder"
-	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/pki"
 )
 
@@ -34,5 +33,6 @@ func setThreads(f *folder.Folder) {
 	runtime.GOMAXPROCS(threads)
 }
 
-// eventLoops is how many a node runs. Under a full load, reading and replying take about half of its processor time.
-func eventLoops() int { return host.Knob("LL_LOOPS", (runtime.GOMAXPROCS(0)+1)/2) }
+// eventLoops is how many a node runs. Under a full load, reading and replying take a third to a half of its processor time,
+// and it has more threads than cores. Each further loop makes the batches smaller, and signs its own.
+func eventLoops() int { return (runtime.GOMAXPROCS(0) + 2) / 3 }

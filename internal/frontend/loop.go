@@ -20,8 +20,6 @@ const (
 	maxPause = 10 * time.Millisecond
 )
 
-var knobRead = host.Knob("LL_READ", 6)
-
 // loop is one event loop. All but its mailboxes belong to its task.
 type loop struct {
 	*Server
@@ -112,7 +110,7 @@ func (l *loop) readRound() (idle bool) {
 	if more {
 		return false
 	}
-	if round := l.Pace.Round() * time.Duration(knobRead) / 6; round > 0 && len(l.events) > 0 {
+	if round := l.Pace.Round(); round > 0 && len(l.events) > 0 {
 		l.nextRead = l.now + round
 		return false
 	}

@@ -2,8 +2,6 @@ package host
 
 import (
 	"cmp"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,23 +24,14 @@ type Pace struct {
 
 const (
 	// DefaultPaceStep suits a server. journal/pacing.md has the measurements behind it and maxRound.
-	DefaultPaceStep = 10_000
+	DefaultPaceStep = 12_000
+	maxRound        = 5 * time.Millisecond
 	paceWindow      = 50 * time.Millisecond
 )
 
-var maxRound = time.Duration(Knob("LL_MAX", 3)) * time.Millisecond
-
-// Knob is temporary.
-func Knob(name string, otherwise int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return otherwise
-}
-
 // NewPace returns a pace whose round grows by a millisecond for each step of requests a second. A step of 0 means the default.
 func NewPace(rt Runtime, step int) *Pace {
-	return &Pace{rt: rt, step: cmp.Or(step, Knob("LL_STEP", DefaultPaceStep))}
+	return &Pace{rt: rt, step: cmp.Or(step, DefaultPaceStep)}
 }
 
 // Count notes requests that the node has applied, as a leader or a follower.
@@ -52,8 +41,8 @@ func (p *Pace) Count(requests int) {
 	p.requests += requests
 	if now := p.rt.Elapsed(); now-p.since >= paceWindow {
 		// Go's timers fire up to a millisecond late, so a shorter round would not be kept.
-		steps := time.Duration(p.requests) * time.Second / (now - p.since) / time.Duration(p.step)
-		p.round.Store(int64(min(steps*time.Millisecond, maxRound)))
+		steps := int(float64(p.requests)/(now-p.since).Seconds()) / p.step
+		p.round.Store(int64(min(time.Duration(steps)*time.Millisecond, maxRound)))
 		p.since, p.requests = now, 0
 	}
 }

@@ -23,14 +23,13 @@ import (
 // A write is durable only after the fsync, and then a majority of anchors has stored its promise.
 // The order matters: an anchor that is ahead of an honest disk can't be told from a rollback.
 // One fsync and one record cover every replica that is waiting, and a record is anchored while
-// the next fsync runs, or gathers.
+// the next fsync runs, or waits for its round.
 type Log struct {
 	Space
-	rt       host.Runtime
-	wal      *wal.Log
-	pace     *host.Pace
-	queue    *host.Mailbox[*write]
-	caughtUp host.Signal // a record has been anchored
+	rt    host.Runtime
+	wal   *wal.Log
+	pace  *host.Pace
+	queue *host.Mailbox[*write]
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
 	// mapVersion is that of the newest record that a majority of anchors holds.
@@ -54,7 +53,7 @@ type write struct {
 
 // NewLog wraps a write-ahead log.
 func NewLog(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
-	return &Log{pace: pace, rt: rt, caughtUp: rt.NewSignal(), wal: w, queue: host.NewMailbox[*write](rt)}
+	return &Log{pace: pace, rt: rt, wal: w, queue: host.NewMailbox[*write](rt)}
 }
 
 // submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
@@ -104,9 +103,8 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		l.release()
 		l.mu.Unlock()
 		took := l.rt.Elapsed() - started
-		if l.Syncs.Observe(took); knobLog == 0 && heavy(records) {
-			l.gather(ctx, counter, took)
-		} else if rest := l.pace.Round()*time.Duration(knobLog)/2 - took; rest > 0 {
+		l.Syncs.Observe(took)
+		if rest := l.pace.Round() - took; rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
 		}
 		clear(records)
@@ -123,38 +121,11 @@ func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Reco
 	}
 }
 
-var knobLog, knobPropose = host.Knob("LL_LOG", 2), host.Knob("LL_PROP", 2)
-
-func heavy(records []*wal.Record) bool {
-	size := 0
-	for _, r := range records {
-		for _, e := range r.Entries {
-			size += len(e.Data)
-		}
-	}
-	return size >= 128<<10
-}
-
-// gather lets writes collect until a record is anchored, for at most so long. Under a heavy load, each fsync
-// that this saves is worth more than the wait: it costs one on every anchor too.
-func (l *Log) gather(ctx context.Context, counter uint64, patience time.Duration) {
-	const longest = 5 * time.Millisecond
-	for end := l.rt.Elapsed() + min(patience, longest); ; {
-		l.mu.Lock()
-		anchored := l.anchored >= counter
-		l.mu.Unlock()
-		if anchored || !l.caughtUp.Wait(ctx, max(end-l.rt.Elapsed(), 0)) {
-			return
-		}
-	}
-}
-
 // Anchored notes that a majority of anchors holds the record with this counter.
 func (l *Log) Anchored(counter uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.anchored = counter
-	l.caughtUp.Notify()
 	l.release()
 }
 

@@ -110,7 +110,7 @@ func (m *member) propose() {
 		calls := slices.Clone(m.queue[:n])
 		m.queue = slices.Delete(m.queue, 0, n)
 		m.backlog.Add(-int64(size + n*callWeight))
-		m.serial, m.nextRound = m.serial+1, m.Runtime.Elapsed()+m.Log.pace.Round()*time.Duration(knobPropose)/2
+		m.serial, m.nextRound = m.serial+1, m.Runtime.Elapsed()+m.Log.pace.Round()
 		m.proposals = append(m.proposals, proposal{m.term, m.serial, calls})
 		if m.raft.Propose(m.encode(calls)) != nil {
 			m.dropCalls()

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -151,7 +150,7 @@ func (s *epollSocket) Read(p []byte) (n int, err error) {
 	if len(poller.received) < size {
 		poller.received = make([]byte, size)
 	}
-	got, failure := transfer(unix.SYS_RECVFROM, s.fd, poller.received[:size])
+	got, failure := transfer(unix.Read, s.fd, poller.received[:size])
 	poller.unread = poller.received[:max(got, 0)]
 	for err == nil && n < len(p) {
 		var decrypted int
@@ -189,7 +188,7 @@ func (s *epollSocket) Write(p []byte) (unsent int, err error) {
 	if err != nil || len(data) == 0 {
 		return 0, err
 	}
-	sent, err := transfer(unix.SYS_SENDTO, s.fd, data)
+	sent, err := transfer(unix.Write, s.fd, data)
 	if err != nil {
 		return 0, os.NewSyscallError("write", err)
 	}
@@ -207,33 +206,14 @@ func (s *epollSocket) Write(p []byte) (unsent int, err error) {
 	return len(data), nil
 }
 
-// transfer receives or sends. It returns -1, and no error, if the socket is not ready.
-//
-// The call never blocks, so Go's scheduler is not told of it. Told, it would hand the loop's processor to another thread
-// whenever a send took over 20 µs. Unlike read and write, these calls also skip the kernel's checks on files.
-func transfer(call uintptr, fd int, p []byte) (int, error) {
-	if knobRaw == 0 {
-		f := unix.Read
-		if call == unix.SYS_SENDTO {
-			f = unix.Write
-		}
-		n, err := f(fd, p)
-		if err == unix.EAGAIN {
-			return -1, nil
-		}
-		return n, err
-	}
-	switch n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0); errno {
-	case 0:
-		return int(n), nil
-	case unix.EAGAIN, unix.EINTR:
+// transfer reads or writes. It returns -1, and no error, if the socket is not ready.
+func transfer(call func(fd int, p []byte) (int, error), fd int, p []byte) (int, error) {
+	n, err := call(fd, p)
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 		return -1, nil
-	default:
-		return -1, errno
 	}
+	return n, err
 }
-
-var knobRaw = host.Knob("LL_RAW", 1)
 
 func (s *epollSocket) Pause(paused bool) {
 	s.paused = paused
