@@ -36,7 +36,7 @@ Our first plan was to use keys as long as either generation could be active. Tha
 when only its second generation is left is closed by one rotation in flight, and an admin's `keys rotate`
 isn't on any schedule. So a client seals only with the newest generation that it has heard of, from any reply. A node also
 sends one notice to a connection whose keys it has just outdated, and no more until the client is active again.
-This costs each object one extra round trip, without an fsync, for its first commit after a rotation.
+That cost each object one extra round trip for its first commit after a rotation, which [provisional wraps](provisional-wraps.md) now save.
 
 ## After an outage
 

@@ -47,11 +47,11 @@ func (s *Clients) invite(c *frontend.Call) {
 	if !c.Request.WouldMove || Of(c).Who.Role != pki.Node || c.Reply == nil || c.Reply.Status != pb.Reply_OK {
 		return
 	}
-	stretched := s.Timeout()
-	if stretched > maxStretch*s.Election || s.Map().Node(s.ID).GetLeaving() {
+	stretch := float64(s.Timeout()) / float64(s.Election)
+	if stretch > maxStretch || s.Map().Node(s.ID).GetLeaving() {
 		return
 	}
-	interval := time.Second / time.Duration(s.listener.SpareHandshakes()) * stretched / s.Election
+	interval := time.Duration(stretch * float64(time.Second) / float64(s.listener.SpareHandshakes()))
 	if s.rounds.Round() > 0 {
 		interval *= busySlowdown
 	}
