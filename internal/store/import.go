@@ -140,7 +140,7 @@ func (im *Import) Finish(at Point) error {
 	if err != nil {
 		return err
 	}
-	return im.store.load()
+	return im.store.reload(im.pending)
 }
 
 func setAll(b *pebble.Batch, rows []*pb.Transfer_Row) (err error) {

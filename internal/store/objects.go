@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/pb"
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
@@ -35,6 +36,45 @@ func (s *Store) loadObjects() {
 	if err == nil && c.complete {
 		s.objects = c
 	}
+}
+
+// reload starts again after an import has written some rows. If all objects were in memory, it changes only those
+// that the rows name, so the last round of a split or a repair doesn't wait for all the others to be read.
+func (s *Store) reload(rows []*pb.Transfer_Row) error {
+	s.mu.Lock()
+	c := s.objects
+	reusable := c.complete && s.frozen == nil && len(s.active.changed) == 0
+	s.mu.Unlock()
+	if err := s.load(); err != nil {
+		return err
+	}
+	if !reusable {
+		s.loadObjects()
+		return nil
+	}
+	for _, row := range rows {
+		if row.Key[0] == objectRow && (c.count > s.maxObjects || !s.replace(c, row)) {
+			return nil // The objects are then read as they are needed.
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.objects = c
+	return nil
+}
+
+// replace puts an object's row in a cache, unless the row is malformed. It locks, since a listing may still be reading that cache.
+func (s *Store) replace(c *cache, row *pb.Transfer_Row) bool {
+	name := string(row.Key[1:])
+	object, err := parseObject(name, namedValue(row.Value))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := c.find(name); o != nil {
+		o.Object = object
+	} else {
+		c.add(name, object)
+	}
+	return err == nil
 }
 
 // evict empties a cache that is over its limit, but for the objects that no checkpoint holds yet. No table may be frozen.

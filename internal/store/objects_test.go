@@ -112,3 +112,19 @@ func TestASlowReadOfAnObjectHoldsUpNoEntryAndBringsNothingBack(t *testing.T) {
 	reader.Wait()
 	must.Equal(t, must.Get(s.Object(name)).Fence.Number, 2)
 }
+
+func TestObjectsThatAnImportHasChangedAreStoredWhenTheyChangeAgain(t *testing.T) {
+	source, r := newRig(t, 0), newRig(t, 0)
+	source.apply(8)
+	source.checkpoint()
+	r.apply(5)
+	r.checkpoint()
+	must.Equal(t, r.copyFrom(source, 1000), true)
+	must.Equal(t, r.InMemory("no such object"), true)
+	r.holds(8)
+	r.applied = 8
+	r.apply(12)
+	r.checkpoint()
+	r.restart()
+	r.holds(12)
+}

@@ -57,22 +57,20 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
+	s.loadObjects()
 	return s, nil
 }
 
-// load forgets all that is in memory, and reads what belongs there. No entry may be applied meanwhile.
+// load forgets all that is in memory, and starts again from the last checkpoint, with no objects in the cache.
 func (s *Store) load() error {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.objects, s.active, s.frozen, s.spare = newCache(), newTable(s.seed), nil, nil
-	err := s.db.use(func(p *pebble.DB) (err error) {
+	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
+		s.active.after = s.stored.Index
 		return errors.Join(err, s.loadCollection(p))
 	})
-	s.mu.Unlock()
-	if err == nil {
-		s.loadObjects()
-	}
-	return err
 }
 
 // Close drops what no checkpoint has written.
