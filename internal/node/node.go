@@ -108,7 +108,7 @@ func Run(ctx context.Context, c Config) error {
 	c.LogDir = beside{c.LogDir}
 	stores := store.Config{
 		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
-		Elapsed: c.Runtime.Elapsed,
+		Objects: c.Sizes.Objects, Elapsed: c.Runtime.Elapsed,
 	}
 	defer stores.Cache.Unref()
 	defer stores.Files.Unref()

@@ -29,6 +29,8 @@ type Sizes struct {
 	Segment    int // of a file of the log
 	Checkpoint int // of entries that gather in memory before the stores take them
 	Keep       int // of the latest entries, which stay in memory in any case, for slow followers
+	// Objects is not in bytes. It is how many each store keeps in memory, and 0 means the store's default.
+	Objects int
 }
 
 // DefaultSizes suit a server.

@@ -42,6 +42,9 @@ func (s *sim) drawShape() {
 	}
 	s.mostNodes = s.nodeCount + 3
 	s.sizes = replica.Sizes{Segment: pick(s, 4, 16, 64) << 10, Checkpoint: pick(s, 4, 12, 32, 1024) << 10, Keep: pick(s, 0, 2, 16) << 10}
+	if s.sizes.Keep == 0 {
+		s.sizes.Objects = 1 // Stores then evict objects, and read them back.
+	}
 	s.election = time.Duration(pick(s, 100, 200, 300)) * time.Millisecond
 	s.rotateEvery, s.storm = s.elections(2, 60), s.elections(20, 50)
 	s.Latency, s.syncTime = s.Between(50*time.Microsecond, s.election/25), s.Between(50*time.Microsecond, s.election/25)

@@ -42,13 +42,13 @@ func (s *Store) loadObjects() {
 // that the rows name, so the last round of a split or a repair doesn't wait for all the others to be read.
 func (s *Store) reload(rows []*pb.Transfer_Row) error {
 	s.mu.Lock()
-	c := s.objects
+	c, before := s.objects, s.stored
 	reusable := c.complete && s.frozen == nil && len(s.active.changed) == 0
 	s.mu.Unlock()
 	if err := s.load(); err != nil {
 		return err
 	}
-	if !reusable {
+	if !reusable || s.Stored().Index < before.Index {
 		s.loadObjects()
 		return nil
 	}
