@@ -32,6 +32,7 @@ A fleet with Zipf 0.9, four nodes and a rotation every 5 s, on a machine that wa
 | Time for the whole benchmark, with its set-up | 37, 39 s | 52, 50 s |
 
 The counts are firm. The processor times show nothing: p99 varied from 72 to 830 ms with the machine's other work, and a node that is held up makes larger, cheaper batches. They need a quiet machine.
+At 50,000/s, with [provisional wraps](provisional-wraps.md) too, one run each gave 130 and 128 µs, and a p99 of 412 and 129 ms.
 
 ## Wrong guesses
 
