@@ -59,3 +59,9 @@ text that is unique in the repository today can be repeated tomorrow by a change
 That a rule still matches does not show that it breaks the same thing. Of the 78 that moved with `node`, one matched the wrong `Close`, and one no longer built.
 A third had survived even before the move. Its test saw no reply and took that for a refusal, but the node closes a revoked admin's connection whether or not it has made the change.
 The new test reads the map.
+
+## The queues' bounds
+
+The bounds of a shard's queue, the router and the readers were constants, so the simulator never reached them. They are now shares of the byte budget, with the same defaults.
+With a plain quarter for the router, 43 of 300 seeds failed, and their errors said that the router was full. Each watched shard keeps one call waiting at its leader,
+which can fill a small router for good. So it always has room for a few calls to each shard, and with that all 300 pass.

@@ -99,7 +99,7 @@ type node struct {
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
 func Run(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
-	c.Sizes = cmp.Or(c.Sizes, replica.DefaultSizes)
+	c.Sizes, c.Limits = cmp.Or(c.Sizes, replica.DefaultSizes), cmp.Or(c.Limits, frontend.DefaultLimits)
 	disk, logs, err := wal.Open(c.LogDir, c.Sizes.Segment)
 	if err != nil {
 		return fmt.Errorf("cannot read the log: %w", err)
@@ -126,7 +126,7 @@ func Run(ctx context.Context, c Config) error {
 		c.Monitor.Watch(View{n})
 	}
 	n.frontend, err = frontend.Start(n.Ctx, n.Tasks, frontend.Config{
-		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: cmp.Or(c.Limits, frontend.DefaultLimits), Pace: n.rounds,
+		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: c.Limits, Pace: n.rounds,
 		NewHandler: func() frontend.Handler { return &handler{node: n} },
 		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
 	})
@@ -176,7 +176,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	}
 	n.log = replica.NewLog(c.Runtime, disk, n.rounds)
 	n.clients = access.New(env, c.Listener, n.rounds)
-	n.router = route.New(env, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
+	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
 		return n.frontend.NewCall(request, done)
 	})
 	env.Map = n.router.Map
@@ -186,7 +186,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
-		Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)
 	n.router.Attach(c.Map, n.shards)
 	n.cluster.FollowMap(c.Map)

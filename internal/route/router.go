@@ -15,12 +15,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/proof"
 )
 
-const (
-	// maxRouted bounds the calls that wait at this node for a leader, or for another node's answer.
-	maxRouted = 64 << 20
-	// reroutePause is the longest that a parked call waits before the router looks again.
-	reroutePause = 10 * time.Millisecond
-)
+// reroutePause is the longest that a parked call waits before the router looks again.
+const reroutePause = 10 * time.Millisecond
 
 // Replicas is the side of a node that serves the groups which it leads.
 type Replicas interface {
@@ -43,6 +39,7 @@ type Batch interface {
 type Router struct {
 	*nodeenv.Env
 	verifier *proof.Verifier
+	budget   int
 	replicas Replicas
 	newCall  func(*pb.Request, func(*pb.Reply)) *frontend.Call
 
@@ -56,9 +53,13 @@ type Router struct {
 	heldUp atomic.Pointer[access.HoldUp] // This is for the node's own calls.
 }
 
-// New returns a router that can't be used until Attach. NewCall makes the calls of the node's own.
-func New(env *nodeenv.Env, verifier *proof.Verifier, newCall func(*pb.Request, func(*pb.Reply)) *frontend.Call) *Router {
-	return &Router{Env: env, verifier: verifier, newCall: newCall, parked: host.NewMailbox[*frontend.Call](env.Runtime), moved: env.Runtime.NewSignal()}
+// New returns a router that can't be used until Attach. Budget is the bytes that the node may hold for its clients.
+// NewCall makes the calls of the node's own.
+func New(env *nodeenv.Env, budget int, verifier *proof.Verifier, newCall func(*pb.Request, func(*pb.Reply)) *frontend.Call) *Router {
+	return &Router{
+		Env: env, verifier: verifier, budget: budget, newCall: newCall,
+		parked: host.NewMailbox[*frontend.Call](env.Runtime), moved: env.Runtime.NewSignal(),
+	}
 }
 
 // Attach gives the router its first map and the node's replicas, which can't be made without a router.
@@ -110,6 +111,10 @@ func (r *Router) Route(c *frontend.Call, b Batch) {
 // groupOf returns the group that a call is routed to.
 func (r *Router) groupOf(c *frontend.Call) *Group { return r.Group(c.Shard) }
 
+// maxRouted bounds the calls that wait at this node for a leader, or for another node's answer, in bytes.
+// It always has room for a few calls to each shard, since the watches keep one waiting there for good.
+func (r *Router) maxRouted() int { return max(r.budget/4, len(r.Groups())*(4<<10)) }
+
 // route passes a call to its group's leader, or parks it.
 func (r *Router) route(c *frontend.Call, b Batch) {
 	g := r.groupOf(c)
@@ -118,7 +123,7 @@ func (r *Router) route(c *frontend.Call, b Batch) {
 		b.Submit(g, c)
 	case c.Deadline == 0:
 		r.Park(c)
-	case !c.Fits(int(r.routed.Load()), maxRouted):
+	case !c.Fits(int(r.routed.Load()), r.maxRouted()):
 		c.Busy("this node has too many requests waiting for other nodes")
 	default:
 		leader := g.likelyLeader()

@@ -16,7 +16,7 @@ import (
 )
 
 // maxQueued bounds the calls that wait to be proposed in one group, in bytes.
-const maxQueued = 16 << 20
+func (s *Set) maxQueued() int { return max(s.Budget/16, 1) }
 
 // submit admits a call on the node that leads its group.
 func (g *Shard) submit(c *frontend.Call, b *Batch) {
@@ -40,7 +40,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Answer(new(pb.Reply))
 	case g.shouldDelayRotation(c.Request.GetInstallKeys(), r):
 		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
-	case !c.Fits(r.Backlog(), maxQueued):
+	case !c.Fits(r.Backlog(), g.set.maxQueued()):
 		c.Busy("the shard is overloaded")
 	case c.Request.GetCommit() != nil && g.overdue():
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)

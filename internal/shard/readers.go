@@ -7,10 +7,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/host"
 )
 
-const (
-	readerTasks = 8
-	maxReads    = 1 << 15
-)
+const readerTasks = 8
+
+// maxReads bounds the number of calls that wait for the disk.
+func (s *Set) maxReads() int64 { return int64(max(s.Budget/8192, 1)) }
 
 // readers do the work of calls that need the disk, so that no replica or event loop waits for that.
 type readers struct {
@@ -42,7 +42,7 @@ func (s *Set) StartReaders() {
 
 // add takes a call over. Read has to answer it.
 func (r *readers) add(c *frontend.Call, read func()) {
-	if r.waiting.Load() >= maxReads {
+	if r.waiting.Load() >= r.set.maxReads() {
 		c.Busy("too many reads are waiting for the disk")
 		return
 	}

@@ -44,6 +44,9 @@ type Config struct {
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)
 
+	// Budget is the bytes that the node may hold for its clients. Each queue is bounded by a share of it.
+	Budget int
+
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
 	RootKeys seal.Roots
