@@ -24,10 +24,6 @@ func (l *loop) read(c *Conn) (more bool) {
 	}
 	// It reads only as much as it can make calls of, whatever frame comes last. The rest of a frame is paid for already.
 	size := min(max((c.credit()-wire.MaxRequest)/2, cap(c.input)-len(c.input), minRead), maxRead)
-	if len(c.input) == 0 && !c.affords(callOverhead) {
-		l.pause(c, callOverhead)
-		return false
-	}
 	n, err := c.socket.Read(l.in[maxCarried:][:size+wire.ReadSlack])
 	if n > 0 {
 		c.progress = l.now

@@ -119,11 +119,11 @@ func (l *loop) readRound() (idle bool) {
 
 // attend acts on a socket's event, and reports whether it may have more to read.
 func (l *loop) attend(c *Conn, failed bool) (more bool) {
-	if c.unsent > 0 {
-		l.drain(c)
-	}
+	l.drain(c) // TLS may have written by itself, so the socket may have bytes to send that the connection does not know of.
 	switch {
 	case c.socket == nil:
+	case c.needs == 0 && len(c.input) == 0 && !c.affords(callOverhead):
+		l.pause(c, callOverhead)
 	case c.needs == 0:
 		return l.read(c)
 	case failed:
@@ -182,7 +182,7 @@ func (l *loop) adopt(c *Conn) {
 	}
 	l.conns[token], l.freeTokens = c, l.freeTokens[1:]
 	c.socket, c.token, c.account = socket, token, l.budget.open(c.stream.Peer())
-	l.read(c)
+	l.read(c) // It does so even without credit, since no event would announce what TLS has taken in with the Hello.
 }
 
 // close ends a connection. Its calls go on, and stay charged until they return.

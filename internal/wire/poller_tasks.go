@@ -137,7 +137,7 @@ func (s *taskSocket) send(batch []byte) {
 func (s *taskSocket) Pause(paused bool) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()
-	if s.paused = paused; !paused && len(s.arrived) > 0 {
+	if s.paused = paused; !paused && (len(s.arrived) > 0 || s.readErr != nil) {
 		s.announce()
 	}
 }

@@ -1,0 +1,92 @@
+package frontend_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/host"
+	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/wire"
+)
+
+// spendCredit has one call hold all the credit of a name, and returns the way to end that.
+func (r *rig) spendCredit(name string) (release func()) {
+	r.dial(pki.Client, name).Send(commit(1, small.Name))
+	call := <-r.calls
+	r.await("the credit is spent", func() bool { return r.Held() > small.Name })
+	return func() { call.Answer(new(pb.Reply)) }
+}
+
+// settle gives the loops time to act on what has arrived. A test that they are too slow for only proves less.
+func settle() { time.Sleep(100 * time.Millisecond) }
+
+// TLS has then taken the request from the socket, together with the Hello, so no event announces it.
+func TestARequestThatCameWithTheHelloIsServedOnceThereIsCredit(t *testing.T) {
+	eachDriver(t, small, func(t *testing.T, r *rig) {
+		release := r.spendCredit("a")
+		stream := must.Get(r.holder(pki.Client, "a").Dial(t.Context(), r.address, pki.Node, time.Minute))
+		defer stream.Close()
+		must.Get(stream.Write(wire.AppendFrame(wire.AppendFrame(nil, &pb.Hello{WireFormat: wire.Format}, 0), commit(2, 10), 0)))
+		<-r.accepted
+		settle()
+		must.Equal(t, len(r.calls), 0)
+		release()
+		r.await("the request is served", func() bool { return len(r.calls) == 1 })
+	})
+}
+
+func TestAConnectionThatEndsWhileItsNameHasNoCreditIsClosed(t *testing.T) {
+	eachDriver(t, small, func(t *testing.T, r *rig) {
+		idle := r.dial(pki.Client, "a")
+		settle()
+		release := r.spendCredit("a")
+		idle.Close()
+		settle()
+		release()
+		r.await("it is closed", func() bool { return r.closed.Load() == 1 })
+	})
+}
+
+// answering is a poller whose socket has answered a key update of TLS by itself, and had no room for that.
+// Like epoll, it reports an event for as long as there is room and nobody sends those bytes on.
+type answering struct {
+	wire.Poller
+	unsent bool
+	sent   *atomic.Bool
+}
+
+func (a *answering) Add(stream wire.Stream, token uint32) (wire.Socket, error) {
+	socket, err := a.Poller.Add(stream, token)
+	a.unsent = true
+	return answeringSocket{socket, a}, err
+}
+
+func (a *answering) Poll(events []wire.Event) []wire.Event {
+	if a.unsent {
+		return append(events, wire.Event{})
+	}
+	return a.Poller.Poll(events)
+}
+
+type answeringSocket struct {
+	wire.Socket
+	poller *answering
+}
+
+func (s answeringSocket) Write(p []byte) (int, error) {
+	s.poller.unsent = false
+	s.poller.sent.Store(true)
+	return s.Socket.Write(p)
+}
+
+func TestBytesThatTLSWroteByItselfAreSentOn(t *testing.T) {
+	sent := new(atomic.Bool)
+	r := newRig(t, func(rt host.Runtime, wake host.Signal) (wire.Poller, error) {
+		return &answering{Poller: must.Get(wire.NewTaskPoller(rt, wake)), sent: sent}, nil
+	}, small)
+	r.dial(pki.Client, "a")
+	r.await("they are sent", sent.Load)
+}
