@@ -47,6 +47,9 @@ And an emergency, or rotations on request, would close the next commit of a clie
 An accepted loss rotates the keys once, so that clients fetch the new floor and fence. The first version skipped that fetch, and a scenario ended with an ID that was too old.
 Notices and keys now carry a loss's floor while it lies ahead, and a client that sees one fetches keys as before.
 
+A review found that the client's guess of the next generation can be wrong. A shard that has missed rotations goes from its announced key straight to the newest, so that one scheduled rotation closed a provisional request.
+No test had a shard that was behind by more than one. Admission now turns such a request back too. Keeping the client from guessing would not do, since it may hear of the generation from any node.
+
 ## What it costs
 
 - The head and fence are hints that the fetch used to refresh. They may now be up to two periods old, so a `Commit` is more often closed as `fenced` if another writer has opened the object meanwhile.

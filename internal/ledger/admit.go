@@ -132,6 +132,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
 		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen
 	}
+	if seal.IsProvisional(t) && l.skipsSecondWrap(s, t) {
+		return nil, ErrRewrap
+	}
 	if retired(t, active) {
 		admitted.Ciphertext = nil
 		return &a.request, nil // it can't commit, but its ID may have a verdict
