@@ -91,7 +91,7 @@ func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
 	}
 	dead := rate(func(c *cluster) { c.c.kill() })
 	slow := rate(func(c *cluster) { c.c.disk.SyncTime = time.Second })
-	if dead < writers || slow < dead*3/4 {
+	if dead < writers || slow < dead*9/10 {
 		t.Errorf("%d commits beside a dead follower, and %d beside a slow one", dead, slow)
 	}
 }
