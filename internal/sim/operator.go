@@ -94,6 +94,7 @@ func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
 				return nil, nil // no other disk is damaged
 			}
 			p := s.nodes[member.Node-1].programs[0]
+			notJoined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && !r.Joined }
 			joined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
 			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
@@ -102,6 +103,8 @@ func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
 				return nil, nil
 			case !p.rotted && promise.Stamp.GetIncarnation() == p.incarnation.number:
 				intact = append(intact, promise)
+			case member.Joining && !slices.ContainsFunc(replicasOf(status, info.Id), notJoined):
+				// While the control group is out, a status may go by an older map, which lacks a new replica.
 			case !slices.ContainsFunc(replicasOf(status, info.Id), joined):
 				out = append(out, p)
 			}
