@@ -33,6 +33,23 @@ func TestASplitWaitsForMostReplicasAndAWhileForTheRest(t *testing.T) {
 	})
 }
 
+// A replica reports once for each round of its copy, and each round needs a dial.
+func TestASplitGoesOnWithoutADeadReplicaThoughAnotherReportsSeldom(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		parent, members := &Shard{set: &Set{Config: Config{Env: r.Env}}}, r.Map().Shard(2).Members
+		waits := func(member int) bool {
+			return parent.splitNotReady(&pb.Split{Child: 2, Ready: members[member].Replica})
+		}
+		for i := range 4 * stragglersGet {
+			if r.Sleep(r.Election); !waits(0) || i%(readyFor+2) == 0 && !waits(1) {
+				must.Equal(t, i >= stragglersGet, true)
+				return
+			}
+		}
+		t.Error("the split waits for ever")
+	})
+}
+
 func TestTheSlowClockNeverRunsAheadOfTheWallClock(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
 		clock, vouched := slowClock{at: r.Runtime.Elapsed()}, r.Runtime.Now().Add(-time.Hour).UnixMilli()

@@ -22,7 +22,8 @@ const readyFor, stragglersGet = 4, 8
 type readiness struct {
 	mu       sync.Mutex
 	heard    map[uint64]time.Duration // This is when each replica last said that it is ready.
-	majority time.Duration            // Most have been ready since then. It is 0 while they are not.
+	majority time.Duration            // The wait for the rest began then, when most were ready. It is 0 before that.
+	waitsFor uint32                   // This is the child for which that wait has yet to end, or 0.
 }
 
 // reportReady tells a child's parent that one of its replicas has nearly all that it needs.
@@ -54,13 +55,19 @@ func (g *Shard) splitNotReady(split *pb.Split) bool {
 		}
 	}
 	if r.heard = heard; 2*ready <= len(members) {
-		r.majority = 0
+		if r.waitsFor != split.Child { // Otherwise a replica whose reports are far apart would restart the wait for ever.
+			r.majority = 0
+		}
 		return true
 	}
 	if r.majority == 0 {
-		r.majority = now
+		r.majority, r.waitsFor = now, split.Child
 	}
-	return ready < len(members) && now-r.majority < stragglersGet*s.Election
+	waits := ready < len(members) && now-r.majority < stragglersGet*s.Election
+	if !waits {
+		r.waitsFor = 0
+	}
+	return waits
 }
 
 // FinishSplits takes the last step of a split, for the shards that this node leads.
