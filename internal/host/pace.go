@@ -19,13 +19,17 @@ type Pace struct {
 
 	mu       sync.Mutex
 	since    time.Duration // This is when the current measurement began.
-	requests int
+	requests float64
 }
 
 const (
 	// DefaultPaceStep suits a server. journal/pacing.md has the measurements behind it and maxRound.
-	DefaultPaceStep = 12_000
+	DefaultPaceStep = 9000
 	maxRound        = 5 * time.Millisecond
+	// The first steps add nothing, since a node with so little to do has processor time to spare.
+	freeSteps = 2
+	// A read costs only its leader, and writes nothing.
+	readsPerRequest = 8
 	paceWindow      = 50 * time.Millisecond
 )
 
@@ -34,14 +38,14 @@ func NewPace(rt Runtime, step int) *Pace {
 	return &Pace{rt: rt, step: cmp.Or(step, DefaultPaceStep)}
 }
 
-// Count notes requests that the node has applied, as a leader or a follower.
-func (p *Pace) Count(requests int) {
+// Count notes logged requests that the node has applied, as a leader or a follower, and reads that it has answered.
+func (p *Pace) Count(requests, reads int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.requests += requests
+	p.requests += float64(requests) + float64(reads)/readsPerRequest
 	if now := p.rt.Elapsed(); now-p.since >= paceWindow {
 		// Go's timers fire up to a millisecond late, so a shorter round would not be kept.
-		steps := int(float64(p.requests)/(now-p.since).Seconds()) / p.step
+		steps := max(int(p.requests/(now-p.since).Seconds())/p.step-freeSteps, 0)
 		p.round.Store(int64(min(time.Duration(steps)*time.Millisecond, maxRound)))
 		p.since, p.requests = now, 0
 	}

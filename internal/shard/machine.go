@@ -48,7 +48,7 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
-	m.set.Rounds.Count(max(len(requests), len(calls)))
+	m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
 	m.store.Warm(requests)
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
 		m.touched += len(c.(*frontend.Call).Entry)

@@ -59,7 +59,7 @@ func (s *sim) drawShape() {
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 	s.copiesFiles = s.Chance(0.5)
-	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 10, 40)
+	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 4, 16)
 	if conn := pick(s, 0, 3<<10, 8<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
 		s.limits = frontend.Limits{Conn: conn, Name: conn * pick(s, 1, 2), Node: conn * pick(s, 2, 8), Floor: 3 << 10, Stall: s.elections(40, 200)}
 	}
