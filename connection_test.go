@@ -212,6 +212,32 @@ func TestClientStaysWhileTheShardHasNoLeader(t *testing.T) {
 	})
 }
 
+func TestClientLeavesANodeThatReachesOnlySomeShards(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "a")
+		first := s.connected()[0]
+		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if node == first && request.Object == object {
+				s.sleep(3 * time.Second)
+				return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the shard has no leader that this node can reach"}
+			}
+			return decide()
+		}
+		group, done := host.NewGroup(s.app), false
+		for range 4 {
+			group.Go(func() {
+				for !done {
+					s.expect(Committed)(c.Put(s.ctx, object+"-elsewhere", nil))
+				}
+			})
+		}
+		s.putWithin(5*time.Second, c)
+		done = true
+		group.Wait()
+	})
+}
+
 func TestVerdictsFollowAHeal(t *testing.T) {
 	play(t, func(s *stage) {
 		group, last := host.NewGroup(s.app), time.Duration(0)

@@ -35,7 +35,7 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 			receipts, err = page(first)
 		}
 		if len(receipts) == 0 {
-			return cmp.Or(err, errOvertaken)
+			return cmp.Or(err, ErrOvertaken)
 		}
 		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: horizonBefore(&receipts[0].Statement).Encode(cluster)})
 	}
@@ -53,7 +53,8 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 	return err
 }
 
-var errOvertaken = errors.New("the horizon has overtaken a read")
+// ErrOvertaken means that the retention has dropped a head since it was read. Another read will find a newer one.
+var ErrOvertaken = errors.New("the horizon has overtaken a read")
 
 // firstKept returns the oldest version from first to head that has not been dropped.
 func (l *Ledger) firstKept(object string, first, head proof.Version) (_ proof.Version, err error) {

@@ -175,7 +175,8 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
-	if c.doubt != nil && (served || errors.Is(c.doubt, errSilent)) {
+	recovered := served && p.search.stuck.clearedBy(w, now)
+	if c.doubt != nil && (recovered || errors.Is(c.doubt, errSilent)) {
 		if errors.Is(c.doubt, errSilent) {
 			p.timing.alarmed() // for nothing
 		}
@@ -203,9 +204,17 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		}
 	}
 	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
-	if served {
-		c.servedAt, c.trouble, c.holdUp, p.search.moves = now, nil, "", 0
-	} else if reply.Status == pb.Reply_UNAVAILABLE && reply.RetryAfterMs == 0 && c.servedAt <= w.sentAt {
+	switch {
+	case recovered:
+		c.trouble, c.holdUp, p.search.moves, p.search.stuck = nil, "", 0, stuck{}
+		fallthrough
+	case served:
+		c.servedAt = now
+	case reply.Status != pb.Reply_UNAVAILABLE || reply.RetryAfterMs != 0:
+	case c.servedAt <= w.sentAt:
+		p.unserved(c, reply, now)
+	case now-w.sentAt >= longSearch:
+		p.search.stuck = stuck{at: w.at, until: now + stuckFor}
 		p.unserved(c, reply, now)
 	}
 	w.replied.Store(true)

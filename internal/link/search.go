@@ -37,7 +37,24 @@ type search struct {
 	// Since a node last served it:
 	moves    int
 	nextMove time.Duration
+	stuck    stuck
 }
+
+const (
+	// A node that refuses a call after this long has looked for the shard's leader, and not reached it.
+	longSearch = time.Second
+	// stuckFor outlasts the longest pause between moves.
+	stuckFor = 20 * time.Second
+)
+
+// stuck is an object whose shard a node can't reach, although it serves others. A cut between two nodes does that.
+type stuck struct {
+	at    uint64 // This is the hash of the object.
+	until time.Duration
+}
+
+// clearedBy reports whether a call that was served shows the client's trouble to be over.
+func (s stuck) clearedBy(w *Call, now time.Duration) bool { return now >= s.until || w.at == s.at }
 
 func shuffled(addresses []string) []string {
 	out := make([]string, len(addresses))

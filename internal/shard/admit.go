@@ -127,7 +127,7 @@ func (g *Shard) ReadFailed(c *frontend.Call, err error) {
 		if r := g.replica.Load(); r != nil {
 			r.Damaged(err)
 		}
-	} else if !errors.Is(err, store.ErrClosed) {
+	} else if !errors.Is(err, store.ErrClosed) && !errors.Is(err, ledger.ErrOvertaken) {
 		g.set.Logger.Error("cannot read the store", "shard", g.Id, "error", err)
 	}
 	g.set.Router.Park(c)
