@@ -45,12 +45,16 @@ func eachDriver(t *testing.T, limits frontend.Limits, test func(*testing.T, *rig
 }
 
 func newRig(t *testing.T, poller wire.NewPoller, limits frontend.Limits) *rig {
+	return newPacedRig(t, host.Real, host.NewPace(host.Real, 0), poller, limits)
+}
+
+func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller wire.NewPoller, limits frontend.Limits) *rig {
 	r := &rig{t: t, issuer: must.Get(pki.NewIssuer(time.Now())), calls: make(chan *frontend.Call, 1<<16), accepted: make(chan *frontend.Conn, 64)}
 	r.signer = r.holder(pki.Signer, "node").Credentials
 	ctx, stop := context.WithCancel(context.Background())
 	tasks := host.NewGroup(host.Real)
 	r.Server = must.Get(frontend.Start(ctx, tasks, frontend.Config{
-		Runtime: host.Real, NewPoller: poller, Loops: 2, Limits: limits, Pace: host.NewPace(host.Real, 0), Poison: true,
+		Runtime: rt, NewPoller: poller, Loops: 2, Limits: limits, Pace: pace, Poison: true,
 		NewHandler: func() frontend.Handler { return r },
 		Signer:     func() *pki.Credentials { return r.signer }, Certificate: func(uint64) []byte { return r.signer.Certificate.Raw },
 	}))

@@ -37,7 +37,10 @@ func (l *loop) read(c *Conn) (more bool) {
 	if err != nil {
 		l.close(c)
 	}
-	return n > size-size/16 && c.needs == 0 && err == nil // TLS has taken its share of the size.
+	full := n > size-size/16 // TLS has taken its share of the size.
+	// A large frame that came one piece in each round would hold up the pings behind it, and its sender would give it up.
+	withinLargeFrame := n > 0 && cap(c.input) > maxCarried
+	return (full || withinLargeFrame) && c.needs == 0 && err == nil
 }
 
 // parse passes the whole frames at the start of data to the handler while the connection has credit, and keeps the rest

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/host"
 	"github.com/ledgerlock/ledgerlock/internal/must"
 	"github.com/ledgerlock/ledgerlock/internal/pb"
@@ -89,4 +90,19 @@ func TestBytesThatTLSWroteByItselfAreSentOn(t *testing.T) {
 	}, small)
 	r.dial(pki.Client, "a")
 	r.await("they are sent", sent.Load)
+}
+
+// stopped is a runtime whose clock stands still, so a loop that waits for its next round never reads again.
+type stopped struct{ host.Runtime }
+
+func (stopped) Elapsed() time.Duration { return time.Second }
+
+func TestALargeFrameIsNotReadOnePieceInEachRound(t *testing.T) {
+	rt := stopped{host.Real}
+	pace := host.NewPace(rt, 1)
+	pace.Count(1000, 0)
+	must.Equal(t, pace.Round() > 0, true)
+	r := newPacedRig(t, rt, pace, wire.NewTaskPoller, frontend.DefaultLimits)
+	r.dial(pki.Node, "peer").Send(commit(1, 1<<20))
+	r.await("it has been read", func() bool { return len(r.calls) == 1 })
 }
