@@ -82,7 +82,8 @@ func TestOneClientCannotFillANodesMemory(t *testing.T) {
 				if v := must(other.Put(patient(t), "other", []byte("served"))); v.Outcome != ledgerlock.Committed {
 					t.Fatalf("while a client %s, another's commit ends as %s", abuse.name, v)
 				}
-				if now := memory(); now > before+allowedGrowth {
+				// The race detector keeps several bytes for each of the node's, so only a plain build shows the node's memory.
+				if now := memory(); now > before+allowedGrowth && !local.Race {
 					t.Fatalf("while a client %s, a node's memory grows from %d to %d MiB", abuse.name, before>>20, now>>20)
 				}
 			}
