@@ -74,6 +74,7 @@ func TestOneClientCannotFillANodesMemory(t *testing.T) {
 		}},
 		{"pipelines reads of the head", flood(read(false))},
 		{"pipelines reads of 1 MiB", flood(read(true))},
+		{"pipelines reads of 1 MiB again", flood(read(true))},
 	} {
 		for _, address := range profile.Addresses[:2] {
 			ctx, stop := context.WithCancel(t.Context())
@@ -82,8 +83,7 @@ func TestOneClientCannotFillANodesMemory(t *testing.T) {
 				if v := must(other.Put(patient(t), "other", []byte("served"))); v.Outcome != ledgerlock.Committed {
 					t.Fatalf("while a client %s, another's commit ends as %s", abuse.name, v)
 				}
-				// The race detector keeps several bytes for each of the node's, so only a plain build shows the node's memory.
-				if now := memory(); now > before+allowedGrowth && !local.Race {
+				if now := memory(); now > before+allowedGrowth {
 					t.Fatalf("while a client %s, a node's memory grows from %d to %d MiB", abuse.name, before>>20, now>>20)
 				}
 			}

@@ -44,7 +44,8 @@ const (
 // budget is shared by a node's loops.
 type budget struct {
 	Limits
-	held atomic.Int64 // This is the sum of the clients' accounts, and of the news that is queued.
+	held  atomic.Int64 // This is the sum of the clients' accounts, and of the news that is queued.
+	built atomic.Int64 // This is the sum of what has been built for the clients' accounts.
 
 	mu       sync.Mutex
 	accounts map[accountKey]*account
@@ -59,6 +60,7 @@ type accountKey struct {
 // so reconnecting earns no credit.
 type account struct {
 	held   atomic.Int64
+	built  atomic.Int64 // This is the size of the replies with history that their loops have yet to charge.
 	shares int
 	key    accountKey
 	conns  int // The budget's lock guards this.
@@ -125,6 +127,20 @@ func (c *Conn) settle() {
 		c.loop.budget.close(c.account)
 		c.account = nil
 	}
+}
+
+// countBuilt notes a reply that waits for its loop, or no longer does. Any task may call it, for a call that is under way.
+func (c *Conn) countBuilt(size int) {
+	if c.account.built.Add(int64(size)); c.account.limited() {
+		c.loop.budget.built.Add(int64(size))
+	}
+}
+
+// builtTooMuch reports whether the disk's readers are far ahead of the loops. A call is charged only a guess of its reply,
+// so without this they could build a hundred times the credit before a loop saw the first.
+func (c *Conn) builtTooMuch() bool {
+	b, a := &c.loop.budget, c.account
+	return int(a.built.Load()) > a.shares*b.Name || a.limited() && int(b.built.Load()) > b.Node/4
 }
 
 // chargeOf is what a call holds until its reply is made. A forwarded call has been charged in full by the node that its client spoke to.

@@ -37,6 +37,7 @@ type Call struct {
 	done   func(*pb.Reply) // This takes the answer of a call of the node's own.
 	stage  stage
 	charge int
+	built  int   // This is the size of a reply with history that waits for the loop.
 	next   *Call // This links a connection's replies within a round.
 
 	// These are the storage of Request and Reply.
@@ -78,6 +79,10 @@ func (c *Call) Answer(reply *pb.Reply) {
 
 // Attest ends the call with its Reply, whose statements the loop signs. They must all be of committed entries.
 func (c *Call) Attest() {
+	if c.Conn != nil && bringsHistory(c.Request) {
+		c.built = c.Reply.SizeVT()
+		c.Conn.countBuilt(c.built)
+	}
 	c.advance(unsigned)
 	c.loop.returned.Put(c)
 }

@@ -48,8 +48,9 @@ func (c *Conn) Push(reply *pb.Reply, news *News) {
 	c.loop.post(message{conn: c, reply: reply, news: news})
 }
 
-// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any task may call it.
-func (c *Conn) Overdrawn() bool { return c != nil && c.overdrawn.Load() }
+// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any task may call it,
+// for a call that is under way.
+func (c *Conn) Overdrawn() bool { return c != nil && (c.overdrawn.Load() || c.builtTooMuch()) }
 
 // News is the part of a reply that many connections get. It is encoded once, and held in memory once.
 type News struct {

@@ -72,6 +72,10 @@ func (l *loop) sign() {
 func (l *loop) writeReplies(c *Conn) {
 	for call := c.firstReply; call != nil; {
 		c.held -= call.charge
+		if call.built != 0 {
+			c.countBuilt(-call.built)
+			call.built = 0
+		}
 		if call.Reply != nil && bringsHistory(call.Request) && c.socket != nil {
 			c.admitReply(call)
 		}
