@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// laneRate is how many calls a second one goroutine of a pipelined stream starts. That takes under half of a core.
-const laneRate = 30_000
+// laneRate is how many calls a second one pipeline takes, while there are cores for more pipelines.
+// At low rates few verdicts share a signature, and a pipeline checks those on one goroutine.
+const laneRate = 4000
 
 // Pending is a call of a pipelined stream. The stream uses it again once it has ended.
 type Pending struct {
