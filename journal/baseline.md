@@ -20,5 +20,5 @@ The servers had 12 of a virtual machine's 32 AMD EPYC cores, and the load the ot
 
 In turns with those fleet runs, `8399603` had a p99 of 23, 25 and 28 ms, and 3.8, 3.7 and 3.7 GB.
 
-The host is shared. [latency.csv](../docs/latency.csv) has the runs of the first three loads, with how long the machine's cores waited for the host in each.
+The host is shared. [latency.csv](latency.csv) has the runs of the first three loads, with how long the machine's cores waited for the host in each.
 They waited 9.4 s in the 217 s of the first two fleet rounds, and 24 s in the 110 s of the third.
