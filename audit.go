@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Audit is a check of whole histories. See [Client.Audit].

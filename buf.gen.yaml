@@ -1,11 +1,11 @@
-# Regenerate internal/pb with: go generate ./internal/pb
+# Regenerate internal/shared/pb with: go generate ./internal/shared/pb
 version: v2
 inputs:
   - directory: proto
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
-    out: internal/pb
+    out: internal/shared/pb
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
-    out: internal/pb
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/ledgerlock/ledgerlock/internal/pb.Transaction
+    out: internal/shared/pb
+    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/ledgerlock/ledgerlock/internal/shared/pb.Transaction

@@ -11,13 +11,13 @@ import (
 	"weak"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/intent"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/setup"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Client speaks to one cluster as one identity. It is safe for concurrent use, and sends nothing while idle.
@@ -45,7 +45,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		opt(&s)
 	}
 	if s.Network == nil {
-		s.Network = wire.TLS{Credentials: p.Credentials, DialFunc: link.Reporting(s.Dial)}
+		s.Network = transport.TLS{Credentials: p.Credentials, DialFunc: link.Reporting(s.Dial)}
 	}
 	ca := p.Credentials.CA
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // The times in this file are simulated, so they are exact, and the same on any machine.
@@ -101,19 +101,19 @@ func TestRememberedNodeOutweighsAStranger(t *testing.T) {
 
 		s.Cut(s.app.Machine, s.nodes["node-2"].Machine)
 		_, err = s.clientOn(disk, "node-1").NewID(s.within(10 * time.Second))
-		s.is(err, wire.ErrCertificate)
+		s.is(err, transport.ErrCertificate)
 		s.equal("it ran out of time", errors.Is(err, context.DeadlineExceeded), false)
 	})
 }
 
 type withStranger struct {
-	wire.Network
+	transport.Network
 	at string
 }
 
-func (n withStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (n withStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if address == n.at {
-		return nil, wire.ErrCertificate
+		return nil, transport.ErrCertificate
 	}
 	return n.Network.Dial(ctx, address, role, timeout)
 }
@@ -368,7 +368,7 @@ type handshakeQueue struct {
 	handshakes      int
 }
 
-func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if !link.Reached(ctx) {
 		return nil, context.Canceled
 	}
@@ -398,8 +398,8 @@ func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 // answering is a queue of handshakes whose nodes give a sign of life.
 type answering struct{ *handshakeQueue }
 
-func (a answering) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
-	a.After(time.Millisecond, func() { wire.Answered(ctx) })
+func (a answering) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	a.After(time.Millisecond, func() { transport.Answered(ctx) })
 	return a.handshakeQueue.Dial(ctx, address, role, timeout)
 }
 
@@ -438,18 +438,18 @@ func TestDialThatWasGivenUpHoldsUpNoLaterOne(t *testing.T) {
 // answeringStranger is a black hole, but for a learned address that another cluster now has.
 type answeringStranger struct{ *blackHole }
 
-func (n answeringStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (n answeringStranger) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if address != "node-2" || !link.Reached(ctx) {
 		return n.blackHole.Dial(ctx, address, role, timeout)
 	}
-	wire.Answered(ctx)
+	transport.Answered(ctx)
 	n.sleep(time.Millisecond)
-	return nil, wire.ErrCertificate
+	return nil, transport.ErrCertificate
 }
 
 func TestStrangerThatAnswersDoesNotSlowTheSearch(t *testing.T) {
 	play(t, func(s *stage) {
-		network := &struct{ wire.Network }{s.app}
+		network := &struct{ transport.Network }{s.app}
 		s.network, s.advertise = network, []string{"node-2"}
 		c, hole := s.client("node-1"), &blackHole{stage: s}
 		s.put(c, "a")
@@ -490,7 +490,7 @@ type healing struct {
 	at time.Duration
 }
 
-func (h healing) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (h healing) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if h.Now() < h.at {
 		host.Sleep(ctx, h.app, timeout)
 		return nil, os.ErrDeadlineExceeded
@@ -504,7 +504,7 @@ type blackHole struct {
 	started, open int
 }
 
-func (b *blackHole) Dial(ctx context.Context, _ string, _ pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (b *blackHole) Dial(ctx context.Context, _ string, _ pki.Role, timeout time.Duration) (transport.Stream, error) {
 	b.started++
 	b.open++
 	host.Sleep(ctx, b.app, timeout)
@@ -540,7 +540,7 @@ type slowTo struct {
 	address string
 }
 
-func (n slowTo) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (wire.Stream, error) {
+func (n slowTo) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	if address != n.address || n.started < 10 {
 		return n.blackHole.Dial(ctx, address, role, timeout)
 	}

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/intent"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // driver carries out a write's actions, and decides nothing. It has no task or timer of its own: its owner, a blocking

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ledgerlock/ledgerlock/internal/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 // DroppedError says that a history retention has dropped the start of an object's chain. It matches ErrDropped.

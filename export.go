@@ -10,7 +10,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // An exported history is JSON, a value a line: the statement of the head, and then each version's verdict, oldest first.

@@ -8,7 +8,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // NewID mints an ID from the authority's time, since this machine's clock may have gone back with its disk.
@@ -21,7 +21,7 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 			return ID{}, err
 		}
 		if now, known = c.pool.Now(); !known {
-			return ID{}, fmt.Errorf("%w: the node did not tell its time", wire.ErrProtocol)
+			return ID{}, fmt.Errorf("%w: the node did not tell its time", transport.ErrProtocol)
 		}
 	}
 	return c.ids.next(now), nil

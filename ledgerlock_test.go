@@ -12,18 +12,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestLibraryPullsInNoServerCode(t *testing.T) {
 	out := string(must.Get(exec.Command("go", "list", "-deps", ".").Output()))
-	if !strings.Contains(out, "internal/seal") {
+	if !strings.Contains(out, "internal/shared/seal") {
 		t.Fatalf("that is not the library's list of imports:\n%s", out)
 	}
-	for _, banned := range []string{"raft", "pebble", "internal/ledger", "internal/node", "internal/sim"} {
+	for _, banned := range []string{"raft", "pebble", "internal/server/ledger", "internal/server/node", "internal/testing/sim"} {
 		if strings.Contains(out, banned) {
 			t.Errorf("the library imports %s", banned)
 		}
@@ -50,11 +50,11 @@ func TestRefusedConnectionIsAClearError(t *testing.T) {
 		{"refusal", ours, pki.Node, time.Now(), &pb.Hello{WireFormat: 1, Refusal: "revoked"}, "revoked"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			server := wire.TLS{Credentials: must.Get(test.issuer.Issue(pki.Identity{Role: test.role, Name: "server"}, time.Now()))}
+			server := transport.TLS{Credentials: must.Get(test.issuer.Issue(pki.Identity{Role: test.role, Name: "server"}, time.Now()))}
 			listener := must.Get(server.Listen("127.0.0.1:0", slog.New(slog.DiscardHandler)))
 			defer listener.Close()
 			go func() {
-				_ = listener.Serve(func(s wire.Stream) {
+				_ = listener.Serve(func(s transport.Stream) {
 					defer s.Close()
 					hello := must.Get(test.hello.MarshalVT())
 					_, _ = s.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(hello))), hello...))

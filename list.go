@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Entry is an object in a listing. It has no proof: [Client.Head] gives one.
@@ -116,7 +116,7 @@ func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error
 	}
 	page := reply.Listing
 	if page == nil || page.Last < asked.First || page.Last > asked.Last || page.Next != "" && page.Next <= asked.After {
-		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", wire.ErrProtocol)
+		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", transport.ErrProtocol)
 	}
 	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
 		s.rest = &pb.List{Prefix: asked.Prefix, After: page.Next, First: asked.First, Last: page.Last, RolloutRecords: asked.RolloutRecords}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // MissedSince yields the versions after the last one that the application has applied, up to the session's Head.

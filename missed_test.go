@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/intent"
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/setup"
-	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestMissedSinceGoesByWhatTheApplicationHasApplied(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Pipeline makes many writes at once, without a goroutine for each. It is safe for concurrent use, and needs no closing.

@@ -17,13 +17,13 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/seal"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 const vectorsFile = "docs/protocol-vectors.json"
@@ -124,8 +124,8 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 	proofs := v.attest(statements...)
 	return fields{
 		"certificates": c, "cluster": v.cluster.String(), "signer_id": fmt.Sprint(proofs[0].Signer),
-		"hello_frame":      frame(&pb.Hello{WireFormat: wire.Format}),
-		"node_hello_frame": frame(&pb.Hello{WireFormat: wire.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
+		"hello_frame":      frame(&pb.Hello{WireFormat: transport.Format}),
+		"node_hello_frame": frame(&pb.Hello{WireFormat: transport.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
 		"read":             v.read(put, proofs[5], proofs[0]),
 		"locate":           fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
 		"sealings":         sealings, "statements": v.describe(withBareLosses(statements)), "bad_statements": v.badStatements(receipt),

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // The stage's nodes turn a provisional request back as leaders of the first release do: it is invalid, and gets no keys.

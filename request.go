@@ -7,9 +7,9 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // requestFormat numbers a saved request's layout: the format (1 byte), the cluster (16), the object's

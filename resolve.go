@@ -3,8 +3,8 @@ package ledgerlock
 import (
 	"context"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Resolve returns the ID's verdict, and closes the ID if it has none, so that it can never commit.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // Rollout is one change to many objects, under one ID. See [Client.Rollout].

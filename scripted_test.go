@@ -10,18 +10,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerlock/ledgerlock/internal/control"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/seal"
-	"github.com/ledgerlock/ledgerlock/internal/setup"
-	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
-	"github.com/ledgerlock/ledgerlock/internal/store"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 const (
@@ -44,7 +44,7 @@ type stage struct {
 	requests  []*pb.Request
 	dials     int
 	advertise []string
-	network   wire.Network // of new clients
+	network   transport.Network // of new clients
 
 	issuer  *pki.Issuer
 	signer  *pki.Credentials
@@ -53,7 +53,7 @@ type stage struct {
 	store   *store.Store
 	ledger  *ledger.Ledger
 	index   uint64
-	conns   []*wire.Conn
+	conns   []*transport.Conn
 }
 
 // play runs a test as a task of the simulated application.
@@ -67,7 +67,7 @@ func play(t *testing.T, test func(s *stage)) {
 	s.wipe()
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		s.nodes[name] = s.NewMachine(name).Start(pki.Identity{Role: pki.Node, Name: name}, func(p *machine.Process) {
-			_ = p.Listen(name).Serve(func(stream wire.Stream) { s.serve(p, stream) })
+			_ = p.Listen(name).Serve(func(stream transport.Stream) { s.serve(p, stream) })
 		})
 	}
 	done := false
@@ -114,12 +114,12 @@ func (s *stage) apply(request *pb.Request) (result ledger.Result) {
 	return result
 }
 
-func (s *stage) serve(p *machine.Process, stream wire.Stream) {
-	c := wire.NewConn(p, stream, &pb.Hello{TimeMs: s.now().UnixMilli(), Nodes: &pb.NodeList{Addresses: s.advertise}})
+func (s *stage) serve(p *machine.Process, stream transport.Stream) {
+	c := transport.NewConn(p, stream, &pb.Hello{TimeMs: s.now().UnixMilli(), Nodes: &pb.NodeList{Addresses: s.advertise}})
 	s.conns = append(s.conns, c)
 	for _, err := c.ReceiveHello(); err == nil; {
 		request := new(pb.Request)
-		if err = c.Receive(request, wire.MaxRequest); err != nil {
+		if err = c.Receive(request, transport.MaxRequest); err != nil {
 			break
 		}
 		s.requests = append(s.requests, request)

@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func versions(verdicts iter.Seq2[Verdict, error]) (list []Version, err error) {

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // Outcome is what is known of a change.

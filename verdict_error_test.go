@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestErrIsNilOnlyForACommit(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // maxHistoryValue is well above the largest value, which is contents in base64.

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestVerifyChecksEveryField(t *testing.T) {

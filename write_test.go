@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestPutTakesOneRoundTripWithFreshKeysAndTwoWithout(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/register"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Holder is a name that has been enrolled or revoked.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // KeyStatus is the rotation's progress. Active is 0 if the control group doesn't answer.

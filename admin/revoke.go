@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // Revocations maps the names that have ever been revoked to the number of their last revocation.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // RootKeyStatus says which root key the cluster uses. Keys are named by their IDs, which are no secret.

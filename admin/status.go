@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/clock"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Status is the cluster as one node sees it. A Problem is empty where all is well.

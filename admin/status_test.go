@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Such a shard answers the status's probe, so only its leader's own report tells.

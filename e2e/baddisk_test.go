@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/folder"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestDataDirectoryInUseOrForeign(t *testing.T) {

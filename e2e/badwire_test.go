@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func frame(body []byte) []byte {
@@ -30,7 +30,7 @@ func hello(format uint32, purpose pb.Hello_Purpose) []byte {
 
 // dial connects to node-1 without the library, which would not send what these tests do.
 func (c cluster) dial(as *ledgerlock.Profile) net.Conn {
-	stream := must(wire.TLS{Credentials: as.Credentials}.Dial(c.t.Context(), c.AdminProfile().Addresses[0], pki.Node, patience))
+	stream := must(transport.TLS{Credentials: as.Credentials}.Dial(c.t.Context(), c.AdminProfile().Addresses[0], pki.Node, patience))
 	c.t.Cleanup(func() { _ = stream.Close() })
 	conn := stream.(net.Conn)
 	check(c.t, conn.SetDeadline(time.Now().Add(patience)))
@@ -51,18 +51,18 @@ func TestBadFramesEndOnlyTheirConnection(t *testing.T) {
 	c := start(t, local.Options{})
 	load := c.startLoad()
 	client := must(enrolment.Enroll(c.AdminProfile(), "appliance", nil, []string{"mine/"}))
-	greeting := hello(wire.Format, pb.Hello_REQUESTS)
+	greeting := hello(transport.Format, pb.Hello_REQUESTS)
 	for _, bad := range []struct {
 		name, cause string
 		bytes       []byte
 	}{
 		// Only the length is sent, so a node that waited to buffer the rest would never answer.
-		{"oversized frame", "over the limit", binary.BigEndian.AppendUint32(greeting, wire.MaxRequest+1)},
+		{"oversized frame", "over the limit", binary.BigEndian.AppendUint32(greeting, transport.MaxRequest+1)},
 		{"oversized hello", "over the limit", []byte("GET / HTTP/1.1\r\n\r\n")},
-		{"malformed frame", "malformed frame", append(hello(wire.Format, pb.Hello_REQUESTS), frame([]byte{0xff, 0xff, 0xff})...)},
-		{"newer wire format", "wire format 2", hello(wire.Format+1, pb.Hello_REQUESTS)},
-		{"a client speaks Raft", "appliance", hello(wire.Format, pb.Hello_RAFT)},
-		{"a client asks for a replica's log", "appliance", hello(wire.Format, pb.Hello_TRANSFER)},
+		{"malformed frame", "malformed frame", append(hello(transport.Format, pb.Hello_REQUESTS), frame([]byte{0xff, 0xff, 0xff})...)},
+		{"newer wire format", "wire format 2", hello(transport.Format+1, pb.Hello_REQUESTS)},
+		{"a client speaks Raft", "appliance", hello(transport.Format, pb.Hello_RAFT)},
+		{"a client asks for a replica's log", "appliance", hello(transport.Format, pb.Hello_TRANSFER)},
 	} {
 		logged := len(c.Log("node-1"))
 		conn := c.dial(client)
@@ -83,7 +83,7 @@ func TestNodeJudgesRequestsItself(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	conn := c.dial(must(enrolment.Enroll(c.AdminProfile(), "appliance", []string{"shared/"}, []string{"mine/"})))
-	must(conn.Write(hello(wire.Format, pb.Hello_REQUESTS)))
+	must(conn.Write(hello(transport.Format, pb.Hello_REQUESTS)))
 	readFrame(t, conn)
 	id, nonce := proof.NewID(time.Now()), make([]byte, 16)
 	open := &pb.Request_Open{Open: &pb.Open{Writer: &pb.Writer{Number: 1, Nonce: 1}, Nonce: nonce}}

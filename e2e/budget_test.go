@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // One enrolled client misbehaves in each way in turn, through the shard's leader and through a node that forwards.
@@ -33,9 +33,9 @@ func TestOneClientCannotFillANodesMemory(t *testing.T) {
 		}
 		return most
 	}
-	dial := func(ctx context.Context, address string) (wire.Stream, *wire.Conn) {
-		stream := must(wire.TLS{Credentials: profile.Credentials}.Dial(ctx, address, pki.Node, patience))
-		conn := wire.NewConn(host.Real, stream, new(pb.Hello))
+	dial := func(ctx context.Context, address string) (transport.Stream, *transport.Conn) {
+		stream := must(transport.TLS{Credentials: profile.Credentials}.Dial(ctx, address, pki.Node, patience))
+		conn := transport.NewConn(host.Real, stream, new(pb.Hello))
 		context.AfterFunc(ctx, conn.Close)
 		return stream, conn
 	}

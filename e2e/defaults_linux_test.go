@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestEnrollRefusesAPrefixThatReachesOtherClients(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestTheFirstReleaseIgnoresARehearsalAndItsAlarmIsHiddenOnceUpgraded(t *testing.T) {
@@ -57,7 +57,7 @@ func TestTheFirstReleaseIgnoresARehearsalAndItsAlarmIsHiddenOnceUpgraded(t *test
 	for i := len(nodes) - 1; i >= 0; i-- {
 		check(t, errors.Join(c.Stop(nodes[i].Name), c.Restart(nodes[i].Name)))
 		eventually(t, nodes[i].Name+" tells of the halt", func() bool {
-			conn, err := wire.DialMachine(patient(t), host.Real, wire.TLS{Credentials: credentials}, nodes[i].Address,
+			conn, err := transport.DialMachine(patient(t), host.Real, transport.TLS{Credentials: credentials}, nodes[i].Address,
 				pki.Identity{Role: pki.Node, Name: nodes[i].Name}, pb.Hello_REQUESTS, patience)
 			if err != nil {
 				return false
@@ -65,7 +65,7 @@ func TestTheFirstReleaseIgnoresARehearsalAndItsAlarmIsHiddenOnceUpgraded(t *test
 			defer conn.Close()
 			conn.Send(&pb.Request{Tag: 1, Object: "own/config", Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}})
 			reply := new(pb.Reply)
-			if _, err := conn.ReceiveHello(); err != nil || conn.Receive(reply, wire.MaxFrame) != nil {
+			if _, err := conn.ReceiveHello(); err != nil || conn.Receive(reply, transport.MaxFrame) != nil {
 				return false
 			}
 			if strings.Contains(reply.String(), secret) || strings.Contains(reply.String(), proven.Receipt.Hash.String()) {

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestAStoreThatDoesNotOpenStopsNoOtherShard(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // fill commits to each object.

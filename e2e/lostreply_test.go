@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // caught runs a write that a trap catches, gives up on it at the moment, and requires UNKNOWN.

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/topology"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // monitored is a cluster whose machines serve their metrics, and log all that they can, as JSON.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // enroll writes a new profile, and returns its holder's shell.

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/link"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // withDefaultState returns an admin's shell that names no state directory, as a user whose home is at a path.
@@ -31,7 +31,7 @@ func (s shell) enrolls(name string) shell {
 func (c cluster) presents(v ledgerlock.Verdict) error {
 	admin, evidence := c.AdminProfile(), new(pb.Proof)
 	check(c.t, evidence.UnmarshalVT(v.Proof()))
-	pool := link.New(host.Real, wire.TLS{Credentials: admin.Credentials}, admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
+	pool := link.New(host.Real, transport.TLS{Credentials: admin.Credentials}, admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
 	defer pool.Close()
 	return link.StatusError(must(pool.Call(patient(c.t), &pb.Request{Object: v.Object, Call: &pb.Request_Evidence{Evidence: evidence}})))
 }

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // renew returns when the new certificates expire.
@@ -38,7 +38,7 @@ func TestMachinesRenewUnderLoad(t *testing.T) {
 		expires = admin.renew(lifetime, folders...)
 		await := func(address string, role pki.Role) {
 			eventually(t, address+" shows its new certificate", func() bool {
-				stream := must(wire.TLS{Credentials: c.AdminProfile().Credentials}.Dial(patient(t), address, role, patience))
+				stream := must(transport.TLS{Credentials: c.AdminProfile().Credentials}.Dial(patient(t), address, role, patience))
 				defer stream.Close()
 				return stream.Peer().Expires.Equal(expires)
 			})

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/backup"
-	"github.com/ledgerlock/ledgerlock/internal/folder"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // restored confirms a restore into a new directory, and starts it.

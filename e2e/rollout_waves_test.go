@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestRolloutKeepsAHotfixOutsideItsFirstWavesPrefix(t *testing.T) {

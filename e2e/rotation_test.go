@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // keys runs a keys command, and tells the load what it reports as retired.

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	history "github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	history "github.com/ledgerlock/ledgerlock/internal/testing/check"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // firstRelease is the commit that defines version 1 of every format.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestWatchCommandStartsAtTheHeadAndOutlastsAnOutage(t *testing.T) {

@@ -36,7 +36,7 @@ A witness that can't be replaced is only logged. An anchor's writes need no new 
 ## What we measured
 
 - Eleven ways to put a directory back, with `cp`, `tar`, `rsync` and `mv`, were each noticed on ext4, XFS, overlay and tmpfs. `chown -R`, `chmod -R`, `touch`, renaming and hard links left no mark on any of them.
-  `LEDGERLOCK_TEST_MOUNTS` gives `go test ./internal/deploy` more directories to try.
+  `LEDGERLOCK_TEST_MOUNTS` gives `go test ./internal/operator/deploy` more directories to try.
 - On each of ext4 and XFS we killed an anchor 20 times, and 10 of those times restarted it from what had reached its loop device, as after a power cut. None left a mark.
 - A copy of a running anchor, written back in place, escaped if the anchor was killed at once, and was noticed if it had run for another 1.2 s.
 - One node wrote to one anchor without a pause for 60 s, on ext4, on a busy machine. Writes in the 50 ms after each new witness took 0.65 ms on average (p99 2.9 ms), and the rest 0.57 ms (p99 2.6 ms).

@@ -6,7 +6,7 @@ A profile of three nodes at 100,000 commits a second put 28% of their CPU in app
 The goal was 2.5. And after each start, Raft's loop read every object's head from the disk the first time that a commit named it, three times for a new object,
 while it held the lock that all readers need.
 
-No check showed either, because nothing measured this part alone. Now `BenchmarkApply` in `internal/ledger` does: 60,000 objects in three shards, Zipf 0.9, 1 KiB,
+No check showed either, because nothing measured this part alone. Now `BenchmarkApply` in `internal/server/ledger` does: 60,000 objects in three shards, Zipf 0.9, 1 KiB,
 entries of 50 to 200 commits, and checkpoints at the default sizes. All figures are from a shared 32-core EPYC VM, with builds that have no cgo, like the releases.
 Runs of one build differ by about 10%, so the smaller gains below are uncertain.
 

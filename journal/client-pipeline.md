@@ -44,7 +44,7 @@ Reusing a write's memory cut the garbage to about 3 KB a commit, but gave little
 Most of what is still allocated is the reply, which the verdict keeps as its proof.
 
 **A stall that passed for the servers'.** Rewriting a busy client's log held up all its commits for 13 to 36 ms, about once in 40,000.
-That copied 4 MB of heads, and freed 50 MB of old log. Both now happen beside the writer, which waits only for the intents to be copied (`internal/intent/rewrite.go`).
+That copied 4 MB of heads, and freed 50 MB of old log. Both now happen beside the writer, which waits only for the intents to be copied (`internal/client/intent/rewrite.go`).
 The load also collects its garbage after its setup, so that a fleet's run starts with the whole heap to spare.
 
 **Tried, and dropped.** Gathering intents for 2 ms in place of 1 at a high load saved nothing that could be measured.

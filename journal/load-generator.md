@@ -4,7 +4,7 @@
 accounting, and the ratio would include that difference. And an open loop that queues its late calls grows without
 bound under overload, while one that drops them silently hides the tail.
 
-**Decision.** `internal/bench/load` has the schedule, the Zipf draw and the histograms, and knows nothing of what it calls.
+**Decision.** `internal/testing/bench/load` has the schedule, the Zipf draw and the histograms, and knows nothing of what it calls.
 `ledgerlock bench` and `benchmarks/peer` both use it. The schedule is drawn only as fast as workers take it, so a backlog
 is a time, not a queue. A call that is 3 s late is counted as not started, enters the histogram with that wait, and fails the point.
 

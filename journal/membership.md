@@ -41,7 +41,7 @@ None of these was measured against another. They differ in what must be proven, 
 
 ## How a client follows the nodes
 
-`internal/scenario/addresses_test.go` reproduces that failure, and five others that reading the code suggested. All six failed before the change.
+`internal/testing/scenario/addresses_test.go` reproduces that failure, and five others that reading the code suggested. All six failed before the change.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -17,7 +17,7 @@ A status page must answer "did this ID commit?", which needs the right to read e
 A commit's arrival is already known, as its routing deadline less a constant. The signer reads the clock once for a whole signature, and a forwarded
 reply uses the read that its link's liveness check makes. So a commit pays one add at its leader, and one histogram update at its client's node.
 
-`go test ./internal/meter -bench . -cpu 1,4`, on an AMD EPYC that was shared with other work: an update takes 4.4 ns, and allocates nothing. With four cores
+`go test ./internal/shared/meter -bench . -cpu 1,4`, on an AMD EPYC that was shared with other work: an update takes 4.4 ns, and allocates nothing. With four cores
 doing nothing but update one bucket, they finish one every 30 ns. At 200,000 commits a second that is under 1% of one core, so the histogram is not striped.
 
 Facts about the whole cluster come only from the control group's members. From every node, 100 nodes and 400 shards would make 40,000 series.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`internal/node` was one object with over a hundred methods, in 48 files and 5,300 lines. Any method could touch any field, so nothing said who owned what:
+`internal/server/node` was one object with over a hundred methods, in 48 files and 5,300 lines. Any method could touch any field, so nothing said who owned what:
 a group held the router's hints, the replica's state machine and the watchers' registry. The package had two direct tests. Everything else needed a whole cluster.
 
 ## The cut
@@ -50,6 +50,14 @@ restarted would have listened again. Closing the listener had moved into a hook,
 
 At 100,000 commits a second, in three alternating runs of 5 s, a commit cost the servers 51.9, 52.9 and 60.4 µs before, and 52.9, 48.6 and 51.4 µs after.
 The machine was shared, and p99 ranged from 40 to 2,755 ms before and from 77 to 497 ms after. So the runs show no cost in processor time, and nothing about latency.
+
+## Five groups
+
+After the split `internal/` held 51 packages in one list, where `link` (the client's) stood between `ledger` (the server's) and `local` (for tests). Only the table in the layers test said which was which.
+They now lie under `client`, `server`, `shared`, `operator` and `testing`, and `wire` became `transport`, since it owns connections and not only the format.
+
+We weighed leaving the shared packages at the top, which keeps the most common import paths short. Then a new package at the top would be shared by accident, so they got a group too.
+The move changed no logic. Its one trap was a field that is also called `wire`, which a textual rename turned into `transport`; the compiler found it.
 
 ## The broken rules
 

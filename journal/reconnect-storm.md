@@ -27,7 +27,7 @@ At half the size, on the same cores. Each figure is a run. The hosts were noisy,
 | That, with half, giving way while over 32 tasks are ready | 92, 30, 105 | 1.5, 1.5, 1.3 |
 | **The same, while over 4 are** | 41, 48 | 1.6, 1.3 |
 
-We took the last, with the number of threads as the limit (`internal/wire/gate.go`). Giving way for ever would leave a saturated node with 100 handshakes a second,
+We took the last, with the number of threads as the limit (`internal/shared/transport/gate.go`). Giving way for ever would leave a saturated node with 100 handshakes a second,
 so a handshake stops doing so once it has waited a second.
 
 At full size, in turns:

@@ -15,7 +15,7 @@ the authority's answer was right, and the client's own records turned it into a 
 
 **Why the checks missed them.** The history checker judges calls, by ID and object. Two IDs are two changes to it, and every caller in the simulator and the fault runs keeps
 its IDs and spells its names. They also threw away what `Missed` yielded. No test typed a line twice, or failed between an answer and its use.
-`e2e/repeat_test.go` now does, and the simulator's appliances must be given every version in order (`internal/sim/applied.go`). Starting that walk from the cursor fails `TestSeeds`.
+`e2e/repeat_test.go` now does, and the simulator's appliances must be given every version in order (`internal/testing/sim/applied.go`). Starting that walk from the cursor fails `TestSeeds`.
 
 ## Telling a repeat from a new change
 

@@ -15,7 +15,7 @@ A client may send anything. We had held it to that for answers, and not for cost
 ## Why the checks missed it
 
 Every check asked whether an answer was right, and whether a call ended. None asked what a request left behind, or what it cost a neighbor.
-The simulator's clients use the library, which sends none of these. The new tests in `internal/scenario` send raw frames, and measure
+The simulator's clients use the library, which sends none of these. The new tests in `internal/testing/scenario` send raw frames, and measure
 the live heap, the entries that an idle shard commits, and what a second name can still do.
 
 ## Caches

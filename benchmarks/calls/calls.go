@@ -13,7 +13,7 @@ import (
 	"strconv"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 )
 
 // historyLength is how many versions the old object has.

@@ -21,7 +21,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 var (

@@ -13,13 +13,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
-	"github.com/ledgerlock/ledgerlock/internal/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/pb"
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 var (
@@ -106,7 +106,7 @@ func (f flood) measure(ctx context.Context) error {
 }
 
 func (f flood) start(ctx context.Context, credentials *pki.Credentials, address string) error {
-	stream, err := wire.TLS{Credentials: credentials}.Dial(ctx, address, pki.Node, time.Minute)
+	stream, err := transport.TLS{Credentials: credentials}.Dial(ctx, address, pki.Node, time.Minute)
 	if err != nil {
 		return err
 	}
@@ -116,9 +116,9 @@ func (f flood) start(ctx context.Context, credentials *pki.Credentials, address 
 	}
 	go func() {
 		// It sleeps between writes, or it would keep the bystander in this process from running. It still offers 3 MB/s.
-		for frames, err := wire.AppendFrame(nil, &pb.Hello{WireFormat: wire.Format}, 0), error(nil); err == nil; frames = frames[:0] {
+		for frames, err := transport.AppendFrame(nil, &pb.Hello{WireFormat: transport.Format}, 0), error(nil); err == nil; frames = frames[:0] {
 			for len(frames) < 16<<10 {
-				frames = wire.AppendFrame(frames, f.request(), 0)
+				frames = transport.AppendFrame(frames, f.request(), 0)
 			}
 			_, err = stream.Write(frames)
 			time.Sleep(5 * time.Millisecond)

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/ledgerlock/ledgerlock/internal/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // etcd is some clusters of three members, which divide the objects. Calls go straight to the leaders.

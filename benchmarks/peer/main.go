@@ -20,7 +20,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // A system starts its servers, and connects to them once they can commit.

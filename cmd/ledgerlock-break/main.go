@@ -19,7 +19,7 @@ import (
 
 func main() {
 	only := flag.String("run", "", "break only the rules whose names match this regular expression")
-	with := flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/sim -run Seeds'")
+	with := flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
 	jobs := flag.Int("j", runtime.GOMAXPROCS(0), "how many rules to break at once")
 	shares := flag.Uint("shares", 1, "deal the rules into this many shares, and break only one of them")
 	share := flag.Uint("share", 0, "which share to break, counted modulo -shares, so that any rising number takes them in turn")

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 const root = "../.."
@@ -36,7 +36,7 @@ func TestEveryRuleStillMatchesItsCodeAndItsTest(t *testing.T) {
 
 func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 	try := func(from, to string) (string, error) {
-		text := "in internal/pki/identity.go\nbreak it\nfrom " + from + "\nto " + to + "\ntest ./internal/pki TestPermissions"
+		text := "in internal/shared/pki/identity.go\nbreak it\nfrom " + from + "\nto " + to + "\ntest ./internal/shared/pki TestPermissions"
 		return must.Get(parseRules("made up", text))[0].try(root, nil)
 	}
 	must.Equal(t, must.Get(try("strings.HasPrefix", "strings.Contains")), "pki.TestPermissions")
@@ -71,7 +71,7 @@ func TestARuleFindsItsTextInAFileAPackageOrAnywhere(t *testing.T) {
 func TestGuaranteesNameFilesAndTestsThatExist(t *testing.T) {
 	page := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "guarantees.md"))))
 	for _, m := range regexp.MustCompile("`([a-z0-9]+)\\.(Test\\w+)`").FindAllStringSubmatch(page, -1) {
-		if pkg, test := m[1], m[2]; !hasTest("internal/"+pkg, test) && !hasTest(strings.TrimPrefix(pkg, "ledgerlock"), test) {
+		if pkg, test := m[1], m[2]; !hasTest("internal/*/"+pkg, test) && !hasTest(strings.TrimPrefix(pkg, "ledgerlock"), test) {
 			t.Errorf("there is no test %s", m[0])
 		}
 	}

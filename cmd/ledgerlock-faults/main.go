@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/faults"
+	"github.com/ledgerlock/ledgerlock/internal/testing/faults"
 )
 
 func main() {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/check"
-	"github.com/ledgerlock/ledgerlock/internal/faults"
+	"github.com/ledgerlock/ledgerlock/internal/testing/check"
+	"github.com/ledgerlock/ledgerlock/internal/testing/faults"
 )
 
 func loadCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/agent"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
+	"github.com/ledgerlock/ledgerlock/internal/client/agent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 func agentCommand() *cobra.Command {

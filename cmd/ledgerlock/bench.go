@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/bench"
-	"github.com/ledgerlock/ledgerlock/internal/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 func benchCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/intent"
-	"github.com/ledgerlock/ledgerlock/internal/setup"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 )
 
 // clientFlags are the flags that every client and admin command takes.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/logqueue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/logqueue"
 )
 
 // queueOutput is for a command that must keep running whatever becomes of the reader of its output.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/demo"
+	"github.com/ledgerlock/ledgerlock/internal/testing/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/pki"
-	"github.com/ledgerlock/ledgerlock/internal/topology"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // lifetime is a flag's duration, which may be in days.

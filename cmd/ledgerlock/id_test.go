@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestIDWithoutAProfileRefusesAClockThatWasNeverSet(t *testing.T) {

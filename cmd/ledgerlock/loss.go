@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/folder"
-	"github.com/ledgerlock/ledgerlock/internal/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 )
 
 const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/logqueue"
-	"github.com/ledgerlock/ledgerlock/internal/monitor"
+	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/logqueue"
 )
 
 // exitCode is an error that has been reported already, and ends the program with that code.

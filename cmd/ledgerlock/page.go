@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/page"
+	"github.com/ledgerlock/ledgerlock/internal/operator/page"
 )
 
 // anyLoopbackPort is where the status page listens by default.

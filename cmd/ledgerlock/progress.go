@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
 func renewCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
 const defaultKeyFile = "key.pem"

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/seal"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 func rootKeysCommand() *cobra.Command {

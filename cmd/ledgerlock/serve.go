@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/daemon"
-	"github.com/ledgerlock/ledgerlock/internal/web"
+	"github.com/ledgerlock/ledgerlock/internal/server/daemon"
+	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
 
 func serveCommand() *cobra.Command {

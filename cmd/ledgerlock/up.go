@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/host"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/page"
+	"github.com/ledgerlock/ledgerlock/internal/operator/page"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func upCommand() *cobra.Command {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/folder"
-	"github.com/ledgerlock/ledgerlock/internal/monitor"
-	"github.com/ledgerlock/ledgerlock/internal/proof"
-	"github.com/ledgerlock/ledgerlock/internal/wire"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 func versionCommand() *cobra.Command {
@@ -18,11 +18,11 @@ func versionCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd, map[string]any{
 				"version": monitor.Release(), "go": runtime.Version(),
-				"disk_format": folder.DiskFormat, "wire_format": wire.Format, "proof_format": proof.Format,
+				"disk_format": folder.DiskFormat, "wire_format": transport.Format, "proof_format": proof.Format,
 			})
 		}
 		return printLine(cmd, "ledgerlock %s, %s; formats: disk %d, wire %d, proof %d",
-			monitor.Release(), runtime.Version(), folder.DiskFormat, wire.Format, proof.Format)
+			monitor.Release(), runtime.Version(), folder.DiskFormat, transport.Format, proof.Format)
 	}
 	return cmd
 }

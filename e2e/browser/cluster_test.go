@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/local"
-	"github.com/ledgerlock/ledgerlock/internal/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // rig is a real cluster, the page command, and a browser on its page.

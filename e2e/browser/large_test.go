@@ -10,8 +10,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/must"
-	"github.com/ledgerlock/ledgerlock/internal/page"
+	"github.com/ledgerlock/ledgerlock/internal/operator/page"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // large makes up the status of a cluster that no test machine could run. One node is down, and one shard refuses.

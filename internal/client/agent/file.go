@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// target is the file that the agent keeps.
+type target struct {
+	named  string // the absolute path that the user gave, which may go through links
+	path   string
+	seen   fs.FileInfo  // when it was last read or written; nil if it has never existed
+	access *host.Access // as it last was; nil likewise
+}
+
+// findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
+func findTarget(path string) (t target, err error) {
+	if t.named, err = filepath.Abs(path); err == nil {
+		t.path, err = resolveLinks(t.named)
+	}
+	return t, err
+}
+
+func resolveLinks(path string) (string, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return filepath.EvalSymlinks(path)
+	}
+	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
+	if err != nil {
+		return "", fmt.Errorf("the directory of %s must exist: %w", path, err)
+	}
+	return filepath.Join(dir, filepath.Base(path)), nil
+}
+
+// followLinks reports whether the path has come to lead to another file, which is the target from then on.
+// A link that leads nowhere is taken to mean that the target was deleted.
+func (t *target) followLinks() (moved bool) {
+	path, err := resolveLinks(t.named)
+	if moved = err == nil && path != t.path; moved {
+		t.path = path
+	}
+	return moved
+}
+
+// checkReplaceable tries the steps of replace that change nothing, and returns an error that would never go away.
+// Others, such as a full disk, are left for replace to meet.
+func (t *target) checkReplaceable() error {
+	dir := host.DirAt(filepath.Dir(t.path))
+	temporary := filepath.Join(dir.String(), t.temporary())
+	f, err := dir.Create(t.temporary())
+	if err == nil {
+		if t.access != nil {
+			err = t.access.Apply(f)
+		}
+		err = errors.Join(err, f.Close(), os.Remove(temporary))
+	}
+	if host.IsReadOnly(err) {
+		return fmt.Errorf("the agent must be able to make a file like it in its directory: %w", err)
+	}
+
+	// A hard link can't cross a mount, just as a rename can't replace one.
+	if err = os.Link(t.path, temporary); err == nil {
+		return os.Remove(temporary)
+	} else if errors.Is(err, syscall.EXDEV) {
+		return errors.New("it is a mount point, such as a single file that is mounted into a container: mount its directory instead")
+	}
+	const writable = 2
+	if errors.Is(syscall.Access(t.path, writable), syscall.EPERM) {
+		return errors.New("it is immutable")
+	}
+	return nil
+}
+
+// temporary is always the same name, so crashes leave at most one such file behind, until the next start or change.
+func (t *target) temporary() string {
+	return fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path)))
+}
+
+// read copies the file to w, and returns its SHA-256, which is zero if there is no file. It stops just past the size of any contents.
+func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
+	info, err := os.Stat(t.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return sum, nil
+	case err != nil:
+		return sum, err
+	case !info.Mode().IsRegular():
+		return sum, fmt.Errorf("%s is not a regular file", t.path)
+	}
+	f, err := os.Open(t.path)
+	if err != nil {
+		return sum, err
+	}
+	defer f.Close()
+	access, err := host.ReadAccess(t.path, info)
+	if err != nil {
+		return sum, err
+	}
+	t.seen, t.access = info, access
+	hash := sha256.New()
+	_, err = io.Copy(io.MultiWriter(w, hash), io.LimitReader(f, ledgerlock.MaxContents+1))
+	return ledgerlock.Hash(hash.Sum(nil)), err
+}
+
+// touched reports whether the file may have changed since it was last read or written.
+func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
+
+// noteAccess keeps up with changes to who may use the file, in case it is deleted and has to be put back.
+func (t *target) noteAccess() {
+	if info, err := os.Stat(t.path); err == nil {
+		if access, err := host.ReadAccess(t.path, info); err == nil {
+			t.access = access
+		}
+	}
+}
+
+func unchanged(path string, seen fs.FileInfo) bool {
+	now, err := os.Stat(path)
+	return err == nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
+}
+
+// replace gives the file new contents, atomically and durably, with the access that it last had.
+func (t *target) replace(contents []byte, reached func(step string)) error {
+	dir, temporary := filepath.Dir(t.path), t.temporary()
+	var written fs.FileInfo
+	err := host.Replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
+		reached("created")
+		if _, err = f.WriteAt(contents, 0); err == nil && t.access != nil {
+			err = t.access.Apply(f)
+		}
+		if err == nil {
+			written, err = os.Stat(filepath.Join(dir, temporary))
+			reached("written")
+		}
+		return err
+	})
+	if err == nil || unchanged(t.path, written) { // only the directory's sync may have failed
+		reached("renamed")
+		t.seen = written
+	}
+	return err
+}

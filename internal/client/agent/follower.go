@@ -1,0 +1,144 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// contactTimeout is how long the agent seeks the cluster before it says that it is offline, and pauses.
+const contactTimeout = 5 * time.Second
+
+// follower watches the object, whatever the hook is doing, and never gives up.
+type follower struct {
+	Config
+	client        *ledgerlock.Client
+	proofs        string                // its state directory
+	newest        chan ledgerlock.Value // holds the newest that the agent has not taken
+	had           Version               // the last that it was given, or found in its record
+	lacksContents bool                  // of that version
+	trouble       error                 // as last reported
+}
+
+// newClient replaces the client, if there is one, and so its connections.
+func (f *follower) newClient() error {
+	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs))
+	if err != nil {
+		return err
+	}
+	old := f.client
+	if f.client = client; old == nil {
+		return nil
+	}
+	return old.Close()
+}
+
+func (f *follower) run(ctx context.Context) {
+	defer func() { _ = f.client.Close() }() // it writes only hints
+	for pause := time.Second; ; pause *= 2 {
+		err := f.follow(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, ledgerlock.ErrDenied) { // only a new connection shows a profile that has been enrolled again
+			err = errors.Join(err, f.newClient())
+		}
+		if f.trouble == nil {
+			pause = time.Second
+		}
+		if !errors.Is(err, ledgerlock.ErrLost) { // the next round deals with that
+			f.report(err)
+		}
+		limit := f.Heartbeat // a refusal is not about to end
+		if errors.Is(err, context.DeadlineExceeded) {
+			limit /= 4
+		}
+		pause = min(pause, limit)
+		host.Sleep(ctx, host.Real, host.Jitter(pause))
+	}
+}
+
+// report passes on only what is news. One time-out is like another.
+func (f *follower) report(cause error) {
+	gist := func(err error) string {
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = context.DeadlineExceeded
+		}
+		return fmt.Sprint(err)
+	}
+	if gist(cause) != gist(f.trouble) {
+		f.Trouble(cause)
+	}
+	f.trouble = cause
+}
+
+func (f *follower) follow(ctx context.Context) error {
+	head, err := f.head(ctx)
+	after := f.had.Head
+	switch {
+	case err != nil:
+		return err
+	case head.Version < after.Version || head.Version == after.Version && head != after:
+		return f.outlastLoss(ctx)
+	case head.Version == 0:
+		f.Note("%q has no version yet: %s stays as it is until then", f.Object, f.File)
+	case head != after && after.Version > 0:
+		f.Note("%s was last given version %d, and the head is %d: this disk was restored from a snapshot, or the agent was away",
+			f.File, after.Version, head.Version)
+	case f.lacksContents && head == after:
+		after = ledgerlock.Head{Version: after.Version - 1, Hash: f.had.Previous}
+	}
+	if head == after { // otherwise the next value shows that all is well
+		f.report(nil)
+	}
+	if err = f.watch(ctx, after, 0); errors.Is(err, ledgerlock.ErrNotFound) {
+		return f.outlastLoss(ctx)
+	}
+	return err
+}
+
+// head acknowledges any loss. What the file may be given after one is up to the agent's record.
+func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	head, err := f.client.Head(ctx, f.Object)
+	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
+		f.Note("%s", loss.Summary())
+		if err = f.client.AcknowledgeLoss(ctx, loss); err == nil {
+			return f.client.Head(ctx, f.Object)
+		}
+	}
+	return head, err
+}
+
+// outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.
+func (f *follower) outlastLoss(ctx context.Context) error {
+	f.report(fmt.Errorf("the cluster has lost version %d of %q: %s stays as it is until an admin has accepted that, and a new version is committed",
+		f.had.Version, f.Object, f.File))
+	return f.watch(ctx, ledgerlock.Head{}, f.had.Epoch+1)
+}
+
+// watch passes on each newest version that was committed in an epoch or later.
+func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
+	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
+	for value, err := range f.client.Watch(ctx, f.Object, after, options...) {
+		if err != nil {
+			return err
+		}
+		if value.Verdict.Receipt.Epoch < epoch {
+			continue
+		}
+		f.report(nil)
+		f.had, f.lacksContents = f.versionOf(value), false
+		select {
+		case <-f.newest:
+		default:
+		}
+		f.newest <- value
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package fleet makes one change to many objects, shows, aborts and reverts it, and audits their histories. The library's
+// root package gives these their public names, and supplies the calls on single objects.
+//
+// No run of a rollout overwrites a later change, because of three rules:
+//   - Before its first commit, a rollout stores every object's head in a record that can only grow (record.go).
+//   - Every attempt, from any machine, expects the lowest head that any record of the ID has for the object (survey.go).
+//   - Whoever adds to a record reads all the ID's records again before acting. So of a run and an abort that race,
+//     at least one sees the other.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const (
+	// maxCalls and maxBytes bound the calls, and the bytes of contents, that are under way.
+	maxCalls = 2048
+	maxBytes = 16 << 20
+)
+
+// Client is the library's calls on single objects. A call that returns an Answer returns an error only if it sent
+// nothing or, for one that changes nothing, if it got no answer.
+type Client interface {
+	// List yields the names and versions of the objects under a prefix in order, with those that hold records.
+	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
+	// Read returns the contents of a version, or ErrNotFound or ErrDropped.
+	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
+	// Lookup returns the ID's verdict, if it has one.
+	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
+	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.
+	// With settle, it also drops the intent of an ID that has a verdict.
+	Check(ctx context.Context, object string, id proof.ID, contents []byte, settle bool) (Answer, error)
+	// Create commits an object's first version, under a new ID.
+	Create(ctx context.Context, object string, contents []byte) (Answer, error)
+	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
+	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte) (Answer, error)
+	// Resolve returns the ID's verdict, and closes the ID if it has none.
+	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
+}
+
+// The errors of Client.Read.
+var (
+	ErrNotFound = errors.New("no such version")
+	ErrDropped  = errors.New("the retention has dropped the version")
+)
+
+// Head is an object in a listing.
+type Head struct {
+	Object  string
+	Version proof.Version
+}
+
+// Answer is what a shard has proven about an ID on one object.
+type Answer struct {
+	// State is Committed, Closed, Reused or Unknown.
+	State State
+	// Version is the one that the ID committed, or the head when the ID was closed.
+	Version proof.Version
+	// Earlier is set if another run brought the verdict about.
+	Earlier bool
+	// Cause is why the state is Unknown. It is nil if the ID simply has no verdict yet.
+	Cause error
+	// Verdict is the library's own, with the proof. It may be nil if the state is Unknown.
+	Verdict interface{ Matches(contents []byte) bool }
+}
+
+// State is what has become of a rollout on one object.
+type State string
+
+// The states. The library's root package describes them.
+const (
+	Unknown   State = "unknown"
+	Committed State = "committed"
+	Closed    State = "closed"
+	Reused    State = "reused"
+	Moved     State = "moved"
+	Pending   State = "pending"
+	TooOld    State = "too_old"
+	Reverted  State = "reverted"
+	Created   State = "created"
+	Dropped   State = "dropped"
+)
+
+// Fleet runs operations on many objects, as one identity.
+type Fleet struct {
+	Client   Client
+	Runtime  host.Runtime
+	Identity pki.Identity
+	// Patience ends an operation once no call has been answered for this long. 0 waits until the context ends.
+	Patience time.Duration
+}
+
+func (f Fleet) sweep(width int, tick func(done int)) *sweep {
+	return &sweep{rt: f.Runtime, width: width, patience: f.Patience, onTick: tick}
+}
+
+// contentsSweep returns a sweep whose jobs hold contents, and tell it of them.
+func (f Fleet) contentsSweep(tick func(done int)) *sweep {
+	s := f.sweep(maxCalls, tick)
+	s.holdsContents = true
+	return s
+}
+
+// patiently runs one job of many calls, which says when each is answered.
+func (f Fleet) patiently(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
+	s := f.sweep(1, nil)
+	return s.run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.answered) })
+}
+
+// fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.
+// It returns nil for those that hold for one shard alone.
+func fatal(err error) error {
+	if errors.Is(err, link.ErrTooOld) || errors.Is(err, link.ErrRolledBack) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,299 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Rollout is one change to many objects. The library's type of that name describes the fields.
+type Rollout struct {
+	ID            proof.ID
+	Prefix, Match string
+	Objects       []string
+	Contents      []byte
+	ContentsOf    func(object string) ([]byte, error)
+	Rate          float64
+	DryRun        bool
+	Progress      func(Counts)
+	// Each gets every object's last answer, one call at a time. The flag is set if the object counts as moved.
+	Each func(object string, a Answer, moved bool)
+}
+
+// Counts are a rollout's objects by outcome. The library's RolloutCounts describes them.
+type Counts struct {
+	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
+	ContentsChanged                                                     bool
+	Asked                                                               int
+}
+
+// The causes of an Unknown answer for which a run sent nothing on purpose.
+var (
+	errContentsChanged = errors.New("the ID belongs to a rollout of other contents")
+	errWouldClose      = errors.New("the ID would be closed")
+)
+
+// run is one run of a rollout.
+type run struct {
+	*survey
+	plan    Rollout
+	change  change
+	asking  *sweep
+	entries []entry // with no starting heads: first one for each object of the plan, and then those of addLaterWaves
+
+	mu      sync.Mutex
+	counts  Counts
+	answers []Answer // for each object; the state is empty until it has been reported
+	sent    bool     // some commit may have left
+}
+
+// Rollout asks every object for the ID's verdict, stores the record, and then commits wherever there is no verdict.
+// It returns an error only if it sent no commit.
+func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
+	plan.Objects = distinct(plan.Objects)
+	n := len(plan.Objects)
+	r := &run{plan: plan, counts: Counts{Objects: n, Unknown: n, Unsent: n}, entries: make([]entry, n), answers: make([]Answer, n)}
+	r.asking = f.sweep(maxCalls, r.progress)
+	if plan.ContentsOf != nil {
+		r.change.PerObject, r.asking.holdsContents = true, true
+	} else {
+		r.change.Digest = sha256.Sum256(plan.Contents)
+	}
+	err := plan.check()
+	if err != nil || n == 0 {
+		return r.counts, err
+	}
+	if r.survey, err = f.survey(ctx, plan.ID, plan.Prefix); err != nil {
+		return r.counts, err
+	}
+	if err := r.asking.run(ctx, n, r.ask); err != nil {
+		return r.counts, err
+	}
+	stopped := r.prepare(ctx)
+	switch {
+	case errors.Is(stopped, errContentsChanged):
+		r.counts.ContentsChanged = true
+	case stopped != nil:
+		return r.counts, stopped
+	case plan.DryRun:
+		r.rehearse()
+	default:
+		if stopped = r.commitRest(ctx); stopped != nil && !r.sent {
+			return r.counts, stopped
+		}
+	}
+	for _, i := range r.rest() {
+		r.report(i, Answer{State: Unknown, Cause: stopped}, false)
+	}
+	return r.counts, nil
+}
+
+func (plan Rollout) check() error {
+	if _, err := path.Match(plan.Match, ""); err != nil || len(plan.Match) > proof.MaxObjectName {
+		return fmt.Errorf("%.100q is not a pattern of object names", plan.Match)
+	}
+	if plan.ContentsOf != nil && plan.Contents != nil {
+		return errors.New("a rollout has either Contents or ContentsOf")
+	}
+	for _, object := range plan.Objects {
+		if !strings.HasPrefix(object, plan.Prefix) || proof.IsRolloutRecord(object) {
+			return fmt.Errorf("%q is not an ordinary object under %q", object, plan.Prefix)
+		}
+	}
+	return checkRate(plan.Rate)
+}
+
+func checkRate(rate float64) error {
+	if rate < 0 || math.IsNaN(rate) {
+		return fmt.Errorf("the rate %v is not a number of commits a second", rate)
+	}
+	return nil
+}
+
+// contents returns an object's contents, and their digest if they are its own.
+func (r *run) contents(object string) ([]byte, proof.Hash, error) {
+	if !r.change.PerObject {
+		return r.plan.Contents, proof.Hash{}, nil
+	}
+	contents, err := r.plan.ContentsOf(object)
+	return contents, sha256.Sum256(contents), err
+}
+
+// ask looks the ID up on one object. The answer also brings the keys and the head that a commit needs.
+func (r *run) ask(ctx context.Context, i int) error {
+	object := r.plan.Objects[i]
+	contents, digest, err := r.contents(object)
+	if err != nil {
+		return err
+	}
+	r.asking.holds(contents)
+	a, err := r.Client.Check(ctx, object, r.id, contents, !r.plan.DryRun)
+	if fatal(err) != nil {
+		return err
+	}
+	if a.State != Unknown || err != nil {
+		r.report(i, a, false)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.entries[i] = entry{Object: object, Digest: digest}
+	r.counts.Asked++
+	return nil
+}
+
+// prepare checks that the ID is this change's, and stores the record of every object that the run may commit to.
+func (r *run) prepare(ctx context.Context) error {
+	if err := r.addLaterWaves(ctx); err != nil {
+		return err
+	}
+	if r.contradicted(r.change, r.entries) {
+		return errContentsChanged
+	}
+	rest := r.rest()
+	if !slices.ContainsFunc(rest, func(i int) bool { return !r.aborted(r.plan.Objects[i]) }) {
+		return nil
+	}
+	for _, home := range r.homes {
+		if err := r.checkUnrecorded(ctx, home); err != nil {
+			return err
+		}
+	}
+	if !r.plan.DryRun {
+		if err := r.recordNeighbours(ctx); err != nil {
+			return err
+		}
+		if err := r.store(ctx, r.homes, r.change, r.plan.Match, r.allEntries()); err != nil {
+			return err
+		}
+	}
+	if r.contradicted(r.change, r.entries) {
+		return errContentsChanged
+	}
+	return nil
+}
+
+// addLaterWaves adds the digests of the objects that have their own contents, but that this run does not name.
+// So the first wave fixes the contents of the whole rollout, as it does when all objects get the same.
+func (r *run) addLaterWaves(ctx context.Context) error {
+	if !r.change.PerObject {
+		return nil
+	}
+	var later []entry
+	named := slices.Sorted(slices.Values(r.plan.Objects))
+	for _, head := range r.heads {
+		if _, found := slices.BinarySearch(named, head.Object); !found && Matches(r.plan.Match, head.Object) {
+			later = append(later, entry{Object: head.Object})
+		}
+	}
+	err := r.sweep(widthFor(proof.MaxContents), nil).run(ctx, len(later), func(_ context.Context, i int) error {
+		if _, digest, err := r.contents(later[i].Object); err == nil { // the wave that names it will report any error
+			later[i].Digest = digest
+		}
+		return nil
+	})
+	r.entries = append(r.entries, later...)
+	return err
+}
+
+// allEntries returns an entry for each object under the prefix, since a later wave may name any of them.
+func (r *run) allEntries() []entry {
+	all := slices.Clone(r.entries)
+	for _, head := range r.heads {
+		all = append(all, entry{Object: head.Object})
+	}
+	slices.SortStableFunc(all, func(a, b entry) int { return strings.Compare(a.Object, b.Object) })
+	all = slices.CompactFunc(all, func(a, b entry) bool { return a.Object == b.Object })
+	for i := range all {
+		all[i].Start = r.start(all[i].Object)
+	}
+	return all
+}
+
+// rehearse reports the objects on which a real run would close the ID.
+func (r *run) rehearse() {
+	for _, i := range r.rest() {
+		if object := r.plan.Objects[i]; r.aborted(object) || r.head(object) > r.start(object) {
+			r.report(i, Answer{State: Unknown, Version: r.head(object), Cause: errWouldClose}, false)
+		}
+	}
+}
+
+func (r *run) commitRest(ctx context.Context) error {
+	rest, s := r.rest(), r.sweep(widthFor(r.asking.largest), r.progress)
+	s.rate = r.plan.Rate
+	return s.run(ctx, len(rest), func(ctx context.Context, at int) error {
+		a, err := r.commit(ctx, r.entries[rest[at]])
+		if fatal(err) == nil {
+			r.report(rest[at], a, err == nil)
+		}
+		return fatal(cmp.Or(err, a.Cause))
+	})
+}
+
+func (r *run) commit(ctx context.Context, e entry) (Answer, error) {
+	if r.aborted(e.Object) {
+		return r.Client.Resolve(ctx, e.Object, r.id)
+	}
+	contents, digest, err := r.contents(e.Object)
+	if err == nil && digest != e.Digest {
+		err = fmt.Errorf("the contents for %q have changed since the rollout began", e.Object)
+	}
+	if err != nil {
+		return Answer{}, err
+	}
+	return r.Client.PutAt(ctx, e.Object, r.id, r.start(e.Object), contents)
+}
+
+// rest returns the objects that have not been reported. No job may be running.
+func (r *run) rest() (rest []int) {
+	for i, a := range r.answers {
+		if a.State == "" {
+			rest = append(rest, i)
+		}
+	}
+	return rest
+}
+
+// report counts an object's last answer in this run.
+func (r *run) report(i int, a Answer, sent bool) {
+	object, wouldClose := r.plan.Objects[i], errors.Is(a.Cause, errWouldClose)
+	moved := (a.State == Closed || wouldClose) && a.Version > r.start(object)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := &r.counts
+	r.answers[i], r.sent = Answer{State: a.State}, r.sent || sent
+	if sent || a.State != Unknown || wouldClose {
+		c.Unsent--
+	}
+	if moved {
+		c.Moved++
+	}
+	switch a.State {
+	case Committed:
+		if c.Committed++; a.Earlier {
+			c.Earlier++
+		}
+	case Closed:
+		c.Closed++
+	case Reused:
+		c.Reused++
+	}
+	c.Unknown = c.Objects - c.Committed - c.Closed - c.Reused
+	r.plan.Each(object, a, moved)
+}
+
+func (r *run) progress(int) {
+	r.mu.Lock()
+	counts := r.counts
+	r.mu.Unlock()
+	r.plan.Progress(counts)
+}

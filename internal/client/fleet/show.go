@@ -1,0 +1,207 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// ErrNoRollout means that nothing under a prefix shows that a rollout with the ID ever began.
+var ErrNoRollout = errors.New("no rollout")
+
+// Query names a rollout. The library's RolloutQuery describes the fields.
+type Query struct {
+	ID       proof.ID
+	Prefix   string
+	Progress func(stage string, done, total int)
+}
+
+// Report is the state of a rollout's objects, in the order of their names.
+type Report struct {
+	Objects []Status
+	Aborted bool
+}
+
+// Status is the state of a rollout on one object.
+type Status struct {
+	Object string `json:"object"`
+	State  State  `json:"state"`
+	// Version is the one that the ID committed, if it did.
+	Version proof.Version `json:"version,omitzero"`
+	// Cause is why the state is unknown.
+	Cause error `json:"-"`
+}
+
+func (q Query) ticker(stage string, total int) func(done int) {
+	if q.Progress == nil {
+		return nil
+	}
+	return func(done int) { q.Progress(stage, done, total) }
+}
+
+// Show asks every object for the ID's verdict, and changes nothing.
+func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
+	s, err := f.survey(ctx, q.ID, q.Prefix)
+	if err != nil {
+		return Report{}, err
+	}
+	report, err := s.report(ctx, q, "checking", f.Client.Lookup)
+	if err == nil && len(s.lengths) == 0 && !slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State != Pending }) {
+		return Report{}, s.noRollout()
+	}
+	return report, err
+}
+
+// Abort closes the ID on every object where it has not committed. The record says so first,
+// which stops later runs from committing to objects that don't exist yet.
+func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
+	s, err := f.survey(ctx, q.ID, q.Prefix)
+	if err != nil {
+		return Report{}, err
+	}
+	return s.abort(ctx, q)
+}
+
+func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
+	objects := s.objects()
+	if len(objects) == 0 {
+		return Report{}, fmt.Errorf("no object starts with %q", s.prefix)
+	}
+	for _, object := range objects {
+		if !s.Identity.CanWrite(object) {
+			return Report{}, fmt.Errorf("%w: %s may not write %q: give a prefix that it may write", link.ErrDenied, s.Identity, object)
+		}
+	}
+	err := s.amend(ctx, s.homes, func(ctx context.Context, r *record, answered func()) error { return r.abort(ctx, s.Client, answered) })
+	if err != nil {
+		return Report{}, err
+	}
+	return s.report(ctx, q, "closing", s.Client.Resolve)
+}
+
+func (s *survey) noRollout() error {
+	return fmt.Errorf("%w under %q has the ID %s", ErrNoRollout, s.prefix, s.id)
+}
+
+// report makes a call on every object, and sorts the answers. After an error, those that got none are Unknown.
+func (s *survey) report(ctx context.Context, q Query, stage string, call func(context.Context, string, proof.ID) (Answer, error)) (Report, error) {
+	objects := s.objects()
+	statuses, judge := make([]Status, len(objects)), &judge{survey: s, asking: s.contentsSweep(q.ticker(stage, len(objects)))}
+	err := judge.asking.run(ctx, len(objects), func(ctx context.Context, i int) error {
+		a, err := call(ctx, objects[i], s.id)
+		a.Cause = cmp.Or(err, a.Cause)
+		statuses[i] = judge.status(ctx, objects[i], a)
+		return fatal(statuses[i].Cause)
+	})
+	report := Report{Aborted: s.aborted(s.prefix) || len(s.homes) > 0 && !slices.ContainsFunc(s.homes, func(home string) bool { return !s.aborted(home) })}
+	for i, status := range statuses {
+		if status.State == "" {
+			status = Status{Object: objects[i], State: Unknown, Cause: err}
+		}
+		if status.State == Committed || status.State == Unknown || s.aimsAt(status.Object) {
+			report.Objects = append(report.Objects, status)
+		}
+	}
+	return report, err
+}
+
+// aimsAt reports whether an object is one that the rollout is meant for, as far as its records tell.
+func (s *survey) aimsAt(object string) bool {
+	c := s.changeOf(object)
+	return c == change{} || s.covered(object, func(r *record) bool {
+		switch e, listed := r.entries[object]; {
+		case r.change != c:
+			return false
+		case c.Digest.IsZero():
+			return listed && e.Digest.IsZero() != c.PerObject
+		}
+		return len(r.matches) == 0 || slices.ContainsFunc(r.matches, func(pattern string) bool { return Matches(pattern, object) })
+	})
+}
+
+// Matches reports whether an object's name matches a pattern of path.Match. The empty pattern matches every name.
+func Matches(pattern, object string) bool {
+	matched, _ := path.Match(pattern, object) // a bad pattern matches nothing
+	return matched || pattern == ""
+}
+
+// judge tells the state of a rollout on an object from the ID's verdict there.
+type judge struct {
+	*survey
+	asking *sweep
+	// shared is contents that many objects got, once one of them has been read.
+	shared atomic.Pointer[sharedContents]
+}
+
+type sharedContents struct {
+	digest   proof.Hash
+	contents []byte
+}
+
+func (j *judge) status(ctx context.Context, object string, a Answer) Status {
+	status := Status{Object: object, State: a.State}
+	switch {
+	case errors.Is(a.Cause, link.ErrTooOld):
+		status.State = TooOld
+	case a.Cause != nil:
+		status.State, status.Cause = Unknown, a.Cause
+	case a.State == Committed:
+		if own, err := j.isOwn(ctx, object, a); err != nil {
+			status.State, status.Cause = Unknown, err
+		} else if !own {
+			status.State = Reused
+		} else {
+			status.Version = a.Version
+		}
+	case a.State == Closed && a.Version > j.start(object), a.State == Unknown && j.head(object) > j.start(object):
+		status.State = Moved
+	case a.State == Unknown && j.aborted(object) && j.head(object) == 0:
+		status.State = Closed
+	case a.State == Unknown:
+		status.State = Pending
+	}
+	return status
+}
+
+// isOwn reports whether a commit with the ID was the rollout's, since an appliance may use the ID on its own objects.
+func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error) {
+	c := j.changeOf(object)
+	if c == (change{}) {
+		return true, nil // with no record, there is nothing to compare
+	}
+	if shared := j.shared.Load(); shared != nil && shared.digest == c.Digest {
+		return a.Verdict.Matches(shared.contents), nil
+	}
+	digest := c.Digest
+	for r := range j.covering(object) {
+		digest = cmp.Or(digest, r.entries[object].Digest)
+	}
+	// The head may have been listed before the commit, so only the records count here.
+	onStart := j.covered(object, func(r *record) bool {
+		e, listed := r.entries[object]
+		return listed && e.Start+1 == a.Version
+	})
+	if digest.IsZero() {
+		return onStart && !c.PerObject, nil
+	}
+	contents, err := j.Client.Read(ctx, object, a.Version)
+	if c.PerObject {
+		j.asking.holds(contents)
+	}
+	if errors.Is(err, ErrDropped) {
+		return onStart, nil
+	}
+	own := err == nil && sha256.Sum256(contents) == digest
+	if own && !c.PerObject {
+		j.shared.Store(&sharedContents{digest, contents})
+	}
+	return own, err
+}

@@ -1,0 +1,263 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// survey is what the cluster holds for one ID under one prefix: the objects, and every record that covers any of them.
+// The waves of a rollout may name different prefixes, so an object can be covered by several records.
+//
+// A record at or above a home was written by someone who may write all of that home, and is trusted. One further down
+// may be an appliance's own work. It bears only on the objects under its prefix, and is ignored if it is unreadable.
+type survey struct {
+	Fleet
+	id     proof.ID
+	prefix string
+	// homes are where this profile keeps the record: the prefix, or else those parts of it that the profile may write.
+	homes []string
+
+	heads   []Head // in order, without the records' own objects
+	records map[string]*record
+	lengths []int // of the prefixes of the records that have a segment, rising
+}
+
+func (f Fleet) survey(ctx context.Context, id proof.ID, prefix string) (*survey, error) {
+	_, err := proof.IDOf(id[:])
+	switch {
+	case err != nil:
+		return nil, err
+	case len(prefix) > maxPrefix:
+		return nil, fmt.Errorf("a rollout's prefix has at most %d bytes, and this one has %d", maxPrefix, len(prefix))
+	case !utf8.ValidString(prefix) || proof.IsRolloutRecord(prefix):
+		return nil, fmt.Errorf("%q is not a prefix of ordinary objects", prefix)
+	}
+	s := &survey{Fleet: f, id: id, prefix: prefix, homes: []string{prefix}, records: map[string]*record{}}
+	if !f.Identity.CanWrite(prefix) {
+		s.homes = nil
+		for _, p := range slices.Sorted(slices.Values(f.Identity.Write)) {
+			if strings.HasPrefix(p, prefix) && (s.homes == nil || !strings.HasPrefix(p, s.homes[len(s.homes)-1])) {
+				s.homes = append(s.homes, p)
+			}
+		}
+	}
+	return s, s.refresh(ctx)
+}
+
+// refresh brings the survey up to date. It reads the homes first: see the last rule in the package's comment.
+func (s *survey) refresh(ctx context.Context) error {
+	if err := s.readRecords(ctx, s.homes, nil); err != nil {
+		return err
+	}
+	listed, err := s.list(ctx)
+	if err != nil {
+		return err
+	}
+	var above []string
+	for end := range s.prefix + "." { // each prefix that ends at a whole character, the last being s.prefix
+		if p := s.prefix[:end]; s.Identity.CanRead(p) && !slices.Contains(s.homes, p) {
+			above = append(above, p)
+		}
+	}
+	if err := s.readRecords(ctx, above, nil); err != nil {
+		return err
+	}
+	for _, p := range slices.Concat(s.homes, above) {
+		delete(listed, p)
+	}
+	if err := s.readRecords(ctx, slices.Sorted(maps.Keys(listed)), listed); err != nil {
+		return err
+	}
+	lengths := map[int]bool{}
+	for p, r := range s.records {
+		if r.segments > 0 {
+			lengths[len(p)] = true
+		}
+	}
+	s.lengths = slices.Sorted(maps.Keys(lengths))
+	return nil
+}
+
+// list reads the heads, and returns how many segments the ID has at each prefix.
+func (s *survey) list(ctx context.Context) (map[string]int, error) {
+	segments, mark := map[string]int{}, segmentMark(s.id)
+	s.heads = nil
+	return segments, s.patiently(ctx, func(ctx context.Context, answered func()) error {
+		for head, err := range s.Client.List(ctx, s.prefix) {
+			if err != nil {
+				return err
+			}
+			if !proof.IsRolloutRecord(head.Object) {
+				s.heads = append(s.heads, head)
+			} else if prefix, _, ok := strings.Cut(head.Object, mark); ok && len(prefix) <= maxPrefix {
+				segments[prefix]++
+			}
+			answered()
+		}
+		return nil
+	})
+}
+
+// readRecords reads the records at these prefixes. If listed is set, they are not trusted, and it limits their segments.
+func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[string]int) error {
+	for _, p := range prefixes {
+		if s.records[p] == nil {
+			s.records[p] = &record{prefix: p, id: s.id, entries: map[string]entry{}}
+		}
+	}
+	sweep := s.sweep(widthFor(proof.MaxContents), nil)
+	return sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
+		r := s.records[prefixes[i]]
+		if listed == nil {
+			return r.read(ctx, s.Client, math.MaxInt, sweep.answered)
+		}
+		if err := r.read(ctx, s.Client, listed[r.prefix], sweep.answered); !errors.Is(err, errBadRecord) {
+			return err
+		}
+		return nil
+	})
+}
+
+// covering yields the records whose prefixes a name starts with, from the widest.
+func (s *survey) covering(name string) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for _, length := range s.lengths {
+			if length > len(name) {
+				return
+			}
+			if r := s.records[name[:length]]; r != nil && r.segments > 0 && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// covered reports whether any record that covers a name passes a test.
+func (s *survey) covered(name string, test func(*record) bool) bool {
+	for r := range s.covering(name) {
+		if test(r) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *survey) aborted(name string) bool {
+	return s.covered(name, func(r *record) bool { return r.aborted })
+}
+
+// recorded reports whether a run that covered all objects with this name or prefix has stored their starting heads.
+func (s *survey) recorded(name string) bool {
+	return s.covered(name, func(r *record) bool { return len(r.matches) > 0 })
+}
+
+// changeOf returns the change of the widest record that covers a name and has one, or the zero change.
+func (s *survey) changeOf(name string) change {
+	for r := range s.covering(name) {
+		if r.change != (change{}) {
+			return r.change
+		}
+	}
+	return change{}
+}
+
+// head returns an object's version when it was listed, which is 0 if it did not exist.
+func (s *survey) head(object string) proof.Version {
+	if i, ok := slices.BinarySearchFunc(s.heads, object, func(h Head, name string) int { return strings.Compare(h.Object, name) }); ok {
+		return s.heads[i].Version
+	}
+	return 0
+}
+
+// start returns the only version on which the ID may commit to an object: the lowest that any record has, or else
+// today's. An object that a complete record lacks did not exist when the rollout began, and so starts from 0.
+func (s *survey) start(object string) proof.Version {
+	start := s.head(object)
+	for r := range s.covering(object) {
+		if e, ok := r.entries[object]; ok || r.complete {
+			start = min(start, e.Start)
+		}
+	}
+	return start
+}
+
+// objects returns, in order, those under the prefix that exist, and those that a run has set out to create.
+func (s *survey) objects() []string {
+	var objects []string
+	for _, head := range s.heads {
+		objects = append(objects, head.Object)
+	}
+	for _, r := range s.records {
+		for object, e := range r.entries {
+			if e.Start == 0 && strings.HasPrefix(object, s.prefix) && proof.CheckObject(object) == nil {
+				objects = append(objects, object)
+			}
+		}
+	}
+	slices.Sort(objects)
+	return slices.Compact(objects)
+}
+
+// store has the homes record a change and its entries, and then refreshes the survey if any record has grown.
+func (s *survey) store(ctx context.Context, homes []string, c change, match string, entries []entry) error {
+	return s.amend(ctx, homes, func(ctx context.Context, r *record, answered func()) error {
+		own := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return !strings.HasPrefix(e.Object, r.prefix) })
+		return r.extend(ctx, s.Client, c, match, own, answered)
+	})
+}
+
+// amend lets write add to the records of some homes, and then refreshes the survey if any has grown.
+func (s *survey) amend(ctx context.Context, homes []string, write func(context.Context, *record, func()) error) error {
+	grown := false
+	for _, home := range homes {
+		r := s.records[home]
+		before := r.segments
+		if err := s.patiently(ctx, func(ctx context.Context, answered func()) error { return write(ctx, r, answered) }); err != nil {
+			return err
+		}
+		grown = grown || r.segments > before
+	}
+	if !grown {
+		return nil
+	}
+	return s.refresh(ctx)
+}
+
+// agrees reports whether a record allows for a change with these entries.
+func (r *record) agrees(c change, entries []entry) bool {
+	return r.change == change{} || r.change == c && (!c.PerObject || !slices.ContainsFunc(entries, r.contradicts))
+}
+
+// contradicted reports whether a trusted record shows that the ID is another change's.
+func (s *survey) contradicted(c change, entries []entry) bool {
+	return slices.ContainsFunc(s.homes, func(home string) bool {
+		return s.covered(home, func(r *record) bool { return !r.agrees(c, entries) })
+	})
+}
+
+// DefaultPrefix is the prefix of a rollout that names none: the top directory of its objects' names, if they share one.
+// It is as wide as that so that it covers the objects of later waves.
+func DefaultPrefix(objects []string) string {
+	common := commonPrefix(objects)
+	return common[:strings.IndexByte(common[:min(len(common), maxPrefix)], '/')+1]
+}
+
+func commonPrefix(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	first, last, n := slices.Min(names), slices.Max(names), 0
+	for n < len(first) && first[n] == last[n] {
+		n++
+	}
+	return first[:n]
+}

@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const sweepTick = 100 * time.Millisecond
+
+// sweep does one job for each of many objects, several at a time. It can be run once.
+type sweep struct {
+	rt host.Runtime
+	// width is the most jobs at a time.
+	width int
+	// holdsContents means that the jobs hold contents of a size that is not known beforehand, and call holds with it.
+	// The sweep then starts narrow, and widens as far as the largest so far allows.
+	holdsContents bool
+	// rate is the most jobs to start in a second. 0 is no limit.
+	rate float64
+	// patience is how long all the running jobs may go without an answer. 0 is for ever.
+	patience time.Duration
+	// onTick, if set, is called now and then, and at the end, by the task that called run.
+	onTick func(done int)
+
+	mu      sync.Mutex
+	workers int
+	largest int
+	taken   int
+	due     time.Duration // the earliest start of the next job
+	running int
+	done    int
+	heard   time.Duration // since when the running jobs have had no answer
+}
+
+// run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
+// It returns that error, or why ctx or its patience ended, or nil if all were done.
+func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i int) error) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	starting, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	workers, done := host.NewGroup(s.rt), s.rt.NewSignal()
+	width, gap := s.width, time.Duration(0)
+	if s.rate > 0 {
+		// No more than a second's worth can pile up in an outage, and then finish at once.
+		width, gap = int(min(float64(width), math.Ceil(s.rate))), time.Duration(min(float64(time.Second)/s.rate, 1<<56))
+	}
+	var work func()
+	work = func() {
+		for i := s.take(starting, n, gap); i < n; i = s.take(starting, n, gap) {
+			if err := job(ctx, i); err != nil {
+				halt(err)
+			}
+			s.count(-1)
+			if change := s.resize(width); change < 0 {
+				return
+			} else if change > 0 {
+				workers.Go(work)
+			}
+		}
+	}
+	if s.workers = min(width, n); s.holdsContents {
+		s.workers = min(s.workers, widthFor(proof.MaxContents))
+	}
+	for range s.workers {
+		workers.Go(work)
+	}
+	s.rt.Go(func() {
+		workers.Wait()
+		done.Notify()
+	})
+	for !done.Wait(context.WithoutCancel(ctx), sweepTick) {
+		if s.patience > 0 && s.silence() > s.patience {
+			abort(fmt.Errorf("no answer for %s", s.patience))
+		}
+		s.tick()
+	}
+	s.tick()
+	return context.Cause(starting)
+}
+
+// take returns the next job once it may start, or n if there is none.
+func (s *sweep) take(ctx context.Context, n int, gap time.Duration) int {
+	s.mu.Lock()
+	i, now := s.taken, s.rt.Elapsed()
+	start := max(s.due, now) // time that was lost is not made up for
+	s.taken, s.due = i+1, start+gap
+	s.mu.Unlock()
+	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.rt, start-now) {
+		return n
+	}
+	s.count(1)
+	return i
+}
+
+// holds notes the size of a job's contents.
+func (s *sweep) holds(contents []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.largest = max(s.largest, len(contents))
+}
+
+// resize tells a worker that has finished a job to start another worker (1), to stop (-1), or just to go on (0).
+func (s *sweep) resize(width int) (change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holdsContents {
+		change = cmp.Compare(min(width, widthFor(s.largest)), s.workers)
+	}
+	s.workers += change
+	return change
+}
+
+// widthFor is how many calls may be under way with contents of this size.
+func widthFor(size int) int { return max(maxBytes/max(size, maxBytes/maxCalls), 1) }
+
+// answered notes that a job has had an answer, and goes on.
+func (s *sweep) answered() { s.count(0) }
+
+func (s *sweep) tick() {
+	s.mu.Lock()
+	done := s.done
+	s.mu.Unlock()
+	if s.onTick != nil {
+		s.onTick(done)
+	}
+}
+
+// count notes that a job has started (1), has had an answer and goes on (0), or has ended (-1).
+func (s *sweep) count(change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if change <= 0 || s.running == 0 {
+		s.heard = s.rt.Elapsed()
+	}
+	s.running += change
+	s.done += max(-change, 0)
+}
+
+func (s *sweep) silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running == 0 {
+		return 0
+	}
+	return s.rt.Elapsed() - s.heard
+}
+
+// distinct returns the objects without repeats, in their order.
+func distinct(objects []string) []string {
+	seen, unique := make(map[string]bool, len(objects)), make([]string, 0, len(objects))
+	for _, object := range objects {
+		if !seen[object] {
+			seen[object], unique = true, append(unique, object)
+		}
+	}
+	return unique
+}

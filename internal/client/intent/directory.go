@@ -1,0 +1,276 @@
+// Package intent is the client's state directory: the requests that have no verdict yet and, for each object,
+// the newest proven head and how far the application has been told. All of it is a hint, never the truth:
+// losing any part can't make a verdict wrong.
+//
+// The directory holds one append-only log. Intents are synced before Save returns, and share their syncs.
+// Everything else is written a moment later, without one.
+package intent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Store keeps requests from before they are sent until they have a verdict. It is safe for concurrent use.
+type Store interface {
+	// Save stores a request in place of any other with that object and ID, and returns once it would survive
+	// a power cut. It may keep the slice.
+	Save(ctx context.Context, object string, id proof.ID, request []byte) error
+	// Load returns the stored request, or nil if there is none.
+	Load(ctx context.Context, object string, id proof.ID) ([]byte, error)
+	// Unsettled returns the IDs of an object's stored requests.
+	Unsettled(ctx context.Context, object string) ([]proof.ID, error)
+	// Settle drops a request, if it is there. That need not be durable, and may fail silently.
+	Settle(object string, id proof.ID)
+}
+
+// maxIntentBytes bounds the unsettled requests, which are also held in memory.
+const maxIntentBytes = 1 << 30
+
+var errClosed = errors.New("the state directory is closed")
+
+// Directory is a Store that also keeps heads. It is safe for concurrent use, and beside other processes.
+type Directory struct {
+	rt      host.Runtime
+	cluster pki.ClusterID
+	open    func() (host.Dir, error) // nil if nothing is to be stored
+	log     logFile                  // the writer's alone
+	command bool                     // this process is the ledgerlock command
+
+	limits Limits
+	names  names
+
+	// These are read without the lock:
+	certificates sync.Map    // by SignerID
+	loaded       atomic.Bool // the log has been read
+
+	mu      sync.Mutex
+	state   state
+	queue   []change  // that the state has, and the log lacks
+	savers  []*waiter // wait for the queue to be durable
+	readers []*waiter // wait for the state to have all of the log
+	closers []*waiter // wait for the writer to end
+	wake    host.Signal
+	running bool  // the writer's task
+	current bool  // the writer holds the lock and has read the log, so nobody else has added to it
+	blocked error // why the writer can't have the lock
+	closed  bool
+
+	holding  bool  // Settle waits for Release
+	held     []key // what it has been asked to drop meanwhile
+	released bool  // Release has dropped something
+}
+
+// change is an intent that was saved or, without a request, settled.
+type change struct {
+	key
+	saved
+}
+
+type waiter struct {
+	wake   host.Notifier
+	err    error
+	done   atomic.Bool // err is set
+	next   Starter
+	sleeps atomic.Bool // so the writer may start next in place of waking it
+}
+
+// Starter is what follows a save. The writer starts it, so that the saver needs waking only for the result:
+// waking a task costs a busy client more than sealing its contents.
+type Starter interface {
+	// Start never waits. It reports whether it took the step, whose result will notify the saver.
+	Start() bool
+}
+
+// New returns a cluster's state directory. It calls open when it first needs the disk.
+// With a nil open it keeps heads in memory, and is no Store.
+func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) *Directory {
+	d := &Directory{rt: rt, cluster: cluster, open: open, limits: defaultLimits, names: names{kept: map[string]*Heads{}}, wake: rt.NewSignal()}
+	d.loaded.Store(open == nil)
+	return d
+}
+
+// await joins a list of the writer's, and returns its answer. It unlocks while it waits.
+func (d *Directory) await(ctx context.Context, list *[]*waiter) error {
+	signal := d.rt.NewSignal()
+	w := &waiter{wake: signal}
+	d.join(list, w)
+	d.wait(ctx, signal, host.Forever)
+	return d.leave(ctx, list, w)
+}
+
+func (d *Directory) join(list *[]*waiter, w *waiter) {
+	if *list = append(*list, w); len(*list) == 1 {
+		d.startWriter()
+		d.wake.Notify()
+	}
+}
+
+// leave returns the writer's answer, or why there is none.
+func (d *Directory) leave(ctx context.Context, list *[]*waiter, w *waiter) error {
+	if w.done.Load() {
+		return w.err
+	}
+	*list = slices.DeleteFunc(*list, func(other *waiter) bool { return other == w })
+	if d.blocked != nil {
+		return fmt.Errorf("%w: %w", d.blocked, context.Cause(ctx))
+	}
+	return fmt.Errorf("waiting for the state directory: %w", context.Cause(ctx))
+}
+
+// Ready reads the log, unless that has been done. It comes before any use of the heads, and never waits for the lock.
+func (d *Directory) Ready(ctx context.Context) error {
+	if d.loaded.Load() {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.refresh(ctx)
+}
+
+// refresh takes in what other processes have written.
+func (d *Directory) refresh(ctx context.Context) error {
+	switch {
+	case d.closed:
+		return errClosed
+	case d.current:
+		return nil
+	}
+	return d.await(ctx, &d.readers)
+}
+
+// Save implements Store. While another process writes, it waits for its turn.
+func (d *Directory) Save(ctx context.Context, object string, id proof.ID, request []byte) error {
+	signal := d.rt.NewSignal()
+	s, err := d.StartSave(object, id, request, signal, nil)
+	for ended := err != nil; !ended; ended, err = s.Poll(ctx) {
+		signal.Wait(ctx, host.Forever)
+	}
+	return err
+}
+
+// Saving is a request on its way to the disk.
+type Saving struct {
+	directory *Directory
+	key       key
+	waiter    waiter
+}
+
+// StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
+// or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
+func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
+	s := &Saving{d, key{object, id}, waiter{wake: wake, next: next}}
+	s.waiter.sleeps.Store(next != nil)
+	return s, d.enqueue(change{s.key, saved{request, &s.waiter}})
+}
+
+// Poll reports whether the save has ended, as it does with ctx. If not, the saver will be notified when it has.
+// After an error the request must not be sent, and next is never started.
+func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
+	d, w := s.directory, &s.waiter
+	w.sleeps.Store(false)
+	if done := w.done.Load(); done && w.err == nil || !done && ctx.Err() == nil {
+		return done, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.leave(ctx, &d.savers, w)
+	if err != nil && d.state.intents[s.key].by == w {
+		d.settle(s.key) // it will never be sent, but may have reached the disk
+	}
+	return true, err
+}
+
+func (d *Directory) enqueue(c change) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.closed:
+		return errClosed
+	case d.state.intentBytes+len(c.request) > maxIntentBytes:
+		return fmt.Errorf("the requests without a verdict are at their limit of %d bytes: reconcile their objects", maxIntentBytes)
+	}
+	d.state.save(c.key, c.saved)
+	d.queue = append(d.queue, c)
+	d.join(&d.savers, c.by)
+	return nil
+}
+
+// Load implements Store.
+func (d *Directory) Load(ctx context.Context, object string, id proof.ID) ([]byte, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.refresh(ctx)
+	return slices.Clone(d.state.intents[key{object, id}].request), err
+}
+
+// TryLoad is a Load that never waits. It works while the writer is at work, since no other process can then add to the log.
+func (d *Directory) TryLoad(object string, id proof.ID) (request []byte, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.state.intents[key{object, id}].request), d.current && !d.closed
+}
+
+// Unsettled implements Store. The IDs rise.
+func (d *Directory) Unsettled(ctx context.Context, object string) (ids []proof.ID, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err = d.refresh(ctx)
+	for k := range d.state.intents {
+		if k.object == object {
+			ids = append(ids, k.id)
+		}
+	}
+	slices.SortFunc(ids, proof.ID.Compare)
+	return ids, err
+}
+
+// Settle implements Store.
+func (d *Directory) Settle(object string, id proof.ID) { d.Drop(object, id) }
+
+// Drop is Settle, and reports whether the directory has let go of every request that it has made durable under that ID.
+func (d *Directory) Drop(object string, id proof.ID) (dropped bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.holding {
+		d.held = append(d.held, key{object, id})
+	} else {
+		d.settle(key{object, id})
+	}
+	return !d.holding
+}
+
+func (d *Directory) settle(k key) {
+	if d.state.settle(k) {
+		d.queue = append(d.queue, change{key: k})
+		d.changed()
+	}
+}
+
+func (d *Directory) changed() {
+	if d.open != nil && !d.closed {
+		d.startWriter()
+	}
+}
+
+// Close writes what the log lacks. If another process keeps the lock, or the directory is read-only, those hints are dropped.
+func (d *Directory) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	if d.open == nil {
+		return nil
+	}
+	if d.catchUpCursors(); !d.running && !d.unwritten() {
+		return nil
+	}
+	return d.await(context.Background(), &d.closers)
+}

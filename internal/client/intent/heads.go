@@ -1,0 +1,192 @@
+package intent
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const (
+	headSize = 8 + len(proof.Hash{})
+	// headsSize is that of a record's fields before the proof.
+	headsSize = 2*headSize + 4
+)
+
+// Heads is what a directory keeps of one object. It has a lock of its own, taken after the directory's,
+// so calls on different objects seldom meet.
+type Heads struct {
+	directory *Directory
+	object    string
+	size      int         // of its record, when last read or written; under the directory's lock
+	stored    atomic.Bool // size is not 0
+	used      atomic.Bool // since trim last looked at it
+
+	mu       sync.Mutex
+	attached any
+	proven   proof.Head // the newest with a proof
+	proof    []byte     // a pb.Proof of it, without the certificate
+	epoch    uint32     // the latest that is known to have that head; it is not stored, and 0 only costs a question
+	cursors  cursors
+	dirty    bool   // it differs from the log
+	losses   uint32 // how often they have been set back
+}
+
+// Attached returns the one value that the directory's user keeps beside an object's heads. It is never stored.
+func Attached[T any](h *Heads) *T {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.attached == nil {
+		h.attached = new(T)
+	}
+	return h.attached.(*T)
+}
+
+// Get returns the newest proven head, and the cursor: the head up to which every version has been reported.
+func (h *Heads) Get() (proven, cursor proof.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.proven, h.cursor()
+}
+
+// Seen returns the newest proven head, and the latest epoch that is known to have it.
+func (h *Heads) Seen() (proven proof.Head, epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.proven, h.epoch
+}
+
+// Prove keeps a statement's head, with its verified proof and the certificate that the proof names, if the head is the newest.
+// One of a later epoch could hide a loss, so it replaces only the head that its request named as seen.
+// One of an epoch whose end has become known since that request is late: it may be of a lost version, and must not be used.
+func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *pb.Proof, certificate []byte) (late bool) {
+	if s.Head.Version == 0 {
+		return false
+	}
+	h.directory.addCertificate(p.Signer, certificate)
+	h.change(func() bool {
+		if late = h.epoch > max(s.Epoch, seenEpoch); late {
+			return false
+		}
+		if s.Head == h.proven {
+			h.epoch = max(h.epoch, s.Epoch)
+		}
+		if s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
+			return false
+		}
+		size := p.SizeVT()
+		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
+		_, _ = p.MarshalToSizedBufferVT(h.proof) // it has room, so it can't fail
+		return true
+	})
+	return late
+}
+
+// Vouch notes that an epoch has found a head to be in its chain.
+func (h *Heads) Vouch(head proof.Head, epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.proven == head {
+		h.epoch = epoch
+	}
+}
+
+// Forget clears the heads after an acknowledged loss, unless that has been done.
+func (h *Heads) Forget(lost proof.Head) {
+	h.change(func() bool {
+		if h.proven != lost {
+			return false
+		}
+		h.proven, h.epoch, h.proof, h.cursors = proof.Head{}, 0, nil, cursors{}
+		h.losses++
+		return true
+	})
+}
+
+// change runs f with the lock, and has the heads written if it reports that they moved.
+func (h *Heads) change(f func() (moved bool)) {
+	h.use()
+	h.mu.Lock()
+	first := f() && !h.dirty
+	h.dirty = h.dirty || first && h.directory.open != nil
+	h.mu.Unlock()
+	if d := h.directory; first && (d.open != nil || !h.stored.Load()) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.open != nil {
+			d.state.dirty = append(d.state.dirty, dirtyHeads{h, d.rt.Elapsed()})
+			d.changed()
+		}
+		if h.size == 0 {
+			d.state.count(h, recordOverhead+len(h.object)+headsSize)
+			d.trim()
+		}
+	}
+}
+
+// Evidence returns the exported proof of the newest proven head, or nil.
+func (h *Heads) Evidence() *pb.Proof {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := new(pb.Proof)
+	if p.UnmarshalVT(h.proof) != nil {
+		return nil
+	}
+	certificate, ok := h.directory.certificates.Load(p.Signer)
+	if !ok {
+		return nil
+	}
+	p.Certificate, p.Format = certificate.([]byte), proof.Format
+	return p
+}
+
+func (d *Directory) addCertificate(signer uint64, certificate []byte) {
+	if _, ok := d.certificates.Load(signer); !ok {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.noteCertificate(signer, certificate, false)
+	}
+}
+
+func (h *Heads) isDirty() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.dirty
+}
+
+// appendTo appends the record of the heads as they stand, which is then all that the log needs.
+func (h *Heads) appendTo(b []byte) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var both [headsSize]byte
+	h.dirty = false
+	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursors.stored), h.proven), h.losses), h.proof)
+	return h.appendCommandCursor(b)
+}
+
+// apply takes in a record's fields. Heads only rise between losses, so records of them may come in any order.
+func (h *Heads) apply(fields []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
+		return
+	} else if losses > h.losses {
+		h.proven, h.proof, h.cursors, h.losses = proof.Head{}, nil, cursors{}, losses
+	}
+	cursor := parseHead(fields)
+	h.cursors.program, h.cursors.stored = later(h.cursors.program, cursor), later(h.cursors.stored, cursor)
+	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
+		h.proven, h.epoch, h.proof = proven, 0, append(h.proof[:0], fields[headsSize:]...)
+	}
+}
+
+func appendHead(b []byte, h proof.Head) []byte {
+	return append(binary.BigEndian.AppendUint64(b, uint64(h.Version)), h.Hash[:]...)
+}
+
+func parseHead(b []byte) proof.Head {
+	return proof.Head{Version: proof.Version(binary.BigEndian.Uint64(b)), Hash: proof.Hash(b[8:])}
+}

@@ -1,0 +1,96 @@
+package intent
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Format numbers the log's layout. Every format starts with the same header:
+//
+//	header   "LLINTENT", format (4 bytes), cluster (16), edition (8), CRC-32C of those (4)
+//	record   CRC-32C of the rest (4), length of the rest (4), kind (1), object's length (2), object, fields
+//
+// The edition is random, and new whenever the log is rewritten. Numbers are big-endian.
+// A reader passes over a kind of record that it doesn't know.
+const Format = 1
+
+const (
+	fileName   = "intents.log"
+	magic      = "LLINTENT"
+	headerSize = len(magic) + 4 + len(pki.ClusterID{}) + 8 + 4
+	// recordOverhead is a record's size without its object and fields.
+	recordOverhead = 4 + 4 + 1 + 2
+)
+
+type kind byte
+
+const (
+	kindIntent        kind = iota + 1 // ID, request
+	kindSettled                       // ID
+	kindHeads                         // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
+	kindCertificate                   // a signing certificate that proofs name; no object
+	kindNodes                         // a pb.NodeList; no object
+	kindCommandCursor                 // the command's cursor, losses (4 bytes); it follows the object's heads
+	kindHome                          // the address to dial first, if any; its key stands in the object's place
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendHeader(b []byte, format uint32, cluster pki.ClusterID, edition uint64) []byte {
+	start := len(b)
+	b = binary.BigEndian.AppendUint32(append(b, magic...), format)
+	b = binary.BigEndian.AppendUint64(append(b, cluster[:]...), edition)
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+// parseHeader returns the log's edition, or 0 if the header is damaged.
+func parseHeader(h *[headerSize]byte, cluster pki.ClusterID) (uint64, error) {
+	if string(h[:len(magic)]) != magic || crc32.Checksum(h[:headerSize-4], castagnoli) != binary.BigEndian.Uint32(h[headerSize-4:]) {
+		return 0, nil
+	}
+	if format := binary.BigEndian.Uint32(h[len(magic):]); format != Format {
+		return 0, fmt.Errorf("it has format %d, and this release reads format %d", format, Format)
+	}
+	if owner := pki.ClusterID(h[len(magic)+4:]); owner != cluster {
+		return 0, fmt.Errorf("it belongs to cluster %s, not %s", owner, cluster)
+	}
+	return binary.BigEndian.Uint64(h[headerSize-12:]), nil
+}
+
+func appendRecord(b []byte, k kind, object string, fields ...[]byte) []byte {
+	start := len(b)
+	b = append(b, 0, 0, 0, 0, 0, 0, 0, 0, byte(k))
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
+	for _, field := range fields {
+		b = append(b, field...)
+	}
+	binary.BigEndian.PutUint32(b[start+4:], uint32(len(b)-start-8))
+	binary.BigEndian.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
+	return b
+}
+
+// scan calls apply for each intact record, and returns where the last one ends. It goes on past damage,
+// since a later intent is what keeps a repeated command from committing twice.
+func scan(data []byte, apply func(k kind, object string, fields []byte)) (end int) {
+	for at := 0; len(data)-at >= recordOverhead; {
+		rest := data[at:]
+		size := 8 + int64(binary.BigEndian.Uint32(rest[4:]))
+		fields := recordOverhead + int64(binary.BigEndian.Uint16(rest[9:]))
+		fits := fields <= min(size, recordOverhead+proof.MaxObjectName)
+		switch {
+		case fits && size <= int64(len(rest)) && crc32.Checksum(rest[4:size], castagnoli) == binary.BigEndian.Uint32(rest):
+			apply(kind(rest[8]), string(rest[recordOverhead:fields]), rest[fields:size])
+			at += int(size)
+			end = at
+		case fits && at == end: // this record's name is passed over, since whoever chose it could have spelled a record in it
+			at += int(fields)
+		default:
+			at++
+		}
+	}
+	return end
+}

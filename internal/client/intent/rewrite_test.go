@@ -1,0 +1,105 @@
+package intent
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// crowd is a client with so many intents that it rewrites its log in the background.
+type crowd struct {
+	owed      map[int]bool // These have been reported durable, and have not been settled.
+	versions  map[string]int
+	next      int
+	overtaken int // This counts the saves that ended while a rewrite was under way.
+	stop      bool
+}
+
+const crowdRequest = 4 << 10
+
+func (c *crowd) work(w *machine.World, p *machine.Process, d *Directory) {
+	tasks := host.NewGroup(p)
+	for range 2 * host.Crowd {
+		tasks.Go(func() {
+			for !c.stop {
+				c.next++
+				n := c.next
+				if d.Save(ctx, object, id(n), request(n, crowdRequest)) != nil {
+					continue
+				}
+				if c.owed[n] = true; d.log.rewrite != nil {
+					c.overtaken++
+				}
+				host.Sleep(ctx, p, w.Between(time.Millisecond, 5*time.Millisecond))
+				name := fmt.Sprint("site/", w.Rand.IntN(5*headsPerWrite))
+				c.versions[name]++
+				d.Heads(name).Reported(head(c.versions[name]-1), head(c.versions[name]))
+				delete(c.owed, n)
+				d.Settle(object, id(n))
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+func newCrowd() *crowd { return &crowd{owed: map[int]bool{}, versions: map[string]int{}} }
+
+func TestABusyClientsRewriteLosesNoIntent(t *testing.T) {
+	for seed := range uint64(24) {
+		w, c := machine.NewWorld(t, seed), newCrowd()
+		disk := w.NewDisk("state")
+		var d *Directory
+		p := w.NewMachine("client").Start(pki.Identity{}, func(p *machine.Process) {
+			d = open(p, disk)
+			c.work(w, p, d)
+		})
+		if !w.RunUntil(time.Minute, func() bool { return d != nil && d.log.rewrite != nil && d.log.rewrite.resume != nil }) {
+			t.Fatal("the log was never rewritten in the background")
+		}
+		if seed%2 == 0 {
+			w.After(w.Between(time.Microsecond, 5*time.Millisecond), func() { disk.FailNext = machine.Lost + machine.Failure(seed/2%2) })
+		}
+		w.RunFor(w.Between(time.Microsecond, 15*time.Millisecond))
+		p.PowerOff()
+		w.RunFor(10 * time.Millisecond)
+		disk.FailNext = 0
+		run(t, w, func(p *machine.Process) {
+			d := open(p, disk)
+			for n := range c.owed {
+				if got, err := d.Load(ctx, object, id(n)); err != nil || !bytes.Equal(got, request(n, crowdRequest)) {
+					t.Fatalf("seed %d: intent %d came back with %d bytes, and %v", seed, n, len(got), err)
+				}
+			}
+		})
+	}
+}
+
+func TestSavesGoOnDuringARewriteAndNoHeadIsLeftBehind(t *testing.T) {
+	w, c := machine.NewWorld(t, 1), newCrowd()
+	disk := w.NewDisk("state")
+	run(t, w, func(p *machine.Process) {
+		d := open(p, disk)
+		p.Go(func() {
+			for c.overtaken < 8*host.Crowd && c.next < 20_000 {
+				host.Sleep(ctx, p, 100*time.Microsecond)
+			}
+			c.stop = true
+		})
+		c.work(w, p, d)
+		if host.Sleep(ctx, p, time.Second); c.overtaken < 8*host.Crowd {
+			t.Errorf("only %d of %d saves ended during a rewrite", c.overtaken, c.next)
+		}
+		again := open(p, disk)
+		expectUnsettled(t, again, "[]")
+		for name, version := range c.versions {
+			if _, cursor := again.Heads(name).Get(); int(cursor.Version) != version-1 { // The stored cursor is one behind.
+				t.Fatalf("%s is stored at version %d, and has reached %d", name, cursor.Version, version)
+			}
+		}
+	})
+}

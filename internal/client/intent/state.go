@@ -1,0 +1,158 @@
+package intent
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const idSize = len(proof.ID{})
+
+// state is what the log's records add up to.
+type state struct {
+	intents     map[key]saved
+	intentBytes int
+	all         []*Heads     // those that have something to store, in a fixed order
+	dirty       []dirtyHeads // those that differ from the log, oldest first
+	headBytes   int
+	signers     []signer
+	nodes       nodes
+	home        home
+}
+
+type key struct {
+	object string
+	id     proof.ID
+}
+
+type saved struct {
+	request []byte
+	by      *waiter // the call that saved it, unless another may rely on it too
+}
+
+type dirtyHeads struct {
+	*Heads
+	since time.Duration
+}
+
+type signer struct {
+	certificate []byte
+	logged      bool
+}
+
+func (s *state) save(k key, v saved) {
+	if s.intents == nil {
+		s.intents = map[key]saved{}
+	}
+	old, replaces := s.intents[k]
+	if replaces {
+		v.by = nil
+	}
+	s.intentBytes += len(v.request) - len(old.request)
+	s.intents[k] = v
+}
+
+func (s *state) settle(k key) (found bool) {
+	old, found := s.intents[k]
+	s.intentBytes -= len(old.request)
+	delete(s.intents, k)
+	return found
+}
+
+// count notes the size of an object's latest record.
+func (s *state) count(h *Heads, size int) {
+	if h.size == 0 {
+		s.all = append(s.all, h)
+		h.stored.Store(true)
+	}
+	s.headBytes, h.size = s.headBytes+size-h.size, size
+}
+
+func (d *Directory) noteCertificate(id uint64, certificate []byte, logged bool) {
+	s := &d.state
+	if _, known := d.certificates.LoadOrStore(id, certificate); !known {
+		s.signers = append(s.signers, signer{certificate: certificate})
+	}
+	for i := range s.signers {
+		if logged && bytes.Equal(s.signers[i].certificate, certificate) {
+			s.signers[i].logged = true
+		}
+	}
+}
+
+// apply takes in one record of the log.
+func (d *Directory) apply(k kind, object string, fields []byte) {
+	switch s := &d.state; {
+	case k == kindIntent && len(fields) > idSize:
+		s.save(key{object, proof.ID(fields)}, saved{request: bytes.Clone(fields[idSize:])})
+	case k == kindSettled && len(fields) == idSize:
+		s.settle(key{object, proof.ID(fields)})
+	case k == kindHeads && len(fields) >= headsSize:
+		h := d.Heads(object)
+		h.apply(fields)
+		s.count(h, recordOverhead+len(object)+len(fields))
+	case k == kindCommandCursor && len(fields) == headSize+4:
+		d.Heads(object).applyCommandCursor(fields)
+	case k == kindCertificate:
+		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
+	case k == kindNodes:
+		s.nodes.apply(fields)
+	case k == kindHome:
+		s.home.apply(object, fields)
+	}
+}
+
+// forgetLog prepares for reading a log that has replaced the one that was read.
+func (s *state) forgetLog() {
+	s.intents, s.intentBytes = nil, 0
+	s.forgetShared()
+}
+
+// forgetShared notes that the log lacks the records that belong to no object.
+func (s *state) forgetShared() {
+	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
+	for i := range s.signers {
+		s.signers[i].logged = false
+	}
+}
+
+// appendDirty appends the records of the heads that had moved by some time.
+func (s *state) appendDirty(b []byte, by time.Duration) []byte {
+	for i := range s.signers {
+		if signer := &s.signers[i]; !signer.logged {
+			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
+		}
+	}
+	b = s.home.appendTo(s.nodes.appendTo(b))
+	for len(s.dirty) > 0 && s.dirty[0].since <= by {
+		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
+			b = s.appendHeads(b, h)
+		}
+	}
+	return b
+}
+
+func (s *state) appendHeads(b []byte, h *Heads) []byte {
+	longer := h.appendTo(b)
+	s.count(h, len(longer)-len(b))
+	return longer
+}
+
+func (s *state) appendIntents(b []byte) []byte {
+	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
+		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k].request)
+	}
+	return b
+}
+
+// size is roughly that of a log that has just been rewritten.
+func (s *state) size() int { return s.intentBytes + s.headBytes }
+
+func compareKeys(a, b key) int {
+	return cmp.Or(a.id.Compare(b.id), strings.Compare(a.object, b.object))
+}

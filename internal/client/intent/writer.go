@@ -1,0 +1,358 @@
+package intent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// The writer is the one task that touches the disk. It runs only while there is work, and holds the directory's
+// lock from its first write until intents stop coming. So processes take turns, and an idle client holds no file.
+const (
+	// linger is how long the writer waits for another intent. The verdict of the last usually comes within it.
+	linger = 20 * time.Millisecond
+	// headsAfter is how long a busy writer leaves heads that have moved, since they may well move again.
+	headsAfter = 2 * time.Second
+	lockPoll   = 8 * time.Millisecond
+	// hintPatience is how long the writer waits for the lock when no intent does.
+	hintPatience = 250 * time.Millisecond
+	// releasePatience takes its place once a command has dropped an intent.
+	releasePatience = 30 * time.Second
+	// The log is rewritten once it is this many times the state's size, plus the slack.
+	garbageFactor = 4
+	garbageSlack  = 1 << 20
+)
+
+// logFile is what the writer knows of the log.
+type logFile struct {
+	dir      host.Dir
+	lock     io.Closer // nil unless held
+	file     host.File // open while the lock is held, if the log exists
+	edition  uint64    // 0 if the log is missing or its header is damaged
+	end      int64     // of the intact records, all of which the state has
+	torn     bool      // something else follows them
+	failed   bool      // a write has failed, so the disk may not hold what reads return
+	readOnly error     // why the file is open only for reading
+	named    bool      // this edition's directory entry is known to be durable
+	rewrite  *rewrite  // nil unless one is under way
+	wroteAt  time.Duration
+	spare    []change // the queue's other buffer
+	records  []byte
+}
+
+func (d *Directory) startWriter() {
+	if !d.running {
+		d.running = true
+		d.rt.Go(d.runWriter)
+	}
+}
+
+func (d *Directory) unwritten() bool {
+	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged) && d.loaded.Load()
+}
+
+// unlocked runs f, which may wait, without the mutex.
+func (d *Directory) unlocked(f func() error) error {
+	d.mu.Unlock()
+	defer d.mu.Lock()
+	return f()
+}
+
+func (d *Directory) wait(ctx context.Context, signal host.Signal, timeout time.Duration) (woken bool) {
+	d.mu.Unlock()
+	defer d.mu.Lock()
+	return signal.Wait(ctx, timeout)
+}
+
+func (d *Directory) pause(timeout time.Duration) (woken bool) {
+	return d.wait(context.Background(), d.wake, timeout)
+}
+
+func answer(waiters []*waiter, err error) {
+	for _, w := range waiters {
+		w.err = err
+		w.done.Store(true)
+		if err != nil || !w.sleeps.Swap(false) || !w.next.Start() {
+			w.wake.Notify()
+		}
+	}
+}
+
+func take(list *[]*waiter) (taken []*waiter) {
+	taken, *list = *list, nil
+	return taken
+}
+
+func (d *Directory) runWriter() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var err error
+	for {
+		d.serveReaders()
+		if len(d.savers) > 0 {
+			d.gather()
+			err = d.flush(false)
+			continue
+		}
+		if len(d.readers) > 0 || !d.closed && d.pause(linger) {
+			continue
+		}
+		if d.unwritten() || d.log.rewrite != nil {
+			err = d.flush(true)
+		}
+		if len(d.savers) == 0 {
+			d.unlock()
+		}
+		if len(d.savers)+len(d.readers) == 0 && (err != nil || !d.unwritten()) {
+			break
+		}
+	}
+	if (errors.Is(err, host.ErrLocked) || host.IsReadOnly(err)) && !d.released { // only hints are lost
+		err = nil
+	}
+	answer(take(&d.closers), err)
+	d.running, d.queue, d.log.spare, d.log.records = false, nil, nil, nil
+}
+
+func (d *Directory) serveReaders() {
+	if readers := take(&d.readers); len(readers) > 0 {
+		answer(readers, d.describe(d.read()))
+	}
+}
+
+func (d *Directory) describe(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case d.log.dir == nil || errors.Is(err, host.ErrLocked):
+		return fmt.Errorf("state directory: %w", err)
+	}
+	return fmt.Errorf("state directory %s: %w", d.log.dir, err)
+}
+
+// flush writes the queue, and answers those who wait for it.
+func (d *Directory) flush(withHeads bool) error {
+	err := d.lock()
+	savers, batch := take(&d.savers), d.queue
+	d.queue = d.log.spare[:0]
+	if d.log.spare = batch; err == nil {
+		err = d.write(batch, len(savers) > 0, withHeads)
+	}
+	clear(batch)
+	err = d.describe(err)
+	return d.unlocked(func() error {
+		answer(savers, err)
+		return err
+	})
+}
+
+// gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
+func (d *Directory) gather() {
+	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && d.busy() {
+		d.wait(context.Background(), d.rt.NewSignal(), left)
+	}
+	d.log.wroteAt = d.rt.Elapsed()
+}
+
+func (d *Directory) openDir() (err error) {
+	if d.log.dir == nil {
+		d.log.dir, err = d.open()
+	}
+	return err
+}
+
+// lock takes the directory, and reads what others have written meanwhile.
+func (d *Directory) lock() error {
+	l := &d.log
+	for start := d.rt.Elapsed(); l.lock == nil; {
+		err := d.unlocked(func() (err error) {
+			if err = d.openDir(); err == nil {
+				l.lock, err = l.dir.Lock()
+			}
+			return err
+		})
+		if d.blocked = nil; err == nil {
+			break
+		}
+		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > d.lockPatience() {
+			return err
+		}
+		d.blocked = d.describe(err)
+		d.serveReaders()
+		d.pause(host.Jitter(lockPoll))
+	}
+	if err := d.read(); err != nil {
+		return err
+	}
+	return l.readOnly
+}
+
+func (d *Directory) lockPatience() time.Duration {
+	if d.released {
+		return releasePatience
+	}
+	return hintPatience
+}
+
+func (d *Directory) unlock() {
+	if l := &d.log; l.lock != nil {
+		d.current = false
+		_ = d.unlocked(func() error {
+			l.closeFile()
+			return l.lock.Close()
+		})
+		l.lock = nil
+	}
+}
+
+func (l *logFile) closeFile() {
+	if l.file != nil {
+		_ = l.file.Close() // whatever had to be durable has been synced
+		l.file = nil
+	}
+}
+
+// read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
+func (d *Directory) read() error {
+	if d.current {
+		return nil
+	}
+	l := &d.log
+	var tail []byte
+	var replaced bool
+	err := d.unlocked(func() (err error) {
+		if err = d.openDir(); err == nil {
+			tail, replaced, err = d.readTail()
+		} else if host.IsReadOnly(err) {
+			return nil // a directory that can't be made has nothing to read
+		}
+		if l.lock == nil || err != nil {
+			l.closeFile()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if replaced {
+		d.state.forgetLog()
+	}
+	intact := scan(tail, d.apply)
+	d.trim()
+	if replaced || intact > 0 {
+		for _, c := range d.queue {
+			if c.request == nil {
+				d.state.settle(c.key)
+			} else {
+				d.state.save(c.key, c.saved)
+			}
+		}
+	}
+	l.end, l.torn = l.end+int64(intact), intact < len(tail)
+	d.current = l.lock != nil
+	d.loaded.Store(true)
+	return nil
+}
+
+// readTail opens the log, and returns what follows the part that was read, or all records if the log is another.
+func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
+	l := &d.log
+	f, err := l.dir.Open(fileName)
+	if l.readOnly = nil; host.IsReadOnly(err) {
+		l.readOnly = err
+		f, err = host.OpenReadOnly(l.dir, fileName)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		l.edition = 0
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	l.file = f
+	size, err := f.Size()
+	var header [headerSize]byte
+	if err == nil && size >= int64(headerSize) {
+		_, err = f.ReadAt(header[:], 0)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	edition, err := parseHeader(&header, d.cluster)
+	if edition == 0 {
+		l.edition = 0
+		return nil, false, err
+	}
+	from := l.end
+	if replaced = edition != l.edition || size < l.end; replaced {
+		from = int64(headerSize)
+	}
+	if tail = make([]byte, size-from); len(tail) > 0 {
+		if _, err := f.ReadAt(tail, from); err != nil {
+			return nil, false, err
+		}
+	}
+	l.edition, l.end, l.named = edition, from, l.named && !replaced
+	return tail, replaced, nil
+}
+
+// write appends records that the state already has, or rewrites the log from the state.
+func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
+	l, now := &d.log, d.rt.Elapsed()
+	broken := l.edition == 0 || l.torn || l.failed
+	if l.rewrite == nil && (broken || l.end > d.tolerated()) {
+		d.startRewrite(!broken && !withHeads && d.busy())
+	}
+	if r := l.rewrite; r != nil && (r.waiting || broken || withHeads) {
+		err = d.finishRewrite()
+	} else {
+		if !withHeads {
+			now -= headsAfter
+		}
+		if l.records = l.records[:0]; r == nil { // Heads that move during a rewrite wait for the new log.
+			l.records = d.state.appendDirty(l.records, now)
+		}
+		err = d.unlocked(func() error { return l.append(batch, durable) })
+	}
+	l.failed = err != nil
+	return err
+}
+
+func (d *Directory) busy() bool { return len(d.state.intents) >= host.Crowd }
+
+// tolerated is the size beyond which the log is rewritten.
+func (d *Directory) tolerated() int64 {
+	size := int64(d.state.size())
+	switch {
+	case d.busy(): // Its garbage comes so fast that rewrites would be much of its work.
+		return 3*garbageFactor*size + garbageSlack
+	case d.closed: // The next process has to read it all before its first call.
+		return size*3/2 + garbageSlack
+	}
+	return garbageFactor*size + garbageSlack
+}
+
+func (l *logFile) append(batch []change, durable bool) error {
+	for _, c := range batch {
+		if c.request == nil {
+			l.records = appendRecord(l.records, kindSettled, c.object, c.id[:])
+		} else {
+			l.records = appendRecord(l.records, kindIntent, c.object, c.id[:], c.request)
+		}
+	}
+	if _, err := l.file.WriteAt(l.records, l.end); err != nil {
+		return err
+	}
+	if l.end += int64(len(l.records)); !durable {
+		return nil
+	}
+	if err := l.file.Sync(); err != nil || l.named {
+		return err
+	}
+	l.named = true // the process that made this edition may have died before it synced the directory
+	return l.dir.SyncDir()
+}

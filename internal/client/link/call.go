@@ -1,0 +1,217 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Patience is how long the owner of a call that another task may [Call.Start] can sleep before it advances the call.
+const Patience = minQuiet
+
+// Call delivers one request: it waits for a connection, sends the request, and sends it again until some node answers.
+// It has no task or timer of its own. Its owner calls Advance whenever it is notified, or the time that Advance asked for is up.
+type Call struct {
+	pool    *Pool
+	request *pb.Request
+	commit  []byte // This is the request's transaction, if that is already encoded.
+	wake    host.Notifier
+	size    int
+	at      uint64 // This is the hash of its object, if it has one.
+
+	// The pool's mutex guards these while the call waits for a connection or a reply.
+	begun       bool  // Start comes too late.
+	waiting     bool  // It is in the pool's list of those that wait for a connection.
+	conn        *conn // This owes the reply. It is nil between tries.
+	sentAt      time.Duration
+	resendAfter time.Duration // This counts from sentAt.
+	due         time.Duration // The owner has been asked to advance the call by then.
+	reply       *pb.Reply
+	replied     atomic.Bool // The pool has let go of the call, so its reply can be read without the mutex.
+	err         error       // This is why no reply will come.
+	final       bool        // Sending again won't help.
+
+	// These belong to the owner.
+	tries   int
+	pausing bool  // The next try waits until due.
+	last    error // This is why the last try failed.
+}
+
+// NewCall takes over a request, and sends nothing yet. Commit is nil, or the encoded transaction that the request lacks.
+func (p *Pool) NewCall(request *pb.Request, commit []byte, wake host.Notifier) *Call {
+	return &Call{
+		pool: p, request: request, commit: commit, wake: wake,
+		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),
+	}
+}
+
+// Await is Signal.Wait for the owner of calls, which blame a node if their time runs out.
+func Await(ctx context.Context, signal host.Signal, timeout time.Duration) {
+	await(ctx, signal, timeout)
+}
+
+// Call makes a call, and waits for its result.
+func (p *Pool) Call(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
+	return p.CallWith(ctx, request, nil)
+}
+
+// CallWith is Call with the commit of NewCall.
+func (p *Pool) CallWith(ctx context.Context, request *pb.Request, commit []byte) (*pb.Reply, error) {
+	signal := p.rt.NewSignal()
+	w := p.NewCall(request, commit, signal)
+	for {
+		reply, wait, err := w.Advance(ctx)
+		if reply != nil || err != nil {
+			return reply, err
+		}
+		Await(ctx, signal, wait)
+	}
+}
+
+// Request returns what the call was made with.
+func (w *Call) Request() (request *pb.Request, commit []byte) { return w.request, w.commit }
+
+func (w *Call) message() transport.Outgoing {
+	if w.commit == nil {
+		return w.request
+	}
+	return pb.WithCommit{Request: w.request, Transaction: w.commit}
+}
+
+func (w *Call) fail(err error, final bool) {
+	w.err, w.final = err, final
+	w.wake.Notify()
+}
+
+// Start lets another task send the request while the owner sleeps on, for up to [Patience]. It never waits.
+// It reports whether it has sent the request, which takes a connection, and an owner that has not advanced the call.
+func (w *Call) Start() bool {
+	p := w.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w.begun {
+		return false
+	}
+	c := p.ready(w)
+	if c == nil {
+		return false
+	}
+	w.begun = true
+	p.owe(context.Background(), c, w)
+	w.due = w.sentAt + Patience // Otherwise the owner's sleep could pass for a stall of this process.
+	return true
+}
+
+// Advance does what is due, and never waits. The call ends with the first reply that is not an invitation to send
+// the request again, or with an error, after which any number of copies may have arrived. Until then Advance returns
+// neither, but the time after which it must be called again. It sets the request's tag.
+func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ error) {
+	for {
+		if w.pausing {
+			if ctx.Err() != nil {
+				return nil, 0, w.expired(ctx)
+			}
+			if left := w.due - w.pool.rt.Elapsed(); left > 0 {
+				return nil, left, nil
+			}
+			w.pausing = false
+			w.replied.Store(false)
+		}
+		if !w.replied.Load() {
+			if wait, ended := w.pool.exchange(ctx, w); !ended {
+				return nil, wait, nil
+			}
+		}
+		pause := Backoff(w.tries)
+		switch status := w.reply.GetStatus(); {
+		case w.final:
+			return nil, 0, w.err
+		case w.err != nil:
+			w.last = w.err
+		case w.reply == nil: // The context has ended.
+		case status == pb.Reply_BUSY:
+			w.last = fmt.Errorf("the cluster is overloaded: %q", w.reply.Detail)
+			pause += host.Jitter(2 * min(time.Duration(w.reply.RetryAfterMs)*time.Millisecond, maxRetryAfter))
+		case status == pb.Reply_UNAVAILABLE || status == pb.Reply_NOT_LEADER:
+			w.last = fmt.Errorf("the shard is unavailable: %q", w.reply.Detail)
+		default:
+			return w.reply, 0, nil
+		}
+		w.conn, w.reply, w.err = nil, nil, nil
+		w.tries, w.pausing, w.due = w.tries+1, true, w.pool.rt.Elapsed()+pause
+	}
+}
+
+func (w *Call) expired(ctx context.Context) error {
+	if w.last == nil {
+		return fmt.Errorf("no reply from the cluster: %w", context.Cause(ctx))
+	}
+	return fmt.Errorf("%w: %w", w.last, context.Cause(ctx))
+}
+
+// exchange advances one try, on one connection. That has ended once the call has a reply or an error, or ctx has ended.
+func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w.begun = true
+	if w.conn != nil {
+		now := p.rt.Elapsed()
+		if p.timing.overslept(now - w.due); w.reply != nil || w.err != nil {
+			return 0, true
+		}
+		return p.review(ctx, w, now)
+	}
+	switch c := p.ready(w); {
+	case w.err != nil:
+	case p.closed:
+		w.err, w.final = ErrClosed, true
+	case c != nil:
+		p.stopWaiting(w)
+		return p.owe(ctx, c, w)
+	case ctx.Err() != nil:
+		w.err = p.search.failure
+	default:
+		p.waitForMain(w)
+		return host.Forever, false
+	}
+	p.stopWaiting(w)
+	return 0, true
+}
+
+// owe sends the request on a connection, which then owes the reply.
+func (p *Pool) owe(ctx context.Context, c *conn, w *Call) (wait time.Duration, ended bool) {
+	p.lastTag++
+	w.conn, w.request.Tag, w.sentAt, w.resendAfter = c, p.lastTag, p.rt.Elapsed(), 0
+	c.pending[p.lastTag], c.usedAt, w.request.WouldMove = w, w.sentAt, p.wouldMove(c, w.sentAt)
+	if c.owedSince <= c.heardAt() {
+		c.owedSince = w.sentAt
+	}
+	return p.review(ctx, w, w.sentAt)
+}
+
+// review looks after a call whose reply is owed: it watches the node, and sends the request if that is due.
+func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait time.Duration, ended bool) {
+	c, waited := w.conn, now-w.sentAt
+	if ctx.Err() != nil {
+		delete(c.pending, w.request.Tag)
+		if c.trouble != nil {
+			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
+		} else if c.holdUp != "" {
+			w.err = fmt.Errorf("no reply yet, and the node says %q", c.holdUp)
+		}
+		return 0, true
+	}
+	wait = p.watch(c, now)
+	w.due = now + wait
+	if waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil) {
+		w.resendAfter = 2*waited + p.timing.overdue(w.size)
+		c.wire.SendAfter(w.message(), c.gap())
+	}
+	return wait, false
+}

@@ -1,0 +1,334 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+var errSilent = errors.New("the node does not answer")
+
+// conn is one connection to a node.
+type conn struct {
+	address string
+	node    string // its name
+	wire    *transport.Conn
+	stream  heardStream
+	leader  *leader // nil for a main connection
+
+	pending   map[uint64]*Call // by tag; nil once the connection is dropped
+	greeted   bool             // the node's Hello has arrived
+	direct    bool             // the node was dialed by its own address, so no load balancer or NAT stands between
+	fastest   time.Duration    // the shortest round trip seen
+	standing  standing         // towards the node that answers most requests
+	level     uint32           // the node's feature level
+	greetBy   time.Duration    // no other node is dialed for want of it until then
+	owedSince time.Duration    // the first request since the node was last heard
+	usedAt    time.Duration    // the last request
+	servedAt  time.Duration    // the last reply that was OK, pongs aside
+	pongs     int              // since the last other reply
+	took      time.Duration    // for the last reply,
+	tookAt    time.Duration    // which came then
+	ping      struct {
+		tag    uint64 // 0 if no pong is owed
+		sentAt time.Duration
+		behind int // the size of the largest request ahead of it
+	}
+	// doubt is why another node is being sought. The connection stays in use until one is found,
+	// so a node that was only busy loses no client.
+	doubt   error
+	trouble error  // the latest sign of any, for the error of a call that runs out of time
+	holdUp  string // why the node holds requests, as its last pong said
+}
+
+// heardStream notes when bytes last arrived, so that a long frame on a slow link is not silence.
+type heardStream struct {
+	transport.Stream
+	rt host.Runtime
+	at atomic.Int64
+}
+
+func (s *heardStream) Read(p []byte) (int, error) {
+	n, err := s.Stream.Read(p)
+	if n > 0 {
+		s.at.Store(int64(s.rt.Elapsed()))
+	}
+	return n, err
+}
+
+func (c *conn) heardAt() time.Duration { return time.Duration(c.stream.at.Load()) }
+
+// dial connects, and sends the Hello. The caller holds no lock.
+func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, hello *pb.Hello) (*conn, error) {
+	start := p.rt.Elapsed()
+	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
+	if err != nil {
+		return nil, err
+	}
+	now := p.rt.Elapsed()
+	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
+	c.stream.at.Store(int64(now))
+	c.wire = transport.NewConn(p.rt, &c.stream, hello)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.timing.measure((now - start) / 2) // TCP and TLS take a round trip each
+	return c, nil
+}
+
+// refusal returns a clear form of an error that another try would only repeat, and nil for any other.
+func refusal(address string, err error) error {
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		// In TLS 1.3 the client's handshake ends before the server has judged its certificate.
+		return fmt.Errorf("%w: %s refuses this profile's certificate, which may have expired (%w)", transport.ErrCertificate, address, err)
+	}
+	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		return fmt.Errorf("%w: %s is not a Ledgerlock node (%w)", transport.ErrProtocol, address, err)
+	}
+	if errors.Is(err, transport.ErrCertificate) {
+		return err
+	}
+	if errors.Is(err, transport.ErrProtocol) || errors.Is(err, transport.ErrRefused) {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	return nil
+}
+
+// read is the connection's task.
+func (p *Pool) read(c *conn) {
+	hello, err := c.wire.ReceiveHello()
+	p.readAfter(c, hello, err)
+}
+
+// readAfter is read for a connection whose Hello has been waited for.
+func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
+	if err == nil {
+		p.greet(c, hello)
+		p.learn(hello.Nodes)
+	}
+	for err == nil {
+		reply := new(pb.Reply)
+		if err = c.wire.Receive(reply, transport.MaxFrame); err != nil {
+			break
+		}
+		if reply.Tag == 0 && reply.Status != pb.Reply_OK {
+			err = fmt.Errorf("%w: the node says %q", transport.ErrProtocol, reply.Detail)
+			break
+		}
+		if reply.Nodes != nil {
+			p.learn(reply.Nodes)
+		}
+		for _, certificate := range reply.Certificates {
+			_ = p.verifier.Learn(certificate) // a bad one fails the proofs that name it
+		}
+		if w := p.deliver(c, reply); w != nil {
+			w.wake.Notify()
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c == p.main && !c.greeted {
+		if refused := p.dialFailed(c.address, true, err); refused != nil {
+			c.failAll(refused, true)
+		}
+	}
+	p.drop(c, err)
+}
+
+func (p *Pool) greet(c *conn, hello *pb.Hello) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.greeted, c.direct, c.level = true, hello.Address == c.address, hello.Level
+	p.setClock(hello.TimeMs, p.rt.Elapsed())
+	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
+	if c == p.main {
+		p.search.succeeded()
+		p.checkHome(c)
+	}
+}
+
+// deliver takes in what a reply says, and returns the call that it answers, if that still waits.
+func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
+	now := c.heardAt()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.pending == nil {
+		return nil
+	}
+	if reply.KeyGeneration != 0 {
+		p.hearGeneration(c, reply, now)
+	}
+	p.setClock(reply.Keys.GetTimeMs(), now)
+	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
+	if reply.Route != nil {
+		p.forwarded(reply.Route, now)
+	}
+	w := c.pending[reply.Tag]
+	served := w != nil && reply.Status == pb.Reply_OK
+	recovered := served && p.search.stuck.clearedBy(w, now)
+	if c.doubt != nil && (recovered || errors.Is(c.doubt, errSilent)) {
+		if errors.Is(c.doubt, errSilent) {
+			p.timing.alarmed() // for nothing
+		}
+		c.doubt, c.trouble = nil, nil
+		p.search.stop()
+	}
+	if reply.Tag != 0 && reply.Tag == c.ping.tag {
+		c.pongs, c.holdUp = c.pongs+1, reply.Detail
+		if c.ping.tag = 0; c.ping.behind <= large {
+			p.timing.measure(now - c.ping.sentAt)
+		}
+		if reply.Status != pb.Reply_OK {
+			p.unserved(c, reply, now)
+		}
+	}
+	if w == nil {
+		return nil
+	}
+	delete(c.pending, reply.Tag)
+	w.reply, c.pongs = reply, 0
+	if w.request != nil { // not a watch
+		c.took, c.tookAt = now-w.sentAt, now
+		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {
+			p.tally(c, reply, now)
+		}
+	}
+	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
+	switch {
+	case recovered:
+		c.trouble, c.holdUp, p.search.moves, p.search.stuck = nil, "", 0, stuck{}
+		fallthrough
+	case served:
+		c.servedAt = now
+	case reply.Status != pb.Reply_UNAVAILABLE || reply.RetryAfterMs != 0:
+	case c.servedAt <= w.sentAt:
+		p.unserved(c, reply, now)
+	case now-w.sentAt >= longSearch:
+		p.search.stuck = stuck{at: w.at, until: now + stuckFor}
+		p.unserved(c, reply, now)
+	}
+	w.replied.Store(true)
+	return w
+}
+
+// gap is how long after the last write a request may wait for others.
+func (c *conn) gap() time.Duration {
+	if len(c.pending) < host.Crowd {
+		return 0
+	}
+	return host.Gather
+}
+
+// slowness is the silence that is to be expected of a node that has lately been alive but slow.
+// A ping costs it about as much as a commit, so a fleet that pinged for every late reply would halve what it can do.
+func (c *conn) slowness() time.Duration {
+	expected := minQuiet << (2 * min(c.pongs, 2))
+	if c.usedAt-c.tookAt < slowFor {
+		expected = max(expected, 2*c.took)
+	}
+	return min(expected, maxQuiet)
+}
+
+// watch pings a silent node, doubts one that stays silent, and returns how soon to look again.
+func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
+	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince)
+	if c.doubt != nil {
+		p.startSearch()
+		return quiet
+	}
+	if c.ping.tag == 0 {
+		if left := max(quiet, c.slowness()) - silence; left > 0 {
+			return left
+		}
+		p.lastTag++
+		c.ping.tag, c.ping.sentAt, c.ping.behind = p.lastTag, now, 0
+		for _, w := range c.pending {
+			c.ping.behind = max(c.ping.behind, w.size)
+		}
+		c.wire.Send(&pb.Request{Tag: c.ping.tag, Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
+	}
+	// The time runs from the ping, so that a stall of this process is not held against the node.
+	if left := p.timing.pong(c.ping.behind) - min(silence, now-c.ping.sentAt); left > 0 {
+		return min(left, quiet)
+	}
+	p.timing.alarmed()
+	p.distrust(c, errSilent)
+	return quiet
+}
+
+// unserved leaves a node that may be cut off from the others. The fault may as well be the shard's,
+// which no other node can mend, so moves that don't help become rarer.
+func (p *Pool) unserved(c *conn, reply *pb.Reply, now time.Duration) {
+	s := &p.search
+	c.trouble = fmt.Errorf("the node cannot serve: %q", reply.Detail)
+	if c.doubt != nil || s.moves > 0 && now < s.nextMove {
+		return
+	}
+	s.nextMove = now + host.Jitter(time.Second<<min(s.moves, 3))
+	s.moves++
+	p.distrust(c, c.trouble)
+}
+
+// distrust turns away from every connection to a node.
+func (p *Pool) distrust(c *conn, why error) {
+	p.search.avoid = c.address
+	for _, l := range p.routes.leaders {
+		if direct := l.conn; direct != nil && direct.node == c.node {
+			direct.doubt = why
+			p.drop(direct, why)
+		}
+	}
+	if c == p.mover.leaving {
+		p.drop(c, why)
+	}
+	if p.main != nil && p.main.node == c.node {
+		p.main.doubt, p.main.trouble = why, why
+		p.startSearch()
+	}
+}
+
+// drop closes a connection. Its calls go to another.
+func (p *Pool) drop(c *conn, why error) {
+	if c.pending == nil {
+		return
+	}
+	if errors.Is(c.doubt, errSilent) {
+		p.timing.abandoned(c.ping.behind)
+	}
+	if p.closed {
+		c.failAll(ErrClosed, true)
+	}
+	c.failAll(fmt.Errorf("the connection to %s has ended: %w", c.address, why), false)
+	c.pending = nil
+	c.wire.CloseWith(why)
+	if p.keys.informant == c {
+		p.keys = keyNews{} // the next may be in a cluster that was restored from a backup
+	}
+	if p.main == c {
+		p.main, p.search.avoid = nil, c.address
+		p.stayInTouch()
+		if p.stopMoving(why); c.greeted {
+			p.mover.restFor(rest, p.rt.Elapsed())
+		}
+	}
+	if c.leader != nil {
+		c.leader.detach()
+	}
+}
+
+func (c *conn) failAll(err error, final bool) {
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		c.pending[tag].fail(err, final)
+	}
+	clear(c.pending)
+}

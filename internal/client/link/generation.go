@@ -1,0 +1,45 @@
+package link
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// keyNews is what a pool has heard of the newest key generation.
+type keyNews struct {
+	generation proof.KeyGeneration
+	informant  *conn // This is the last connection to name a generation, while it is up. It would bring the notice of the next.
+	informedAt time.Duration
+	dueAt      time.Duration // The next scheduled rotation is then. It is 0 if no node has said.
+	afterLoss  bool          // The generation came with a floor that is far ahead of the clock, so a loss has been accepted.
+}
+
+func (p *Pool) hearGeneration(c *conn, reply *pb.Reply, now time.Duration) {
+	k := &p.keys
+	if generation := proof.KeyGeneration(reply.KeyGeneration); generation > k.generation {
+		k.generation, k.dueAt, k.afterLoss = generation, 0, false
+	}
+	if reply.EarliestMs > time.UnixMicro(p.clock.Load()).Add(now+time.Minute).UnixMilli() {
+		k.afterLoss = true
+	}
+	if due := reply.Keys.GetDueInMs(); due > 0 && proof.KeyGeneration(reply.KeyGeneration) == k.generation {
+		k.dueAt = now + time.Duration(due)*time.Millisecond
+	}
+	k.informant, k.informedAt = c, now
+}
+
+// CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
+// died silently, so its word holds only for half a period, or until the next rotation is due if that is later.
+// It also reports whether a client that has only the announced key may seal with that. It may not if its node would leave
+// a second rotation unannounced, or if a loss may have moved the object's floor and fence.
+func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, provisional bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := &p.keys
+	if k.informant == nil || k.informant.doubt != nil || p.rt.Elapsed() >= max(k.informedAt+period/2, k.dueAt) {
+		return 0, false
+	}
+	return k.generation, k.informant.level > 0 && !k.afterLoss
+}

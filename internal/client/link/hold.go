@@ -1,0 +1,66 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+var errNoConnection = errors.New("there is no connection")
+
+// Hold sends a Watch once, on the main connection, and waits for as long as its node holds it. It waits for no dial.
+// The node is pinged only after it has been silent for about a heartbeat, however many calls it holds.
+// It follows the main connection to another node, if that moves. An error means that no reply will come.
+func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for {
+		if reply, err := p.hold(ctx, request, heartbeat); !errors.Is(err, errMoved) {
+			return reply, err
+		}
+	}
+}
+
+// failWatches ends the calls that the node holds. Closing the connection withdraws them.
+func (c *conn) failWatches(err error) {
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		if w := c.pending[tag]; w.request == nil {
+			delete(c.pending, tag)
+			w.fail(err, false)
+		}
+	}
+}
+
+func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
+	p.startSearch() // for next time, if the calls so far have all taken shortcuts
+	c := p.main
+	if c == nil {
+		return nil, errNoConnection
+	}
+	p.lastTag++
+	signal := p.rt.NewSignal()
+	w := &Call{wake: signal, sentAt: p.rt.Elapsed()}
+	request.Tag, c.pending[p.lastTag] = p.lastTag, w
+	p.unlocked(func() { c.wire.Send(request) })
+	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // so that a fleet that was told something at once drifts apart
+	for w.reply == nil && w.err == nil {
+		if ctx.Err() != nil || c.doubt != nil {
+			delete(c.pending, request.Tag)
+			c.wire.Send(&pb.Request{Tag: request.Tag, Call: &pb.Request_Unwatch{Unwatch: new(pb.Unwatch)}})
+			return nil, fmt.Errorf("%s: %w", c.address, errors.Join(c.doubt, context.Cause(ctx)))
+		}
+		now := p.rt.Elapsed()
+		wait := c.heardAt() + heartbeat - now
+		if wait <= 0 {
+			wait = p.watch(c, now)
+		}
+		p.unlocked(func() { signal.Wait(ctx, wait) })
+	}
+	return w.reply, w.err
+}

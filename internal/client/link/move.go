@@ -1,0 +1,185 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// This file moves the main connection to the node that answers most of a client's requests, which spares the cluster
+// their forwarding. The client says when a move is worth its handshake, and that node says when it may come.
+// The old connection serves until the new one is greeted, so no call waits. See journal/moving-to-the-leader.md.
+
+const (
+	// An answer from the favourite node adds one to its lead, and one from any other takes this much away.
+	// So a lead grows only while that node gives more than three quarters of the answers.
+	strayAnswer = 3
+	// A client's first move needs the least lead, and each move or failed dial quadruples that.
+	// Over a slow link forwarding costs the client nothing, and a handshake may cost money, so that needs the most.
+	minLead, maxLead = 2, 128
+	// A satellite's modem may answer TCP by itself, so a link also counts as slow if no answer was quicker than this.
+	slowAnswer = 400 * time.Millisecond
+	// A client rests for between half of this and all of it after it has lost its node or its leader, since either may soon
+	// be back. It does so after a move too, twice as long each time, up to maxRests doublings.
+	rest     = time.Minute
+	maxRests = 8
+	// A client's moves are forgotten after this long without one.
+	forgetMoves = 24 * time.Hour
+	maxMoveWait = 10 * time.Second
+	drainPoll   = 50 * time.Millisecond
+)
+
+var errMoved = errors.New("the client has moved to another node")
+
+// mover is what a pool knows of where its requests are answered.
+type mover struct {
+	favourite string // This is the address of the node that has lately given the most answers.
+	lead      int    // Invariant: 0 <= lead <= maxLead.
+	moves     int    // This counts dials that followed an invitation, whether or not they connected.
+	restUntil time.Duration
+	cancel    context.CancelFunc // This ends the task that moves. It is nil if none runs.
+	leaving   *conn              // This is the former main connection, while it owes replies.
+}
+
+func (m *mover) restFor(d, now time.Duration) { m.restUntil = max(m.restUntil, now+host.Jitter(d)) }
+
+// wouldMove reports whether a request on this connection should ask for an invitation.
+func (p *Pool) wouldMove(c *conn, now time.Duration) bool {
+	m := &p.mover
+	if c != p.main || !c.direct || m.favourite == c.address || m.cancel != nil || now < m.restUntil {
+		return false
+	}
+	if c.fastest > slowAnswer || transport.IsDistant(c.stream.Stream) {
+		return m.lead == maxLead
+	}
+	if now-m.restUntil > forgetMoves {
+		m.moves = 0
+	}
+	return m.lead >= min(minLead<<(2*min(m.moves, maxRests)), maxLead)
+}
+
+// tally counts the answer to a call on an object, and accepts the invitation that it may bring.
+func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
+	m, from := &p.mover, c.address
+	if reply.Route != nil {
+		from = reply.Route.Address
+	}
+	switch {
+	case from == m.favourite:
+		m.lead = min(m.lead+1, maxLead)
+	case m.lead > strayAnswer:
+		m.lead -= strayAnswer
+	case reply.Route == nil:
+		m.favourite, m.lead = from, 1
+	default:
+		m.favourite, m.lead = strings.Clone(from), 1 // The address points into the reply's frame.
+	}
+	if c != p.main || from != m.favourite || m.lead < minLead {
+		return
+	}
+	switch {
+	case from == c.address && (c.standing == arrived || c.standing == away && now >= m.restUntil):
+		c.standing = atHome
+		p.keepHome(c)
+	case from != c.address && c.standing != away:
+		if c.standing == atHome {
+			m.restFor(rest, now)
+		}
+		c.standing = away
+		p.keepHome(nil)
+	}
+	if reply.MoveAfterMs != 0 && p.wouldMove(c, now) {
+		ctx, cancel := context.WithCancel(context.Background())
+		m.cancel = cancel
+		to, wait, timeout := m.favourite, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait), p.timing.dial(0)
+		p.rt.Go(func() { p.move(ctx, c, to, reply.KeyGeneration, wait, timeout) })
+	}
+}
+
+// standing says whether a main connection leads to the favourite node.
+type standing byte
+
+const (
+	arrived standing = iota
+	atHome
+	away
+)
+
+// move is the task that replaces the main connection. It changes nothing unless the other node greets it in time.
+// That node is asked for the notices of rotations after a generation, so the client's keys stay fresh.
+func (p *Pool) move(ctx context.Context, from *conn, address string, generation uint64, wait, timeout time.Duration) {
+	var c *conn
+	var hello *pb.Hello
+	if host.Sleep(ctx, p.rt, wait) {
+		c, hello = p.dialAndGreet(ctx, address, timeout, &pb.Hello{KeyGeneration: generation})
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := &p.mover
+	m.restFor(rest<<min(m.moves, maxRests), p.rt.Elapsed())
+	m.moves++
+	switch {
+	case c == nil:
+	case p.main != from || p.closed:
+		c.wire.Close()
+	default:
+		c.direct, c.level, c.fastest, c.standing = hello.Address == address, hello.Level, from.fastest, atHome
+		p.rt.Go(func() { p.readAfter(c, hello, nil) })
+		p.keepHome(c)
+		p.handOver(ctx, from, c)
+	}
+	m.cancel()
+	m.cancel, m.leaving = nil, nil
+}
+
+// dialAndGreet returns nil unless a node sends its Hello in time. One that is full closes the connection instead.
+func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Duration, own *pb.Hello) (*conn, *pb.Hello) {
+	c, err := p.dial(ctx, address, timeout, own)
+	if err != nil {
+		return nil, nil
+	}
+	var ended atomic.Bool // This is set by the greeting or the time-out, whichever comes first.
+	greeted := p.rt.NewSignal()
+	defer greeted.Notify()
+	p.rt.Go(func() {
+		if greeted.Wait(ctx, timeout); !ended.Swap(true) {
+			c.wire.Close()
+		}
+	})
+	hello, err := c.wire.ReceiveHello()
+	if ended.Swap(true) || err != nil {
+		c.wire.Close()
+		return nil, nil
+	}
+	return c, hello
+}
+
+// handOver makes a connection the main one. The watches follow at once, and the old one is closed when it owes no reply.
+func (p *Pool) handOver(ctx context.Context, old, c *conn) {
+	p.main, p.mover.leaving = c, old
+	p.search.stop()
+	old.failWatches(errMoved)
+	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
+		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })
+	}
+	if p.keys.informant == old && c.pending != nil {
+		p.keys.informant = c
+	}
+	p.drop(old, errMoved)
+}
+
+// stopMoving ends a move that is under way, and closes the connection that it has replaced.
+func (p *Pool) stopMoving(why error) {
+	if m := &p.mover; m.cancel != nil {
+		m.cancel()
+		if m.leaving != nil {
+			p.drop(m.leaving, why)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+// Package link is a client's connections to its cluster. It delivers a request until some node answers it.
+//
+// A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
+// Each connection has a task that reads it. Nothing else runs while no reply is owed: the calls that wait
+// are the ones that notice silence (conn.go), and that keep a search for another node going (search.go).
+// The one exception is a slow timer while the main connection is lost (addresses.go).
+package link
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// ErrClosed ends the calls of a pool that has been closed.
+var ErrClosed = errors.New("the client is closed")
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	rt       host.Runtime
+	network  transport.Network
+	verifier *proof.Verifier
+	memory   Memory     // may be nil
+	homes    HomeMemory // may be nil
+	homeKey  string
+
+	mu      sync.Mutex // guards all below, and every conn and call
+	closed  bool
+	main    *conn       // nil if there is none
+	waiting []*Call     // for a main connection
+	absence host.Signal // of the task that replaces a lost main connection; nil if none runs
+	lastTag uint64
+	timing  timing
+	search  search
+	routes  routes
+	mover   mover
+
+	// What the authority has told this client.
+	clock    atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
+	earliest atomic.Int64 // the least date for a new ID, in milliseconds
+	keys     keyNews
+}
+
+// New returns a pool that dials one of the addresses when it is first used.
+// It passes the signing certificates that it receives to the verifier.
+func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
+	return &Pool{rt: rt, network: network, verifier: verifier, search: search{stable: shuffled(addresses)}}
+}
+
+// unlocked runs f, which may wait, without the mutex.
+func (p *Pool) unlocked(f func()) {
+	p.mu.Unlock()
+	defer p.mu.Lock()
+	f()
+}
+
+// ready returns the connection to use for a call, or nil if there is none now.
+func (p *Pool) ready(w *Call) *conn {
+	if c := p.routes.pick(w.at); c != nil && w.request.GetObject() != "" {
+		return c
+	}
+	return p.main
+}
+
+// waitForMain has a call notified once there is a main connection, or none can be had.
+func (p *Pool) waitForMain(w *Call) {
+	if !w.waiting {
+		w.waiting, p.waiting = true, append(p.waiting, w)
+	}
+	p.startSearch()
+}
+
+func (p *Pool) stopWaiting(w *Call) {
+	if w.waiting {
+		i := slices.Index(p.waiting, w)
+		w.waiting, p.waiting = false, slices.Delete(p.waiting, i, i+1)
+	}
+}
+
+// release wakes the calls that wait for a connection. An error ends them.
+func (p *Pool) release(err error) {
+	for _, w := range p.waiting {
+		w.waiting = false
+		w.fail(err, err != nil)
+	}
+	p.waiting = nil
+}
+
+// Now is the authority's time, if a node has told it. It is never below a floor that one has named.
+func (p *Pool) Now() (now time.Time, known bool) {
+	clock := p.clock.Load()
+	return time.UnixMilli(max(time.UnixMicro(clock).Add(p.rt.Elapsed()).UnixMilli(), p.earliest.Load())), clock != 0
+}
+
+func (p *Pool) setClock(millis int64, now time.Duration) {
+	if millis > 0 {
+		p.clock.Store(time.UnixMilli(millis).Add(-now).UnixMicro())
+	}
+}
+
+// Close ends every connection and call.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	p.inTouch()
+	p.search.stop()
+	p.stopMoving(ErrClosed)
+	p.release(ErrClosed)
+	for _, l := range p.routes.leaders {
+		if l.cancel != nil {
+			l.cancel()
+		}
+		if l.conn != nil {
+			p.drop(l.conn, ErrClosed)
+		}
+	}
+	if p.main != nil {
+		p.drop(p.main, ErrClosed)
+	}
+}

@@ -1,0 +1,49 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// The statuses that sending a request again won't change. Package ledgerlock exports and explains them.
+var (
+	ErrInvalid    = errors.New("invalid request")
+	ErrDenied     = errors.New("permission denied")
+	ErrTooOld     = errors.New("the ID is too old to tell")
+	ErrRolledBack = errors.New("the shard has been rolled back")
+)
+
+// StatusError is the error that a reply's status stands for, or nil if that is OK.
+func StatusError(reply *pb.Reply) error {
+	var kind error
+	switch reply.Status {
+	case pb.Reply_OK:
+		return nil
+	case pb.Reply_INVALID:
+		kind = ErrInvalid
+	case pb.Reply_DENIED:
+		kind = ErrDenied
+	case pb.Reply_TOO_OLD:
+		kind = ErrTooOld
+	case pb.Reply_HALTED:
+		kind = ErrRolledBack
+	default:
+		kind = fmt.Errorf("the node answered %s", reply.Status)
+	}
+	if reply.Detail == "" {
+		return kind
+	}
+	return fmt.Errorf("%w: %s", kind, Printable(reply.Detail))
+}
+
+// Printable quotes a node's text if a terminal might take any of it for a command.
+func Printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) || r == '\ufffd' }) {
+		return strconv.Quote(text)
+	}
+	return strings.Clone(text)
+}

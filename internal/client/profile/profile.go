@@ -1,0 +1,201 @@
+// Package profile reads and writes profiles: one TOML file with all that a client or an admin needs
+// to reach a cluster.
+package profile
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Format numbers the profile's layout.
+const Format = 1
+
+// Profile is an identity, and where its cluster is.
+type Profile struct {
+	Credentials *pki.Credentials
+	// Addresses are nodes, or load balancers in front of them, as host:port.
+	Addresses []string
+	// CAKey is the CA's private key, in an admin's profile that the first release wrote. Otherwise it is nil.
+	CAKey ed25519.PrivateKey
+	// KeyFile is where the private key is, unless it is in the profile. A relative path starts beside the profile.
+	KeyFile string
+	// Path is the file that the profile was loaded from, with links followed. It is empty if that was no plain file.
+	Path string
+}
+
+type file struct {
+	Format      int      `toml:"format"`
+	Addresses   []string `toml:"addresses"`
+	CA          string   `toml:"ca,multiline"`
+	Certificate string   `toml:"certificate,multiline"`
+	Key         string   `toml:"key,multiline,omitempty"`
+	KeyFile     string   `toml:"key_file,omitempty"`
+	CAKey       string   `toml:"ca_key,multiline,omitempty"`
+}
+
+// Load reads a profile from a file. Each new connection looks at the file again, and takes
+// a certificate that has replaced this one, if it is for the same cluster and name.
+func Load(path string) (*Profile, error) {
+	p, data, err := read(path, filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return p, nil // a pipe can't be read twice
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	if p.Path, err = filepath.EvalSymlinks(path); err != nil {
+		p.Path = "" // such as /dev/stdin, when that is a file which has been deleted
+	}
+	loaded := p.Credentials
+	loaded.Renewed = func() *pki.Credentials {
+		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
+			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) {
+				return renewed.Credentials
+			}
+		}
+		return nil
+	}
+	return p, nil
+}
+
+// Inspect is Load for an admin, who does not have the key that a profile may point to.
+func Inspect(path string) (*Profile, error) {
+	p, _, err := read(path, "")
+	return p, err
+}
+
+func read(path, keyDir string) (*Profile, []byte, error) {
+	if path == "" {
+		return nil, nil, errors.New("profile: its path is empty")
+	}
+	data, err := ReadFile(path, MaxFile)
+	if err != nil {
+		return nil, nil, fmt.Errorf("profile: %w", err)
+	}
+	p, err := parse(data, keyDir)
+	if err != nil {
+		return nil, nil, fmt.Errorf("profile %s: %w", path, err)
+	}
+	return p, data, nil
+}
+
+// Parse reads a profile, and checks that its certificates and keys belong together.
+// A relative key_file starts in the working directory.
+func Parse(data []byte) (*Profile, error) { return parse(data, ".") }
+
+// parse looks for a key_file from keyDir, or not at all if that is empty.
+func parse(data []byte, keyDir string) (*Profile, error) {
+	var f file
+	err := DecodeTOML(data, &f)
+	switch {
+	case f.Format > Format: // before err, which may only say that a later format has more fields
+		return nil, fmt.Errorf("it has format %d, and this release reads format %d", f.Format, Format)
+	case err != nil:
+		return nil, err
+	}
+	p, field, err := f.check(keyDir)
+	if err != nil {
+		return nil, locate(data, field, err)
+	}
+	return p, nil
+}
+
+// check returns the profile, or the field at fault.
+func (f *file) check(keyDir string) (p *Profile, field string, err error) {
+	if f.Format != Format {
+		return nil, "format", fmt.Errorf("it must be %d", Format)
+	}
+	if len(f.Addresses) == 0 {
+		return nil, "addresses", errors.New("name at least one node, as host:port")
+	}
+	for _, address := range f.Addresses {
+		_, port, err := net.SplitHostPort(address)
+		if n, _ := strconv.ParseUint(port, 10, 32); err != nil || n == 0 || n > 65535 {
+			return nil, "addresses", fmt.Errorf("%q is not host:port", address)
+		}
+	}
+	ca, err := ParseCA([]byte(f.CA))
+	if err != nil {
+		return nil, "ca", err
+	}
+	key, field, err := f.privateKey(keyDir)
+	if err != nil {
+		return nil, field, err
+	}
+	p = &Profile{Addresses: f.Addresses, KeyFile: f.KeyFile}
+	der, err := ParseCertificate([]byte(f.Certificate))
+	if err == nil {
+		p.Credentials, err = pki.NewCredentials(ca, der, key)
+	}
+	if err != nil {
+		return nil, "certificate", err
+	}
+	if f.CAKey == "" {
+		return p, "", nil
+	}
+	if p.CAKey, err = parseCAKey([]byte(f.CAKey), ca); err != nil {
+		return nil, "ca_key", err
+	}
+	return p, "", nil
+}
+
+func (f *file) privateKey(dir string) (key ed25519.PrivateKey, field string, err error) {
+	switch path := f.KeyFile; {
+	case path == "":
+		key, err = ParseKey([]byte(f.Key))
+		return key, "key", err
+	case f.Key != "":
+		err = errors.New("the profile has a key too; keep one of them")
+	case dir == "":
+	case filepath.IsAbs(path):
+		key, err = ParseFile(path, ParseKey)
+	default:
+		key, err = ParseFile(filepath.Join(dir, path), ParseKey)
+	}
+	return key, "key_file", err
+}
+
+// locate adds to err the field and the line that sets it.
+func locate(data []byte, field string, err error) error {
+	for i, line := range strings.Split(string(Text(data)), "\n") {
+		if name, _, ok := strings.Cut(line, "="); ok && strings.Trim(name, " \t\"'") == field {
+			return fmt.Errorf("line %d: %s: %w", i+1, field, err)
+		}
+	}
+	return fmt.Errorf("%s is missing", field)
+}
+
+// Marshal returns the profile's file, which may hold private keys.
+func (p *Profile) Marshal() []byte {
+	c := p.Credentials
+	f := file{
+		Format: Format, Addresses: p.Addresses, CA: string(CertificatePEM(c.CA.Certificate)),
+		Certificate: string(CertificatePEM(c.Certificate)), KeyFile: p.KeyFile,
+	}
+	if p.KeyFile == "" {
+		f.Key = string(KeyPEM(c.Key))
+	}
+	if p.CAKey != nil {
+		f.CAKey = string(KeyPEM(p.CAKey))
+	}
+	body, err := toml.Marshal(f)
+	if err != nil {
+		panic(err) // the fields are numbers and strings
+	}
+	header := fmt.Appendf(nil, "# Ledgerlock profile of %s in cluster %s. Keep it private.\n", c.Identity, c.CA.Cluster)
+	return append(header, body...)
+}

@@ -1,0 +1,26 @@
+// Package setup holds a client's settings. It is internal so that the simulator can supply a clock,
+// a network and a disk through options that users can't write.
+package setup
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Client is what a client's options set. Zero fields mean the defaults.
+type Client struct {
+	Runtime host.Runtime
+	// Network replaces mutual TLS over Dial.
+	Network transport.Network
+	Dial    transport.DialFunc
+	// Dir replaces the directory at StateDir.
+	Dir      host.Dir
+	StateDir string
+	// Intents replaces the directory for intents.
+	Intents intent.Store
+	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
+	SharedState *intent.Directory
+	// OnState is given the state directory, before its first use.
+	OnState func(*intent.Directory)
+}

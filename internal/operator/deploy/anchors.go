@@ -1,0 +1,157 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// replacedDir gets the folders of anchors that were replaced.
+const replacedDir = "replaced"
+
+// AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
+// An empty address is a free port on loopback.
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []topology.Machine, _ error) {
+	c, err := r.forAnchors()
+	if err != nil {
+		return nil, err
+	}
+	m, err := r.Change(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	t := topology.Of(m)
+	if members := t.AnchorsIn(set); len(members) > 0 {
+		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
+	}
+	change := new(pb.MapChange)
+	for _, address := range addresses {
+		a := topology.Machine{Name: topology.FreeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
+		if a.Address, err = topology.AddressOrFreePort(t, address); err != nil {
+			return nil, err
+		}
+		if err := MustBeFree(filepath.Join(dir, a.Name)); err != nil {
+			return nil, err
+		}
+		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
+		t.Anchors, m.Anchors, change.Anchors = append(t.Anchors, a), append(m.Anchors, info), append(change.Anchors, info)
+	}
+	if err := t.CheckMachines(); err != nil {
+		return nil, err
+	}
+	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
+	if err := t.CheckAliases(anchors...); err != nil {
+		return nil, err
+	}
+	if _, err := r.Change(ctx, change); err != nil {
+		return nil, err
+	}
+	for i := range anchors {
+		if err := c.install(dir, pki.Anchor, &anchors[i]); err != nil {
+			return nil, fmt.Errorf("%w\nThe set is in the map. Write each missing folder with: ledgerlock anchor replace NAME", err)
+		}
+	}
+	return anchors, nil
+}
+
+// ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
+// With OthersIntact it tells them nothing, since a cluster that waits for the anchor can't hear of a change.
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, wish anchor.Replacement) error {
+	status, err := r.pool.ClusterStatus(ctx) // if too few anchors work, the control group can't answer
+	if err != nil {
+		return err
+	}
+	if _, err := wish.Plan(status, status.Map); err != nil {
+		return err
+	}
+	if wish.OthersIntact {
+		return r.writeAnchor(dir, status.Map, a)
+	}
+	m, err := r.Change(ctx, nil)
+	if err != nil {
+		return err
+	}
+	for written := false; ; written = true {
+		change, err := wish.Plan(status, m)
+		if err == nil && !written {
+			err = r.writeAnchor(dir, m, a)
+		}
+		if err != nil {
+			return err
+		}
+		change.Anchors = []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}
+		planned := m.Version
+		if m, err = r.Change(ctx, change); err == nil || m.GetVersion() <= planned {
+			return err
+		}
+		// The map has changed meanwhile, perhaps by another admin's replacement.
+	}
+}
+
+// writeAnchor puts an anchor's folder aside, and writes one with no records.
+func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine) error {
+	c, err := r.forAnchors()
+	if err != nil {
+		return err
+	}
+	t := topology.Of(m)
+	i := slices.IndexFunc(t.Anchors, func(old topology.Machine) bool { return old.Name == a.Name })
+	if i < 0 {
+		return topology.NoAnchor(m, a.Name)
+	}
+	old := t.Anchors[i]
+	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
+	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
+		a.Listen = cmp.Or(a.Listen, f.Listen)
+	}
+	t.Anchors[i] = *a
+	if err := t.CheckMachines(); err != nil {
+		return err
+	}
+	if *a = t.Anchors[i]; a.Address != old.Address {
+		if err := t.CheckAliases(*a); err != nil {
+			return err
+		}
+	}
+	if err := putAside(dir, a.Name); err != nil {
+		return err
+	}
+	return c.install(dir, pki.Anchor, a)
+}
+
+// forAnchors returns what writes an anchor's folder with no records. Each node then writes its own.
+func (r *Resizer) forAnchors() (newCluster, error) { return r.newCluster(new(pb.ClusterMap)) }
+
+// putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.
+func putAside(dir, name string) error {
+	home := filepath.Join(dir, name)
+	if _, err := os.Lstat(home); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	data, err := host.OpenDir(filepath.Join(home, folder.DataDir))
+	if err != nil {
+		return err
+	}
+	lock, err := data.Lock()
+	if err != nil {
+		return fmt.Errorf("stop %s first: its data directory %w", name, err)
+	}
+	defer lock.Close()
+	if _, err := host.OpenDir(filepath.Join(dir, replacedDir)); err != nil {
+		return err
+	}
+	return os.Rename(home, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
+}

@@ -1,0 +1,182 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// Init makes a new cluster in dir: a folder for each machine, the CA's certificate and key,
+// and the first admin's profile. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
+func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
+	if err := t.Complete(); err != nil {
+		return nil, err
+	}
+	if err := t.CheckAliases(slices.Concat(t.Nodes, t.Anchors)...); err != nil {
+		return nil, err
+	}
+	return create(dir, t, func(string) (newCluster, error) {
+		issuer, err := pki.NewIssuer(time.Now())
+		return newCluster{issuer: issuer, clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
+	})
+}
+
+// unfinishedDir holds a cluster until it is whole, so that a command that is killed leaves no machine that could be started.
+const unfinishedDir = ".unfinished"
+
+// create calls begin with the directory in which the machines' folders are being written.
+func create(dir string, t *topology.Topology, begin func(scratch string) (newCluster, error)) (*profile.Profile, error) {
+	if err := t.Complete(); err != nil {
+		return nil, err
+	}
+	top, err := host.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := top.Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	names := []string{profile.CAFile, profile.CAKeyFile}
+	for _, m := range t.All {
+		names = append(names, m.Name)
+	}
+	names = append(names, profile.AdminFile) // it comes last: where it exists, the cluster is whole
+	for _, name := range slices.Backward(names) {
+		if err := MustBeFree(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	scratch := filepath.Join(dir, unfinishedDir)
+	if err := os.RemoveAll(scratch); err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	admin, err := writeCluster(scratch, t, begin)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = os.Rename(filepath.Join(scratch, names[i]), filepath.Join(dir, names[i]))
+	}
+	if err = cmp.Or(err, top.SyncDir()); err != nil {
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		return nil, err
+	}
+	admin.Path = filepath.Join(dir, profile.AdminFile)
+	return admin, nil
+}
+
+func writeCluster(dir string, t *topology.Topology, begin func(string) (newCluster, error)) (*profile.Profile, error) {
+	top, err := host.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := begin(dir)
+	if err != nil {
+		return nil, err
+	}
+	var writers errgroup.Group
+	writers.SetLimit(16) // they mostly wait for fsync
+	for role, m := range t.All {
+		writers.Go(func() error { return c.writeMachine(filepath.Join(dir, m.Name), role, m) })
+	}
+	if err := writers.Wait(); err != nil {
+		return nil, err
+	}
+	if err := host.WriteFile(top, profile.CAFile, profile.CertificatePEM(c.issuer.CA.Certificate)); err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(filepath.Join(dir, profile.CAFile), 0o644); err != nil {
+		return nil, err
+	}
+	if err := host.WriteFile(top, profile.CAKeyFile, profile.KeyPEM(c.issuer.Key)); err != nil {
+		return nil, err
+	}
+	admin := &profile.Profile{Addresses: t.Addresses}
+	if admin.Credentials, err = c.issue(pki.Admin, pki.FirstAdminName); err != nil {
+		return nil, err
+	}
+	return admin, host.WriteFile(top, profile.AdminFile, admin.Marshal())
+}
+
+type newCluster struct {
+	issuer     *pki.Issuer
+	clusterMap *pb.ClusterMap
+	rootKeys   seal.RootKeys
+}
+
+func (c newCluster) issue(role pki.Role, name string) (*pki.Credentials, error) {
+	return c.issuer.Issue(pki.Identity{Role: role, Name: name}, time.Now())
+}
+
+func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine) (err error) {
+	f := &folder.Folder{Listen: m.Listen}
+	if f.Credentials, err = c.issue(role, m.Name); err != nil {
+		return err
+	}
+	if role == pki.Node {
+		f.Map, f.RootKeys = c.clusterMap, c.rootKeys
+		if f.Signer, err = c.issue(pki.Signer, m.Name); err != nil {
+			return err
+		}
+	}
+	if err := f.Write(path); err != nil {
+		return err
+	}
+	lock, err := folder.ClaimData(path, f.Credentials, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if role == pki.Node {
+		return nil
+	}
+	records, err := host.OpenDir(filepath.Join(path, folder.DataDir, folder.RecordsDir))
+	if err != nil {
+		return err
+	}
+	return anchor.Register(records, c.clusterMap, m.Name)
+}
+
+// MustBeFree returns an error if anything is at a path.
+func MustBeFree(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s exists already, and a cluster's files are never replaced", path))
+	}
+	return nil
+}
+
+// install writes a machine's folder, which appears whole or not at all.
+func (c newCluster) install(dir string, role pki.Role, m *topology.Machine) error {
+	top, err := host.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp(dir, ".new-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	if err := c.writeMachine(filepath.Join(scratch, m.Name), role, m); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(filepath.Join(scratch, m.Name), filepath.Join(dir, m.Name)), top.SyncDir())
+}

@@ -1,0 +1,165 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Resizer changes the machines and shards of a running cluster. Each step is safe to repeat after any failure.
+type Resizer struct {
+	path    string // of the profile
+	profile *profile.Profile
+	pool    *link.Pool
+	root    string // the ID of the root key in use, once it is known
+}
+
+// NewResizer takes the path of an admin's profile.
+func NewResizer(path string) (*Resizer, error) {
+	p, err := profile.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Resizer{path: path, profile: p, pool: link.New(host.Real, transport.TLS{Credentials: p.Credentials}, p.Addresses, proof.NewVerifier(p.Credentials.CA))}, nil
+}
+
+// Close ends its connections.
+func (r *Resizer) Close() { r.pool.Close() }
+
+// Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
+func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // who gets the map only with a status
+		status, err := r.pool.ClusterStatus(ctx)
+		return status.GetMap(), err
+	}
+	return r.pool.ChangeMap(ctx, change)
+}
+
+// AddNode registers a node with its anchors and with the control group, and writes its folder in dir.
+// It fills in the node's defaults. The root keys come from a file, or if that is empty, from another node's folder.
+func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machine, rootKeysPath string) error {
+	m, err := r.Change(ctx, nil)
+	if err != nil {
+		return err
+	}
+	c, err := r.newCluster(m)
+	if err != nil {
+		return err
+	}
+	if c.rootKeys, err = findRootKeys(dir, m, rootKeysPath); err != nil {
+		return err
+	}
+	if err := r.checkRootKeys(ctx, c.rootKeys); err != nil {
+		return err
+	}
+	info, err := topology.CompleteNode(m, node)
+	if err != nil {
+		return err
+	}
+	if err := MustBeFree(filepath.Join(dir, node.Name)); err != nil {
+		return err
+	}
+	credentials, err := c.issue(pki.Node, node.Name)
+	if err != nil {
+		return err
+	}
+	for _, timeout := range []time.Duration{5 * time.Second, 15 * time.Second, transport.MaxDial} {
+		err = anchor.Introduce(ctx, anchor.SetConfig{
+			Runtime: host.Real, Network: transport.TLS{Credentials: credentials},
+			Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Timeout: timeout,
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // only a slow dial is worth a longer try
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("cannot register %s: %w", node.Name, err)
+	}
+	if c.clusterMap, err = r.Change(ctx, &pb.MapChange{AddNode: info}); err == nil {
+		err = c.install(dir, pki.Node, node)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nRun it again with --name %s --address %s to finish", err, node.Name, node.Address)
+	}
+	// A profile that names no node is behind a load balancer.
+	if slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(r.profile.Addresses, n.Address) }) {
+		return r.setAddresses(append(r.addressesBut(node.Address), node.Address))
+	}
+	return nil
+}
+
+// Forget takes a removed node's address out of the profile, unless it has no other.
+func (r *Resizer) Forget(address string) error {
+	if rest := r.addressesBut(address); len(rest) > 0 && len(rest) < len(r.profile.Addresses) {
+		return r.setAddresses(rest)
+	}
+	return nil
+}
+
+func (r *Resizer) addressesBut(address string) []string {
+	return slices.DeleteFunc(slices.Clone(r.profile.Addresses), func(a string) bool { return a == address })
+}
+
+func (r *Resizer) setAddresses(addresses []string) error {
+	path, err := filepath.EvalSymlinks(r.path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	r.profile.Addresses = addresses
+	return enrolment.ReplaceFile(path, r.profile.Marshal(), info)
+}
+
+func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {
+	issuer, err := r.profile.Issuer()
+	return newCluster{issuer: issuer, clusterMap: m}, err
+}
+
+func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, error) {
+	if path != "" {
+		return profile.ParseFile(path, folder.ParseRootKeys)
+	}
+	for _, n := range m.Nodes {
+		if keys, err := profile.ParseFile(filepath.Join(dir, n.Name, folder.RootKeysFile), folder.ParseRootKeys); !errors.Is(err, fs.ErrNotExist) {
+			return keys, err
+		}
+	}
+	return nil, fmt.Errorf("%s has no node's folder to take the root keys from: give --root-keys, with a copy of any node's %s", dir, folder.RootKeysFile)
+}
+
+// checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
+func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
+	if r.root == "" { // a status is costly, so it is asked for once
+		status, err := r.pool.ClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		r.root = strings.Clone(status.GetKeyring().GetRoot())
+	}
+	if r.root != "" && keys.Named(r.root) == nil {
+		return fmt.Errorf("the cluster uses the root key %s, which those at hand lack: give --root-keys, with a copy of a running node's %s", r.root, folder.RootKeysFile)
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Rescuer returns an admin for backups and losses.
+func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin, error) {
+	if who := admin.Credentials.Identity; who.Role != pki.Admin {
+		return nil, fmt.Errorf("permission denied: %s may not administer the cluster", who)
+	}
+	return rescue.New(rescue.Config{
+		Runtime: host.Real, Network: transport.TLS{Credentials: admin.Credentials}, CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
+		As: func(node string) (transport.Network, error) {
+			issuer, err := admin.Issuer()
+			if err != nil {
+				return nil, err
+			}
+			credentials, err := issuer.Issue(pki.Identity{Role: pki.Node, Name: node}, time.Now())
+			return transport.TLS{Credentials: credentials}, err
+		},
+	}), nil
+}
+
+// Seed verifies the parts of a backup that a node had replicas of, puts them in its folder, and returns their shards.
+func Seed(from host.Dir, path string) (shards []uint32, err error) {
+	f, err := folder.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := rescue.Load(from)
+	if err != nil {
+		return nil, err
+	}
+	if err := mustOwn(filepath.Join(path, folder.DataDir, folder.LogDir), filepath.Join(path, folder.DataDir), path); err != nil {
+		return nil, err
+	}
+	self := f.Credentials.Identity
+	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.Credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
+		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
+	}
+	for _, part := range b.Parts {
+		if part.Shard.MemberOn(b.Map.NodeNamed(self.Name).GetId()) == nil {
+			continue
+		}
+		if _, err := rescue.Verify(from, part); err != nil {
+			return shards, err
+		}
+		if err := seed(from, part, path, part.Shard.Id); err != nil {
+			return shards, err
+		}
+		shards = append(shards, part.Shard.Id)
+	}
+	if len(shards) == 0 {
+		return nil, fmt.Errorf("%s had no replica of the backup's shards", self.Name)
+	}
+	return shards, nil
+}
+
+// mustOwn refuses a user whose files a node could not read. Even root's would not do. A directory may be missing.
+func mustOwn(dirs ...string) error {
+	for _, dir := range dirs {
+		switch info, err := os.Stat(dir); {
+		case errors.Is(err, os.ErrNotExist):
+		case err != nil:
+			return err
+		case !slices.Contains([]int{0, os.Geteuid()}, int(info.Sys().(*syscall.Stat_t).Uid)): // root may own the service's folder
+			return fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", dir)
+		}
+	}
+	return nil
+}
+
+func seed(from host.Dir, part *pb.Part, home string, shard uint32) error {
+	log, err := host.OpenDir(filepath.Join(home, folder.DataDir, folder.LogDir))
+	if err != nil {
+		return err
+	}
+	return rescue.Seed(from, part, log, shard)
+}
+
+// Restore is a verified backup, with all that it takes to make a cluster of it.
+type Restore struct {
+	Backup   *pb.Backup
+	Censuses []rescue.Census // one for each of its parts
+	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
+	SpareRootKeys []string
+	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
+	LaterRootKey string
+	from         host.Dir
+	tag          string
+	registrar    *enrolment.Registrar
+	newCluster
+}
+
+// RestoreOptions are an admin's choices for a restore.
+type RestoreOptions struct {
+	// Rehearsal gives the new cluster a CA of its own, so that it can neither pass for the real one nor harm it.
+	Rehearsal bool
+	// RootKeysPath is a file with all the root keys that the backup needs.
+	RootKeysPath string
+	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
+	UseRootKey string
+	// These replace the backup's retentions, unless they are nil. A retention that was lengthened after the backup
+	// has to be given here, since the cluster starts to drop history before an admin could change it.
+	ContentsRetention, HistoryRetention *time.Duration
+}
+
+// PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
+func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
+	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
+		return nil, err
+	}
+	if r.registrar, err = enrolment.OpenRegistrar(admin, nil); err != nil {
+		return nil, err
+	}
+	if r.rootKeys, err = profile.ParseFile(o.RootKeysPath, folder.ParseRootKeys); err != nil {
+		return nil, err
+	}
+	if r.Backup, err = rescue.Load(from); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(r.Backup.Parts[0].Cluster, r.issuer.CA.Cluster[:]) {
+		return nil, errors.New("the backup and the profile are of different clusters")
+	}
+	if r.Backup.Rehearsal && !o.Rehearsal {
+		return nil, errors.New("the backup is of a rehearsal, so it can only be restored with --rehearsal")
+	}
+	if err := rescue.CheckWhole(r.Backup); err != nil {
+		return nil, err
+	}
+	for _, part := range r.Backup.Parts {
+		census, err := rescue.Verify(from, part)
+		if err != nil {
+			return nil, err
+		}
+		r.Censuses = append(r.Censuses, census)
+	}
+	settings := r.Backup.Map.Settings
+	if o.ContentsRetention != nil {
+		settings.ContentsRetentionMs = o.ContentsRetention.Milliseconds()
+	}
+	if o.HistoryRetention != nil {
+		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
+	}
+	return r, r.chooseRootKey(admin, o)
+}
+
+// restoreIssuer returns the new cluster's CA. A rehearsal does without the key of the real one.
+func restoreIssuer(admin *profile.Profile, tag string, rehearsal bool) (*pki.Issuer, error) {
+	ca := admin.Credentials.CA
+	if rehearsal {
+		return pki.NewRehearsalIssuer(ca.Cluster, tag, time.Now())
+	}
+	if ca.Rehearsal() != "" {
+		return nil, errors.New("the profile is a rehearsal's: use the real cluster's admin.toml, or add --rehearsal")
+	}
+	issuer, err := admin.Issuer()
+	if err == nil {
+		issuer.Restore = tag
+	}
+	return issuer, err
+}
+
+// chooseRootKey settles which key the new cluster uses, and checks that the file has all that are needed.
+func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error {
+	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // it may be the key itself, so it is not shown
+		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
+	}
+	later := rootKeyNotedSince(admin, time.UnixMilli(r.Backup.TakenMs))
+	if r.rootKeys.Named(later) == nil {
+		r.LaterRootKey, later = later, ""
+	}
+	r.Backup.RootKey = cmp.Or(o.UseRootKey, later, rescue.RootKeyInUse(r.Backup, r.Censuses), r.rootKeys[0].ID())
+	needed := []string{r.Backup.RootKey}
+	for i := range r.Censuses {
+		needed = append(needed, r.Censuses[i].RootKeys()...)
+	}
+	for _, id := range needed {
+		if r.rootKeys.Named(id) == nil {
+			return fmt.Errorf("%s does not open the backup: it lacks the root key %s, which the nodes had when the backup was taken", o.RootKeysPath, id)
+		}
+	}
+	for _, key := range r.rootKeys {
+		if !slices.Contains(needed, key.ID()) {
+			r.SpareRootKeys = append(r.SpareRootKeys, key.ID())
+		}
+	}
+	inUse := r.rootKeys.Named(r.Backup.RootKey)
+	r.rootKeys = append(inUse, slices.DeleteFunc(r.rootKeys, func(key seal.RootKey) bool { return key == inUse[0] })...)
+	return nil
+}
+
+// Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
+// know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
+func (r *Restore) Write(dir string, t *topology.Topology) error {
+	t.Tag(r.tag)
+	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
+		c = r.newCluster
+		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
+			return c, err
+		}
+		r.registrar.CarryOver(c.clusterMap)
+		time.Sleep(ledger.Spacing)
+		for _, shard := range c.clusterMap.Shards[1:] {
+			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
+			for _, m := range shard.Members {
+				if err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id); err != nil {
+					return c, err
+				}
+			}
+		}
+		return c, nil
+	})
+	return err
+}

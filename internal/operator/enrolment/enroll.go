@@ -1,0 +1,175 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const (
+	maxClientName = 253 // any host name fits
+	// maxCertificate keeps a client's certificate well inside what a TLS handshake carries.
+	maxCertificate = 32 << 10
+)
+
+// NamePlace stands for a client's name in a prefix or a path.
+const NamePlace = "{name}"
+
+// Enroll makes the profile of a client that may read and write the objects under these prefixes.
+// The empty prefix covers every object. It touches neither the disk nor the cluster.
+func Enroll(admin *profile.Profile, name string, read, write []string) (*profile.Profile, error) {
+	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name)
+}
+
+// Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
+type Enrolment struct {
+	Admin       *profile.Profile
+	Role        pki.Role // empty means a client
+	Read, Write []string
+	Expires     time.Time // zero means the default
+	// Registrar knows the earlier certificates, and records the new ones. Save and SaveAll need it.
+	Registrar *Registrar
+	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
+	Readmit bool
+	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
+	OpenPrefix bool
+	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
+	// Without a request, the profile gets a new key.
+	Request, KeyFile string
+}
+
+func checkName(name string) error {
+	if name == "" || len(name) > maxClientName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("a client's name is 1 to %d bytes of UTF-8, without control characters", maxClientName)
+	}
+	return nil
+}
+
+func fill(pattern, name string) string { return strings.ReplaceAll(pattern, NamePlace, name) }
+
+func (e *Enrolment) role() pki.Role { return cmp.Or(e.Role, pki.Client) }
+
+func (e *Enrolment) identity(name string) (pki.Identity, error) {
+	id := pki.Identity{Role: e.role(), Name: name, Enrolled: e.enrolled(name), Expires: e.Expires, Named: e.Role == pki.Admin, Recorded: e.Registrar != nil}
+	for _, prefix := range e.Read {
+		id.Read = append(id.Read, fill(prefix, name))
+	}
+	for _, prefix := range e.Write {
+		id.Write = append(id.Write, fill(prefix, name))
+	}
+	if id.Role == pki.Client && len(id.Read)+len(id.Write) == 0 {
+		return id, errors.New("a client needs at least one prefix to read or write")
+	}
+	for _, prefix := range slices.Concat(id.Read, id.Write) {
+		if err := proof.CheckObject(prefix); prefix != "" && err != nil {
+			return id, fmt.Errorf("a prefix matches no object: %w", err)
+		}
+	}
+	return id, checkName(name)
+}
+
+func (e *Enrolment) profile(name string) (*profile.Profile, error) {
+	issuer, err := e.Admin.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	id, err := e.identity(name)
+	if err != nil {
+		return nil, err
+	}
+	p := &profile.Profile{Addresses: e.Admin.Addresses}
+	if e.Request == "" {
+		p.Credentials, err = issuer.Issue(id, time.Now())
+	} else {
+		p.KeyFile = fill(e.KeyFile, name)
+		p.Credentials, err = profile.ParseFile(fill(e.Request, name), func(text []byte) (*pki.Credentials, error) {
+			public, err := profile.ParseRequest(text, name)
+			if err != nil {
+				return nil, err
+			}
+			return issuer.Certify(id, public, time.Now())
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if size := len(p.Credentials.Certificate.Raw); size > maxCertificate {
+		return nil, fmt.Errorf("the prefixes make a certificate of %d bytes, over the limit of %d", size, maxCertificate)
+	}
+	return p, nil
+}
+
+// Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
+func (e *Enrolment) Save(ctx context.Context, name, path string) error {
+	p, err := e.profile(name)
+	if err != nil {
+		return err
+	}
+	if err := e.checkPrefixes([]string{name}); err != nil {
+		return err
+	}
+	old, err := earlierProfile(path, p)
+	if err != nil {
+		return err
+	}
+	if err := e.checkEarlier(p, old); err != nil {
+		return err
+	}
+	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
+		return err
+	}
+	return (&newFile{path: path, data: p.Marshal()}).write()
+}
+
+// earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.
+func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
+	switch info, err := os.Lstat(path); {
+	case errors.Is(err, fs.ErrNotExist) && path != "" && !strings.HasSuffix(path, "/"):
+		return nil, nil
+	case err != nil || !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%q is not a plain file", path)
+	case info.Size() == 0: // as mktemp leaves it
+		return nil, nil
+	}
+	switch old, err := profile.Inspect(path); {
+	case err != nil:
+		return nil, fmt.Errorf("%s exists and is not a profile, so it is not replaced", path)
+	case old.Credentials.Identity.FirstAdmin():
+		return nil, fmt.Errorf("%s is the profile that goes with a CA's key, and is not replaced", path)
+	case !old.Credentials.CA.Certificate.Equal(p.Credentials.CA.Certificate) || old.Credentials.Identity.Name != p.Credentials.Identity.Name:
+		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, and is not replaced", path, old.Credentials.Identity, old.Credentials.CA.Cluster)
+	default:
+		return old, nil
+	}
+}
+
+// Request returns a certificate request for the key in a file. It makes the key if the file is missing.
+func Request(name, keyPath string) (request []byte, made bool, err error) {
+	if name, err = ParseName(name); err != nil {
+		return nil, false, err
+	}
+	key, err := profile.ParseFile(keyPath, profile.ParseKey)
+	if made = errors.Is(err, fs.ErrNotExist); made {
+		if _, key, err = ed25519.GenerateKey(nil); err == nil {
+			err = (&newFile{path: keyPath, data: profile.KeyPEM(key)}).write()
+		}
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	request, err = profile.RequestPEM(name, key)
+	return request, made, err
+}

@@ -1,0 +1,70 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+const profileSuffix = ".toml"
+
+// SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
+// It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
+func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
+	if err := cmp.Or(e.checkApart(names), e.checkPrefixes(names)); err != nil {
+		return err
+	}
+	certificates := make([]pki.Identity, len(names))
+	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
+		p, err := e.profile(names[i])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", names[i], err)
+		}
+		path := filepath.Join(dir, names[i]+profileSuffix)
+		old, err := earlierProfile(path, p)
+		switch {
+		case err != nil:
+			return nil, err
+		case old == nil, e.online() && e.revoked(old.Credentials.Identity):
+			certificates[i] = p.Credentials.Identity
+			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
+		case !sameTerms(old, p):
+			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
+		}
+		certificates[i] = old.Credentials.Identity
+		return nil, nil
+	}, func() error { return e.record(ctx, certificates) })
+}
+
+func sameTerms(old, p *profile.Profile) bool {
+	a, b := old.Credentials, p.Credentials
+	return a.Identity.Role == b.Identity.Role && slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
+		(p.KeyFile == "" || b.Certificate.PublicKey.(ed25519.PublicKey).Equal(a.Certificate.PublicKey))
+}
+
+// checkApart refuses a pattern such as fleet/{name}, under which a1 could write the objects of a10.
+func (e *Enrolment) checkApart(names []string) error {
+	for _, pattern := range slices.Concat(e.Read, e.Write) {
+		if !strings.Contains(pattern, NamePlace) {
+			continue
+		}
+		prefixes := make([]string, len(names))
+		for i, name := range names {
+			prefixes[i] = fill(pattern, name)
+		}
+		slices.Sort(prefixes)
+		for i := 1; i < len(prefixes); i++ {
+			if strings.HasPrefix(prefixes[i], prefixes[i-1]) {
+				return fmt.Errorf("the prefix %q also covers %q, which is another client's: put a / after %s", prefixes[i-1], prefixes[i], NamePlace)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package enrolment
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// A prefix is plain text, so fleet/a1 covers fleet/a10 too. Many prefixes rightly end without a separator, as an
+// object's whole name does. This file refuses only those that seem to end with one client's name or number.
+
+var trailingNumber = regexp.MustCompile(`[0-9]*$`)
+
+// checkPrefixes refuses the prefixes that would give these names the objects of other clients, now or later.
+func (e *Enrolment) checkPrefixes(names []string) error {
+	if e.OpenPrefix {
+		return nil
+	}
+	for _, pattern := range slices.Concat(e.Read, e.Write) {
+		if other := e.longerNumber(pattern); other != "" {
+			return errOpenPrefix(pattern, other)
+		}
+		// In a list, a pattern is about each client only where it has the client's name.
+		if len(names) > 1 && !strings.HasSuffix(pattern, NamePlace) {
+			continue
+		}
+		for _, name := range names {
+			if prefix := fill(pattern, name); endsWithClient(prefix, name, slices.Contains(e.Write, pattern)) {
+				return errOpenPrefix(prefix, prefix+"0/")
+			}
+		}
+	}
+	return nil
+}
+
+func errOpenPrefix(prefix, other string) error {
+	return fmt.Errorf("the prefix %q also covers %q, which may be another client's: end it with a separator, such as /. "+
+		"If it is meant as it is, add --open-prefix", prefix, other)
+}
+
+// endsWithClient reports whether a prefix ends with a client's name or number, and has not named the client before.
+func endsWithClient(prefix, name string, writes bool) bool {
+	if before, found := strings.CutSuffix(prefix, name); found {
+		if last, _ := utf8.DecodeLastRuneInString(before); !unicode.IsLetter(last) && !unicode.IsDigit(last) {
+			return !strings.Contains("/"+before, "/"+name+"/")
+		}
+	}
+	number := trailingNumber.FindString(prefix)
+	before := strings.TrimSuffix(prefix, number)
+	return number != "" && number == trailingNumber.FindString(name) && !strings.Contains(before, number+"/") &&
+		(writes || strings.HasSuffix(before, "/")) // many clients read the likes of shared/v1
+}
+
+// longerNumber returns an enrolled prefix that goes on with the number with which this one ends, if there is one.
+func (e *Enrolment) longerNumber(prefix string) string {
+	if e.Registrar == nil || trailingNumber.FindString(prefix) == "" {
+		return ""
+	}
+	for _, holder := range register.All(e.Registrar.known) {
+		for _, other := range slices.Concat(holder.Read, holder.Write) {
+			if rest, found := strings.CutPrefix(other, prefix); found && strings.IndexFunc(rest, unicode.IsDigit) == 0 {
+				return other
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,98 @@
+package enrolment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// This file decides what a new certificate means for a name's earlier ones. Enrolling never ends a certificate,
+// and never undoes a revocation unasked. So whatever would look as if it did either is refused.
+
+// revocation returns the number of a name's last revocation, and whether the name has not been readmitted since.
+func (e *Enrolment) revocation(name string) (number uint64, stands bool) {
+	if e.Registrar == nil {
+		return 0, false
+	}
+	entry, _ := register.Lookup(e.Registrar.known, name)
+	number = e.Registrar.known.Revoked(name)
+	return number, number > entry.Enrolled
+}
+
+// online reports whether the revocations are the cluster's own, and up to date.
+func (e *Enrolment) online() bool { return e.Registrar != nil && e.Registrar.pool != nil }
+
+// enrolled returns the revocation number for a name's new certificate. Without the cluster,
+// a name that is revoked gets 0, and so stays shut out.
+func (e *Enrolment) enrolled(name string) uint64 {
+	number, stands := e.revocation(name)
+	if !e.online() && (stands || e.Request != "") {
+		return 0
+	}
+	return number
+}
+
+// revoked reports whether a certificate is known to be revoked.
+func (e *Enrolment) revoked(id pki.Identity) bool {
+	number, _ := e.revocation(id.Name)
+	return id.Enrolled < number
+}
+
+// checkEarlier refuses a new profile that would readmit its name unasked, or leave a wider certificate valid.
+// Old is the profile that it replaces, or nil. It may be the only trace of a certificate from before the register.
+func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
+	id := p.Credentials.Identity
+	if id.Name == pki.FirstAdminName {
+		return fmt.Errorf("%q is the first admin's name, whose rights can't be changed: choose another", id.Name)
+	}
+	if e.Readmit && !e.online() {
+		return errors.New("--readmit needs a running cluster")
+	}
+	if e.revoked(id) {
+		e.Registrar.note("%q has been revoked, and stays shut out: readmitting it needs a running cluster", id.Name)
+		return nil
+	}
+	number, stands := e.revocation(id.Name)
+	if old != nil {
+		stands = e.revoked(old.Credentials.Identity)
+	}
+	switch {
+	case e.Readmit:
+	case e.Request != "" && number != 0:
+		return fmt.Errorf("%q has been revoked: make sure that its request is for a new key, and then add --readmit", id.Name)
+	case stands:
+		return fmt.Errorf("%q has been revoked: leave it out, or add --readmit to let it back in", id.Name)
+	}
+	var earlier []pki.Identity
+	if entry, ok := register.Lookup(e.Registrar.known, id.Name); ok {
+		earlier = append(earlier, entry)
+	}
+	if old != nil {
+		earlier = append(earlier, old.Credentials.Identity)
+	}
+	for _, other := range earlier {
+		if !e.revoked(other) && !id.Covers(other) {
+			return fmt.Errorf("%q has other prefixes or another role (%s), and that certificate would stay valid: "+
+				"revoke the name first, and then enroll it with --readmit", id.Name, other.Rights())
+		}
+	}
+	return nil
+}
+
+// record enters certificates in the register, before any of them is written to a file.
+func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
+	if e.role() != pki.Client {
+		if err := e.Registrar.requireLevel(ctx, staffLevel); err != nil {
+			return fmt.Errorf("cannot enroll an %s: %w", e.role(), err)
+		}
+	}
+	return e.Registrar.record(ctx, slices.DeleteFunc(certificates, e.revoked))
+}
+
+// staffLevel is the feature level of the nodes that serve named admins and operators.
+const staffLevel = 1

@@ -1,0 +1,100 @@
+package enrolment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Certificates returns the files that hold the certificates at some paths. Each path is such a file,
+// a machine's folder, or a directory of profiles and folders.
+func Certificates(paths []string) (files []string, err error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		found := []string{path}
+		if info.IsDir() {
+			if found, err = certificatesIn(path); err != nil {
+				return nil, err
+			}
+		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s holds no profile and no machine's certificate", path)
+		}
+		files = append(files, found...)
+	}
+	for i := range files { // a link stays one
+		if files[i], err = filepath.EvalSymlinks(files[i]); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files), nil
+}
+
+func certificatesIn(dir string) ([]string, error) {
+	files := machineCertificates(dir)
+	if len(files) > 0 {
+		return files, nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if path := filepath.Join(dir, e.Name()); filepath.Ext(path) == profileSuffix && !e.IsDir() {
+			files = append(files, path)
+		} else {
+			files = append(files, machineCertificates(path)...)
+		}
+	}
+	return files, err
+}
+
+func machineCertificates(home string) []string {
+	return slices.DeleteFunc([]string{filepath.Join(home, folder.CertificateFile), filepath.Join(home, folder.SignerPrefix+folder.CertificateFile)},
+		func(path string) bool {
+			_, err := os.Stat(path)
+			return err != nil
+		})
+}
+
+// Renew replaces the certificate in each file with one that expires later. A file is a profile, or a machine's
+// certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
+func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time, progress *Progress) error {
+	issuer, err := r.admin.Issuer()
+	if err != nil {
+		return err
+	}
+	renewed := make([]pki.Identity, len(files))
+	return writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
+		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
+			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
+				if _, err := profile.Inspect(files[i]); err != nil {
+					return nil, errors.Unwrap(err)
+				}
+			}
+			return profile.ReplaceCertificate(text, func(der []byte) (*pki.Credentials, error) {
+				old, err := pki.NewCredentials(issuer.CA, der, nil)
+				if err != nil {
+					return nil, err
+				}
+				renewed[i] = old.Identity
+				renewed[i].Expires = expires
+				return issuer.Renew(old, time.Now(), expires)
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		info, err := os.Stat(files[i])
+		return &newFile{files[i], data, info}, err
+	}, func() error { return r.renewed(ctx, renewed) })
+}

@@ -1,0 +1,133 @@
+// Package rescue is what an admin does about disasters: take and verify a backup (backup.go, verify.go),
+// accept the loss of one shard (loss.go), and lay out a whole cluster to be restored (restore.go).
+// It runs on a host.Runtime, so the simulator can stop it at any step.
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Config is what an admin runs on.
+type Config struct {
+	Runtime   host.Runtime
+	Network   transport.Network
+	CA        *pki.CA
+	Addresses []string
+	// As returns a network on which the admin is a node, to speak to its anchors in its place.
+	As func(node string) (transport.Network, error)
+	// Progress is called whenever the work has moved on.
+	Progress func(step string)
+}
+
+// Admin speaks to one cluster.
+type Admin struct {
+	Config
+	dialer   *transport.Patient
+	pool     *link.Pool
+	election time.Duration // known after the first status
+}
+
+// New returns an admin, which must be closed.
+func New(c Config) *Admin {
+	dialer := transport.NewPatient(c.Runtime, c.Network)
+	c.Network = dialer // so the pool's first dial tells the others how long to wait
+	return &Admin{Config: c, dialer: dialer, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
+}
+
+// Close ends its connections.
+func (a *Admin) Close() { a.pool.Close() }
+
+// view is the cluster at one moment.
+type view struct{ *pb.ClusterStatus }
+
+// look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
+func (a *Admin) look(ctx context.Context) (view, error) {
+	for try := 1; ; try++ {
+		status, err := a.pool.ClusterStatus(ctx)
+		if err != nil {
+			return view{}, err
+		}
+		v := view{status}
+		if v.GetMap().GetSettings() == nil {
+			return view{}, transport.ErrProtocol
+		}
+		a.election = time.Duration(v.Map.Settings.ElectionTimeoutMs) * time.Millisecond
+		if !v.shard(0).GetServing() {
+			return v, nil
+		}
+		if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
+			return v, err
+		}
+		host.Sleep(ctx, a.Runtime, link.Backoff(try))
+	}
+}
+
+func (v view) shard(id uint32) *pb.ShardStatus { return pb.ByID(v.Shards, id) }
+
+// answers reports whether a node has reported on itself.
+func (v view) answers(node uint32) bool { return pb.ByID(v.Nodes, node).GetIncarnation() != 0 }
+
+func (v view) replica(node, shard uint32) *pb.ReplicaStatus {
+	for _, r := range pb.ByID(v.Nodes, node).GetReplicas() {
+		if r.Shard == shard {
+			return r
+		}
+	}
+	return nil
+}
+
+func (v view) halted(shard *pb.ShardInfo) bool {
+	return slices.ContainsFunc(shard.Members, func(m *pb.Member) bool { return v.replica(m.Node, shard.Id).GetFigures().GetHalted() })
+}
+
+func (a *Admin) pause(ctx context.Context, waitingFor string) error {
+	if !host.Sleep(ctx, a.Runtime, a.election) {
+		return fmt.Errorf("waiting for %s: %w", waitingFor, context.Cause(ctx))
+	}
+	return nil
+}
+
+// These are in election time-outs.
+const dialPatience, framePatience = 4, 40
+
+// peer is a connection to one node, which ends if it stands still.
+type peer struct {
+	*transport.Conn
+	hello *pb.Hello
+	alive func()
+	close func()
+}
+
+func (a *Admin) dial(ctx context.Context, node *pb.NodeInfo, purpose pb.Hello_Purpose) (*peer, error) {
+	if node == nil {
+		return nil, errors.New("it has been removed")
+	}
+	conn, err := transport.DialMachine(ctx, a.Runtime, a.Network, node.Address, pki.Identity{Role: pki.Node, Name: node.Name}, purpose, dialPatience*a.election)
+	if err != nil {
+		return nil, err
+	}
+	progress, stop := transport.Watch(ctx, a.Runtime, conn, a.election)
+	p := &peer{Conn: conn, alive: func() { progress(framePatience * a.election) }, close: func() { stop(); conn.Close() }}
+	progress(dialPatience * a.election)
+	if p.hello, err = conn.ReceiveHello(); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *peer) receive(m transport.Incoming) error {
+	p.alive()
+	return p.Receive(m, transport.MaxFrame)
+}

@@ -1,0 +1,226 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Accepting a loss, once there is a plan (plan.go), takes these steps. The map records each, so it can stop anywhere and be run again.
+//
+//  1. One change of the map deletes the shard's replicas, and gives its range to a new shard, with a new epoch.
+//     The new replicas promise the backup's last entry, so they are stale until they have it.
+//  2. The backup is sent to one of them, and the others copy that.
+//  3. The deletion of a majority of the old replicas is anchored: by their nodes, or in the name of those that are gone.
+//  4. Only then are the nodes' clocks read, and the new epoch is released with a floor past them.
+
+// Accept carries a plan out, and returns the new shard once that serves.
+func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
+	var refused error
+	if !p.Begun {
+		if _, refused = a.pool.ChangeMap(ctx, p.change); refused != nil && !errors.Is(refused, link.ErrInvalid) {
+			return nil, refused
+		}
+	}
+	for silent := map[uint32]int{}; ; {
+		v, err := a.look(ctx)
+		if err != nil {
+			return nil, err
+		}
+		shard := successor(v.Map, p.Shard)
+		var waitingFor string
+		switch {
+		case !v.shard(control.Group).GetServing():
+			waitingFor = "the control group"
+		case shard == nil || shard.Loss.Shard != p.Part.Shard.Id || shard.Loss.Index != p.Part.Log.LastIndex:
+			return nil, cmp.Or(refused, errors.New("another admin has replaced the shard meanwhile"))
+		case v.shard(shard.Id).GetServing():
+			return shard, nil
+		default:
+			waitingFor = fmt.Sprintf("shard %d to serve (%q)", shard.Id, v.shard(shard.Id).GetProblem())
+			if err = errors.Join(a.seed(ctx, v, shard, p), a.release(ctx, v, shard, silent)); err != nil {
+				waitingFor += ": " + err.Error()
+			}
+		}
+		if err := a.pause(ctx, waitingFor); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// seed sends the backup to a new replica, if none has it or is getting it.
+func (a *Admin) seed(ctx context.Context, v view, shard *pb.ShardInfo, p *Plan) (err error) {
+	for _, m := range shard.Members {
+		if r := v.replica(m.Node, shard.Id); r.GetCopiedBytes() != 0 && r.GetCopiedBytes() != p.copied[m.Node] {
+			p.copied[m.Node] = r.GetCopiedBytes()
+			a.Progress(fmt.Sprintf("shard %d on %s: %q", shard.Id, v.Map.Node(m.Node).GetName(), r.Problem))
+		}
+	}
+	offers := a.offers(ctx, v.Map, shard)
+	if slices.ContainsFunc(offers, func(o offer) bool { return o.Unkept == nil && !shard.MemberOn(o.node.Id).Joining }) {
+		return nil
+	}
+	for _, o := range offers {
+		if err = a.upload(ctx, o.node, shard.Id, p); err == nil {
+			host.Sleep(ctx, a.Runtime, time.Second) // for the replica to find it
+			break
+		}
+	}
+	return err
+}
+
+func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, plan *Plan) error {
+	file, header, err := backup.OpenPart(plan.dir, backup.PartName(plan.Part.Shard.Id))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	p, err := a.dial(ctx, node, pb.Hello_SEED)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	accepted := func() error {
+		reply := new(pb.Reply)
+		if err := p.receive(reply); err != nil {
+			return err
+		}
+		return link.StatusError(reply)
+	}
+	p.Send(&pb.Request{Shard: shard})
+	if err := accepted(); err != nil {
+		return err
+	}
+	p.Send(header)
+	for frame, size := new(pb.Transfer), 0; !frame.End; size += frame.SizeVT() {
+		frame = new(pb.Transfer)
+		if err := file.Read(frame); err != nil {
+			return err
+		}
+		p.alive()
+		p.Send(frame)
+		if err := p.Drain(ctx, 2<<20); err != nil {
+			return err
+		}
+		a.Progress(fmt.Sprintf("shard %d: %d MiB to %s", shard, size>>20, node.Name))
+	}
+	return accepted()
+}
+
+// outvoted reports whether the old replicas that may still exist can't be a majority, whichever of the moving ones had a vote.
+func outvoted(loss *pb.Loss, deleted func(node uint32) bool) bool {
+	left, voters := 0, 0
+	for _, node := range loss.OldNodes {
+		gone := deleted(node)
+		if !gone {
+			left++
+		}
+		if !gone || !slices.Contains(loss.MovingNodes, node) {
+			voters++
+		}
+	}
+	return left <= voters/2
+}
+
+// silentLooks is how often a node must fail to answer before it is taken for gone.
+const silentLooks = 3
+
+func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent map[uint32]int) (err error) {
+	if control.ReleaseOf(v.Map, shard.Id) != nil {
+		return nil
+	}
+	loss, m, deleted := shard.Loss, v.Map, map[uint32]bool{}
+	for _, node := range loss.OldNodes {
+		deleted[node] = pb.ByID(v.Nodes, node).GetMapVersion() >= loss.DeletedAt
+	}
+	isDeleted := func(node uint32) bool { return deleted[node] }
+	for _, node := range loss.OldNodes {
+		if v.answers(node) {
+			silent[node] = 0
+		} else if silent[node]++; silent[node] >= silentLooks && m.Node(node) != nil && !outvoted(loss, isDeleted) {
+			failure := a.deleteAs(ctx, m, m.Node(node))
+			deleted[node], err = failure == nil, errors.Join(err, failure)
+		}
+	}
+	if !outvoted(loss, isDeleted) {
+		return errors.Join(errors.New("most of the old replicas have yet to be deleted"), err)
+	}
+	_, earliest := control.LatestLoss(m)
+	var clock int64
+	for _, node := range m.Nodes {
+		if !v.answers(node.Id) {
+			continue
+		}
+		p, err := a.dial(ctx, node, pb.Hello_REQUESTS)
+		if err != nil {
+			return err
+		}
+		p.close()
+		clock, earliest = max(clock, p.hello.TimeMs), max(earliest, p.hello.EarliestMs)
+	}
+	if clock == 0 {
+		return errors.New("no node tells its time")
+	}
+	settings := m.Settings.CloneVT()
+	if settings.LeastGeneration = max(settings.LeastGeneration, v.KeyGeneration+1); loss.RolledBack {
+		settings.LeastGeneration += ledger.GenerationGap
+	}
+	release := &pb.Release{Epoch: loss.Epoch, FloorMs: ledger.FloorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
+	a.Progress("the old replicas can never serve again")
+	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
+		return ctx.Err()
+	}
+	_, err = a.pool.ChangeMap(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
+	return err
+}
+
+// deleteAs does what a node that is gone would: it claims the node's anchors, and has them store that its replicas
+// are those of the map. If the node is running after all, that stops it, and its next start discards the old ones.
+func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInfo) error {
+	network, err := a.As(node.Name)
+	if err != nil {
+		return fmt.Errorf("%s does not answer, and its replica can't be deleted in its name: %w", node.Name, err)
+	}
+	slowness := a.dialer.Allowance()
+	ctx, stop := context.WithCancelCause(ctx)
+	tasks, stored := host.NewGroup(a.Runtime), a.Runtime.NewSignal()
+	defer tasks.Wait()
+	defer stop(nil)
+	tasks.Go(func() {
+		host.Sleep(ctx, a.Runtime, framePatience*a.election+4*slowness)
+		stop(fmt.Errorf("the anchors of %s do not answer", node.Name))
+	})
+	set := anchor.NewSet(ctx, tasks, anchor.SetConfig{
+		Runtime: a.Runtime, Network: transport.NewPatient(a.Runtime, network), Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialPatience * a.election,
+		Superseded: stop, Anchored: func(counter uint64) {
+			if counter > 1 {
+				stored.Notify()
+			}
+		},
+	})
+	record, err := set.Join(ctx)
+	if err != nil {
+		return context.Cause(ctx)
+	}
+	if record.MapVersion >= m.Version {
+		return nil
+	}
+	promises := pb.CarryOver(record.Promises, m.FirstPromises(node.Id))
+	if set.Store(m.Version, promises); !stored.Wait(ctx, host.Forever) {
+		return context.Cause(ctx)
+	}
+	a.Progress(fmt.Sprintf("the anchors of %s hold its replica's deletion", node.Name))
+	return nil
+}

@@ -1,0 +1,174 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Plan is a loss that has yet to be accepted, with all that is known of what is missing.
+type Plan struct {
+	Shard    uint32
+	Problem  string // why it does not serve
+	Child    uint32 // that is being split from it, and is lost with it; or 0
+	Replicas []Replica
+	Backup   *pb.Backup
+	Part     *pb.Part // that the new epoch starts from
+	Census   Census
+	// Promised is the last entry that any replica is known to have acknowledged.
+	Promised uint64
+	// Begun is set if the loss has been accepted, and only the rest remains to be done.
+	Begun bool
+
+	dir    host.Dir
+	change *pb.MapChange
+	copied map[uint32]uint64 // the bytes that each new replica last had
+}
+
+// Replica is what is known of one of the lost shard's.
+type Replica struct {
+	Node      string `json:"node"`
+	Problem   string `json:"problem,omitempty"`
+	Committed uint64 `json:"committed"` // how far its own log is known to be
+}
+
+// Token names the plan. An admin repeats it to confirm what was shown.
+func (p *Plan) Token() string {
+	return fmt.Sprintf("shard-%d-after-%d", p.Shard, p.Part.Log.LastIndex)
+}
+
+// successor returns the shard that has replaced one, or nil.
+func successor(m *pb.ClusterMap, lost uint32) *pb.ShardInfo {
+	if i := slices.IndexFunc(m.Shards, func(s *pb.ShardInfo) bool { return s.Loss.GetLost() == lost }); lost != control.Group && i >= 0 {
+		return m.Shards[i]
+	}
+	return nil
+}
+
+// Assess verifies a backup, and says what would be lost if a shard went on from it. It changes nothing.
+func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, error) {
+	b, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	v, err := a.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lost, heir := v.Map.Shard(shard), successor(v.Map, shard)
+	switch child := v.Map.UnbornChild(shard); {
+	case !v.shard(control.Group).GetServing():
+		return nil, errors.New("the control group does not serve. If it is lost, restore the whole cluster: " +
+			"take what is left with `backup create DIR --salvage`, and then see `restore --help`")
+	case lost == nil && heir == nil:
+		return nil, fmt.Errorf("there is no shard %d", shard)
+	case v.shard(shard).GetServing():
+		return nil, fmt.Errorf("shard %d serves, so it knows of no loss", shard)
+	case lost.GetUnborn():
+		return nil, fmt.Errorf("shard %d is still being split from shard %d", shard, lost.Parent)
+	case child != nil && v.shard(child.Id).GetServing():
+		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
+	}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UnbornChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
+	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, heir)); err != nil {
+		return nil, err
+	}
+	if p.Begun && (p.Part.Shard.Id != heir.Loss.Shard || p.Part.Log.LastIndex != heir.Loss.Index) {
+		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", heir.Id, shard, heir.Loss.Index)
+	}
+	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
+		return p, err
+	}
+	if p.Begun && v.shard(heir.Id).GetServing() {
+		return p, nil
+	}
+	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
+		return p, err
+	}
+	offers := a.withAsides(ctx, v, lost, a.offers(ctx, v.Map, lost))
+	for _, m := range lost.Members {
+		status := v.replica(m.Node, shard)
+		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
+		for _, o := range offers {
+			if o.node.Id == m.Node {
+				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
+			}
+		}
+		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.Shard.Id == shard {
+			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
+		}
+		p.Replicas = append(p.Replicas, r)
+	}
+	p.change, err = replacement(v, lost, p, v.halted(lost))
+	return p, err
+}
+
+// partFor returns the part that covers a shard's range: its own, or that of a shard that it came from.
+func (a *Admin) partFor(b *pb.Backup, m *pb.ClusterMap, shard *pb.ShardInfo) (*pb.Part, error) {
+	for _, part := range b.Parts {
+		if !bytes.Equal(part.Cluster, a.CA.Cluster[:]) || part.FirstEpoch != m.Settings.FirstEpoch || b.Rehearsal != (a.CA.Rehearsal() != "") {
+			return nil, errors.New("the backup is of another cluster, or of this one before it was restored")
+		}
+		if part.Shard.GetFirst() <= shard.First && shard.Last <= part.Shard.GetLast() {
+			return part, nil
+		}
+	}
+	return nil, fmt.Errorf("no part of the backup covers the range of shard %d", shard.Id)
+}
+
+// lossOf describes an epoch that starts from a part.
+func lossOf(part *pb.Part, epoch, lost uint32) *pb.Loss {
+	loss := &pb.Loss{
+		Epoch: epoch, Lost: lost, Shard: part.Shard.Id, Index: part.Log.LastIndex, Term: part.Log.LastTerm,
+		FirstEpoch: part.FirstEpoch, First: part.Shard.First, Last: part.Shard.AsMade().Last,
+	}
+	if earlier := part.Shard.Loss; earlier != nil {
+		loss.Earlier = earlier.CloneVT()
+		loss.Earlier.OldNodes, loss.Earlier.MovingNodes = nil, nil
+	}
+	return loss
+}
+
+func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChange, error) {
+	m := v.Map
+	epoch, _ := control.LatestLoss(m)
+	backedUp, _ := control.LatestLoss(p.Backup.Map)
+	loss := lossOf(p.Part, max(epoch, backedUp)+1, lost.Id)
+	loss.RolledBack = halted || p.Backup.KeyGeneration > v.KeyGeneration
+	if lost.Loss != nil && control.ReleaseOf(m, lost.Id) == nil { // it has never served, but the one before it still might
+		loss.OldNodes, loss.MovingNodes, loss.DeletedAt = lost.Loss.OldNodes, lost.Loss.MovingNodes, lost.Loss.DeletedAt
+		loss.RolledBack = loss.RolledBack || lost.Loss.RolledBack
+	} else {
+		for _, member := range lost.Members {
+			if loss.OldNodes, loss.DeletedAt = append(loss.OldNodes, member.Node), m.Version+1; member.Joining || member.Leaving {
+				loss.MovingNodes = append(loss.MovingNodes, member.Node)
+			}
+		}
+	}
+	shard := &pb.ShardInfo{Id: control.NextShard(m), First: lost.First, Last: lost.Last, Loss: loss}
+	candidates := slices.Clone(loss.OldNodes)
+	for _, n := range m.Nodes {
+		candidates = append(candidates, n.Id)
+	}
+	for _, node := range candidates {
+		fit := v.answers(node) && pb.ByID(v.Nodes, node).Problem == "" && !m.Node(node).GetLeaving()
+		if fit && shard.MemberOn(node) == nil && len(shard.Members) < cmp.Or(int(m.Settings.Replicas), len(lost.Members)) {
+			shard.Members = append(shard.Members, &pb.Member{Node: node})
+		}
+	}
+	if len(shard.Members) == 0 {
+		return nil, errors.New("no node can take the new replicas")
+	}
+	change := &pb.MapChange{IfVersion: &m.Version, DropShards: []uint32{lost.Id}, Shards: []*pb.ShardInfo{shard}}
+	if p.Child != 0 {
+		change.DropShards = append(change.DropShards, p.Child)
+	}
+	return change, nil
+}

@@ -1,0 +1,110 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
+// Every shard starts a new epoch from its part. The old nodes and anchors have no place in it.
+// Its date is provisional, and ledger.Spacing must pass before it starts.
+func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.ClusterMap, error) {
+	old := b.Map
+	if now.UnixMilli() < b.TakenMs {
+		return nil, fmt.Errorf("this machine's clock is behind the backup's date, %s", time.UnixMilli(b.TakenMs).UTC().Format(time.RFC3339))
+	}
+	m := &pb.ClusterMap{Version: old.Version + 1, Anchors: machines.Anchors, Settings: old.Settings.CloneVT(), Values: slices.Clone(old.Values)}
+	for _, n := range slices.Concat(old.FormerNodes, old.Nodes) {
+		m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name})
+	}
+	for i, n := range machines.Nodes {
+		m.Nodes = append(m.Nodes, n.CloneVT())
+		m.Nodes[i].Id = uint32(len(m.FormerNodes) + i + 1)
+		if m.Removed(n.Name) {
+			return nil, errOldName(n.Name)
+		}
+	}
+	for _, a := range m.Anchors {
+		if old.Anchor(a.Name) != nil {
+			return nil, errOldName(a.Name)
+		}
+	}
+	latest, floor := control.LatestLoss(old)
+	s := m.Settings
+	s.Provisional, s.LeastGeneration = true, max(b.KeyGeneration, s.LeastGeneration)+ledger.GenerationGap
+	date := ledger.Dated(max(ledger.EpochAt(now.UnixMilli()), latest+1))
+	control.Redate(m, date)
+	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
+	s.Development = machines.Settings.Development
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(now.UnixMilli(), floor)), KeyGeneration: s.LeastGeneration}
+
+	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
+	for i, part := range b.Parts {
+		shard := m.Shards[i+1]
+		shard.Id, shard.First, shard.Last = control.NextShard(old)+uint32(i), part.Shard.First, part.Shard.Last
+		shard.Loss = lossOf(part, s.FirstEpoch, part.Shard.Id)
+		m.Values = append(m.Values, control.ReleaseValue(shard.Id, release))
+	}
+	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == control.FirstRootName })
+	if b.RootKey != "" {
+		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
+	}
+	slices.SortFunc(m.Values, func(a, b *pb.Value) int { return strings.Compare(a.Name, b.Name) })
+	return m, CheckWhole(b)
+}
+
+// CheckWhole makes sure that a backup's parts cover every hash.
+func CheckWhole(b *pb.Backup) error {
+	var next uint64
+	for _, part := range b.Parts {
+		if part.Shard.GetFirst() != next {
+			break
+		}
+		if next = part.Shard.GetLast() + 1; next == 0 {
+			return nil
+		}
+	}
+	return errors.New("the backup is not of every shard")
+}
+
+func errOldName(name string) error {
+	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
+}
+
+// Survivors returns the names of the nodes that still run, at a backup's addresses or at the admin's, which may be newer.
+// They must be stopped for good before it is restored: with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
+func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
+	addresses := slices.Clone(a.Addresses)
+	for _, node := range b.Map.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	slices.Sort(addresses)
+	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
+	const patience = 20 * time.Second
+	var mu sync.Mutex
+	dials := host.NewGroup(a.Runtime)
+	for _, address := range slices.Compact(addresses) {
+		dials.Go(func() {
+			if stream, err := a.Network.Dial(ctx, address, pki.Node, patience); err == nil {
+				_ = stream.Close() // nothing was sent
+				mu.Lock()
+				defer mu.Unlock()
+				names = append(names, stream.Peer().Name)
+			}
+		})
+	}
+	dials.Wait()
+	slices.Sort(names)
+	return slices.Compact(names)
+}

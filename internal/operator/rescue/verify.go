@@ -1,0 +1,155 @@
+package rescue
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Load reads a backup's manifest.
+func Load(dir host.Dir) (*pb.Backup, error) {
+	b := new(pb.Backup)
+	r, err := backup.Open(dir, backup.Manifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a finished backup: it has no %s", dir, backup.Manifest)
+	}
+	if err == nil {
+		err = errors.Join(r.Read(b), r.Close())
+	}
+	if err == nil && (len(b.Parts) == 0 || b.Map.GetSettings() == nil) {
+		err = backup.ErrDamaged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the manifest of %s: %w", dir, err)
+	}
+	return b, nil
+}
+
+// Census is what a part holds. Only a replica can decide the entries after its source's last checkpoint.
+type Census struct {
+	store.Census
+	// LoggedCommits is the commits in those entries, and LoggedObjects the objects that only they name.
+	LoggedCommits, LoggedObjects int
+
+	loggedKeyrings []*pb.Keyring   // that those entries install
+	named          map[string]bool // while it is being taken
+}
+
+func (c *Census) countLogged(e *pb.Transfer_Entry) error {
+	requests, err := replica.RequestsIn(e)
+	for _, logged := range requests {
+		request := new(pb.Request)
+		if request.UnmarshalVTUnsafe(logged.Data) != nil {
+			return fmt.Errorf("entry %d is malformed", e.Index)
+		}
+		if keyring := request.GetInstallKeys(); keyring != nil {
+			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
+		}
+		if request.GetCommit() == nil {
+			continue
+		}
+		if c.LoggedCommits++; !c.named[request.Object] {
+			c.named[strings.Clone(request.Object)] = true
+			c.LoggedObjects++
+		}
+	}
+	return err
+}
+
+// Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
+// and all contents against their receipts. It needs no key and no cluster.
+func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
+
+func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
+	name := backup.PartName(part.GetShard().GetId())
+	census.named = map[string]bool{}
+	defer func() {
+		if census.named = nil; err != nil {
+			err = fmt.Errorf("%s in %s: %w", name, dir, err)
+		}
+	}()
+	var readers [2]rowReader
+	for i := range readers {
+		r, _, err := backup.OpenPart(dir, name)
+		if err != nil {
+			return census, err
+		}
+		defer r.Close()
+		readers[i] = rowReader{Reader: r, progress: progress, index: part.Log.GetStoreIndex()}
+	}
+	if len(part.Cluster) != len(pki.ClusterID{}) {
+		return census, backup.ErrDamaged
+	}
+	readers[0].entry = census.countLogged
+	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
+		request := new(pb.Request)
+		census.named[receipt.Object] = true
+		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
+			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
+	})
+	if err != nil {
+		return census, err
+	}
+	digest, err := readers[0].Digest()
+	if err == nil && (!bytes.Equal(digest, part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
+		err = errors.New("it is not the file that the manifest names")
+	}
+	return census, err
+}
+
+type rowReader struct {
+	*backup.Reader
+	progress func()
+	entry    func(*pb.Transfer_Entry) error // may be nil
+	frame    pb.Transfer
+	index    uint64 // of the last entry so far
+}
+
+func (r *rowReader) next() (*pb.Transfer_Row, error) {
+	for len(r.frame.Rows) == 0 {
+		if r.frame.End {
+			return nil, io.EOF
+		}
+		r.progress()
+		r.frame.Reset()
+		if err := r.Read(&r.frame); err != nil {
+			return nil, err
+		}
+		for _, e := range r.frame.Entries {
+			if r.index++; e.Index != r.index {
+				return nil, fmt.Errorf("it lacks entry %d", r.index)
+			}
+			if r.entry == nil {
+				continue
+			}
+			if err := r.entry(e); err != nil {
+				return nil, err
+			}
+		}
+	}
+	row := r.frame.Rows[0]
+	r.frame.Rows = r.frame.Rows[1:]
+	return row, nil
+}
+
+// Seed puts a part where a node's replica of a shard looks for one. The node may be running.
+func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
+	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	_, err = backup.SavePart(log, backup.SeedName(shard), header, func(frame *pb.Transfer) error { return r.Read(frame) })
+	return err
+}

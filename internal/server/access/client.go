@@ -1,0 +1,189 @@
+// Package access knows who is connected to a node, and decides what each may do.
+//
+// A call must be permitted by its caller's certificate (permit.go), pass the revocations (revoked.go), and fit its name's
+// share of the node (quota.go). Only admins learn what has halted a shard (alarm.go). Connected clients are told
+// of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
+//
+// A node has one Clients, which any task may use. A Client's Admit and Replying run on its event loop.
+package access
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/watch"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Listener says how much room a node has for connections. It is a part of transport.Listener.
+type Listener interface {
+	ClientSlots() int
+	SpareHandshakes() int
+}
+
+// Clients is all the connections that a node has accepted, from clients, admins and other nodes.
+type Clients struct {
+	*nodeenv.Env
+	listener    Listener
+	rounds      *host.Pace // This says whether the node is busy.
+	quotas      quotas
+	invitations invitations
+	served      atomic.Int64 // This many connections are with the event loops.
+
+	generation atomic.Uint64 // This is the newest key generation that any reply has named.
+	rotation   atomic.Pointer[rotation]
+	lossFloor  atomic.Int64
+	rotated    host.Signal // This says that generation has risen.
+}
+
+// New returns an empty set.
+func New(env *nodeenv.Env, listener Listener, rounds *host.Pace) *Clients {
+	return &Clients{Env: env, listener: listener, rounds: rounds, rotated: env.Runtime.NewSignal()}
+}
+
+// Client is one accepted connection.
+type Client struct {
+	Who pki.Identity
+	// Untimed says that the node's Hello had no time.
+	Untimed bool
+	// Watches belongs to the node's watch.Hub.
+	Watches watch.Conn
+	// HeldUp is set by the router whenever it parks one of this connection's calls.
+	HeldUp atomic.Pointer[HoldUp]
+
+	all     *Clients
+	conn    *transport.Conn               // Once the Hellos are exchanged, this is only for closing.
+	served  atomic.Pointer[frontend.Conn] // This is nil until an event loop has the connection.
+	release func()
+	quota   *quota // This is shared by the connections of its name.
+	keys    keyNotices
+	edition atomic.Uint64 // This is the edition of the last list of nodes that it was sent.
+	heard   atomic.Int64  // This is when its last request came.
+	checked uint64        // This is one more than the version of the last map that had not revoked it. It belongs to the loop.
+}
+
+// HoldUp says when a call last waited for a leader, and for which shard's.
+type HoldUp struct {
+	Shard uint32
+	At    time.Duration
+}
+
+// Of returns the connection that a call came on, or nil for a call of the node's own.
+func Of(c *frontend.Call) *Client {
+	if c.Conn == nil {
+		return nil
+	}
+	return c.Conn.Owner.(*Client)
+}
+
+// Add counts a connection that has been greeted with hello. The caller must Release it in the end.
+func (s *Clients) Add(conn *transport.Conn, who pki.Identity, hello *pb.Hello) *Client {
+	c := &Client{all: s, conn: conn, Who: who, Untimed: hello.TimeMs == 0}
+	c.edition.Store(hello.Nodes.GetEdition())
+	forget, leave := s.Conns.Add(conn, c), s.enter(c)
+	c.release = func() {
+		leave()
+		forget()
+	}
+	return c
+}
+
+// Release closes and forgets a connection.
+func (c *Client) Release() {
+	if c.served.Load() != nil {
+		c.all.served.Add(-1)
+	}
+	c.release()
+}
+
+// Serve hands the connection to an event loop, whose handler releases it in the end.
+func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *pb.Hello) error {
+	if err := c.conn.Drain(c.all.Ctx, 0); err != nil {
+		return err
+	}
+	c.all.served.Add(1)
+	c.keys.warnsTwice = hello.Level > 0
+	served := loops.NewConn(stream, c)
+	c.served.Store(served)
+	c.keys.replied.Store(hello.KeyGeneration) // A client that has moved here may have missed a rotation meanwhile.
+	served.Serve()
+	c.tellRotation()
+	c.tellNodes() // They may have changed during the greeting.
+	return nil
+}
+
+// Admit reports whether the client may make a call, and has room for it. If not, it has answered the call.
+func (c *Client) Admit(call *frontend.Call) bool {
+	if c.Who.Role != pki.Node {
+		c.heard.Store(int64(call.Arrived))
+	}
+	if status, err := permit(c.Who, call.Request); err != nil {
+		call.Fail(status, "%v", err)
+		return false
+	}
+	if err := checkSize(call.Request, call.Size); err != nil {
+		call.Fail(pb.Reply_INVALID, "%v", err)
+		return false
+	}
+	return c.checkRevocation(call) && c.admitList(call)
+}
+
+// Replying returns what a call held of its name's quota, and notes which keys the client now knows of.
+// It may add an invitation to the reply.
+func (c *Client) Replying(call *frontend.Call) {
+	if call.Listing {
+		c.quota.lists.Add(-1)
+	}
+	c.all.invite(call)
+	if call.Reply.GetKeys().GetActive() != 0 {
+		c.all.describeRotation(call.Reply)
+	}
+	if generation := call.Reply.GetKeyGeneration(); generation != 0 && call.Deadline != 0 {
+		c.keys.replied.Store(generation)
+		c.all.noteGeneration(generation)
+	}
+}
+
+// String implements watch.Client.
+func (c *Client) String() string { return c.Who.String() }
+
+// Deliver implements watch.Client. A client that has been revoked since it asked gets a denial in place of the news.
+func (c *Client) Deliver(tag uint64, news *frontend.News) {
+	if c.Revoked(c.all.Map()) {
+		reply := c.Denial()
+		reply.Tag = tag
+		c.push(reply, nil)
+	} else {
+		c.push(&pb.Reply{Tag: tag}, news)
+	}
+}
+
+// push sends a reply that answers no call.
+func (c *Client) push(reply *pb.Reply, news *frontend.News) { c.served.Load().Push(reply, news) }
+
+// CloseIf closes the connections for which a condition holds.
+func (s *Clients) CloseIf(condition func(*Client) bool) {
+	for _, owner := range s.Conns.Owners() {
+		if c := owner.(*Client); condition(c) {
+			c.conn.Close()
+		}
+	}
+}
+
+// Served is the number of connections that carry requests.
+func (s *Clients) Served() int { return int(s.served.Load()) }
+
+// DescribeExpiry names the connected client whose certificate ends first.
+func (s *Clients) DescribeExpiry(status *pb.NodeIdentity) {
+	for _, owner := range s.Conns.Owners() {
+		who := &owner.(*Client).Who
+		if at := who.Expires.UnixMilli(); who.Role != pki.Node && at > 0 && (status.ClientExpiresMs == 0 || at < status.ClientExpiresMs) {
+			status.ClientExpiresMs, status.Client = at, who.Name
+		}
+	}
+}

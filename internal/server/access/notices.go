@@ -1,0 +1,56 @@
+package access
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// maxAddresses is the number of nodes that a client is told of.
+const maxAddresses = 8
+
+// announce offers each connection a notice, which is a reply to no request. It leaves time for the node's other work.
+func (s *Clients) announce(tell func(*Client) (sent bool)) {
+	const burst, pause = 64, 2 * time.Millisecond
+	sent := 0
+	for _, owner := range s.Conns.Owners() {
+		if !tell(owner.(*Client)) {
+			continue
+		}
+		if sent++; sent%burst == 0 {
+			s.Sleep(pause)
+		}
+	}
+}
+
+// AnnounceNodes keeps the clients' lists of nodes current. Any node may die before it can name its successors.
+func (s *Clients) AnnounceNodes(old, latest *pb.ClusterMap) {
+	if old != nil && old.NodesEdition() != latest.NodesEdition() {
+		s.Runtime.Go(func() { s.announce((*Client).tellNodes) })
+	}
+}
+
+func (c *Client) tellNodes() (sent bool) {
+	if c.Who.Role == pki.Node || c.served.Load() == nil {
+		return false
+	}
+	nodes := c.all.NodeList()
+	if sent = c.edition.Swap(nodes.Edition) != nodes.Edition; sent {
+		c.push(&pb.Reply{Nodes: nodes}, nil)
+	}
+	return sent
+}
+
+// NodeList draws a few of the nodes that stay.
+func (s *Clients) NodeList() *pb.NodeList {
+	m := s.Map()
+	list, start := &pb.NodeList{Edition: m.NodesEdition()}, int(host.Random()%uint64(len(m.Nodes)))
+	for i := 0; i < len(m.Nodes) && len(list.Addresses) < maxAddresses; i++ {
+		if info := m.Nodes[(start+i)%len(m.Nodes)]; !info.Leaving {
+			list.Addresses = append(list.Addresses, info.Address)
+		}
+	}
+	return list
+}

@@ -1,0 +1,83 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+const (
+	// maxEnvelope bounds all of a request but its contents. The largest is evidence, at about half of this.
+	maxEnvelope = 4 << 10
+	// maxChange bounds an admin's change of the map, such as a few thousand revocations.
+	maxChange = 128 << 10
+)
+
+// permit checks that the holder of a certificate may make a request.
+func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
+	var allowed bool
+	var act string
+	switch request.Call.(type) {
+	case *pb.Request_Ping, *pb.Request_Unwatch:
+		return pb.Reply_OK, nil
+	case *pb.Request_List:
+		return permitList(who, request)
+	case *pb.Request_Commit, *pb.Request_Open, *pb.Request_Resolve:
+		allowed, act = who.CanWrite(request.Object), "write"
+	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
+		allowed, act = who.CanRead(request.Object), "read"
+	case *pb.Request_ClusterStatus:
+		allowed = who.Role == pki.Admin || who.Role == pki.Operator
+	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
+		allowed = who.Role == pki.Admin
+	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
+		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow:
+		allowed = who.Role == pki.Node
+	default:
+		return pb.Reply_INVALID, errors.New("this release does not know the call")
+	}
+	if act == "" {
+		if request.Object = ""; !allowed {
+			return pb.Reply_DENIED, fmt.Errorf("%s may not administer the cluster", who)
+		}
+		return pb.Reply_OK, nil
+	}
+	if err := proof.CheckObject(request.Object); err != nil {
+		return pb.Reply_INVALID, err
+	}
+	if !allowed {
+		return pb.Reply_DENIED, fmt.Errorf("%s may not %s %q", who, act, request.Object)
+	}
+	return pb.Reply_OK, nil
+}
+
+// checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.
+func checkSize(request *pb.Request, frame int) error {
+	switch contents := len(request.GetCommit().GetCiphertext()); {
+	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetControl() != nil):
+	case contents > proof.MaxContents+seal.Overhead:
+		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
+	case request.GetFollow() != nil: // Only nodes send it.
+	case frame-contents > maxEnvelope:
+		return fmt.Errorf("the request has %d bytes beside any contents, which is over the limit of %d", frame-contents, maxEnvelope)
+	}
+	return nil
+}
+
+// permitList is permit for a List.
+func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
+	list := request.GetList()
+	switch request.Object = ""; {
+	case len(list.GetPrefix()) > proof.MaxObjectName:
+		return pb.Reply_INVALID, fmt.Errorf("a prefix has at most %d bytes", proof.MaxObjectName)
+	case list.GetFirst() > list.GetLast():
+		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
+	case !who.CanRead(string(list.GetPrefix())):
+		return pb.Reply_DENIED, fmt.Errorf("%s may not list %q", who, list.GetPrefix())
+	}
+	return pb.Reply_OK, nil
+}

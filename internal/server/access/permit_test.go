@@ -1,0 +1,41 @@
+package access
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// The table must name every call of the protocol, so a new one can't go unchecked.
+func TestWhoMayMakeEachCall(t *testing.T) {
+	callers := []pki.Identity{
+		{Role: pki.Client, Name: "s", Write: []string{"other"}}, // a stranger
+		{Role: pki.Client, Name: "r", Read: []string{"config"}},
+		{Role: pki.Client, Name: "w", Write: []string{"config"}},
+		{Role: pki.Admin, Name: "a"},
+		{Role: pki.Node, Name: "n"},
+	}
+	allowed := map[string]string{
+		"ping": "srwan", "prepare": "rwan", "read": "rwan", "lookup": "rwan", "evidence": "rwan",
+		"list": "an", "watch": "rwan", "unwatch": "srwan", "follow": "n",
+		"commit": "wan", "open": "wan", "resolve": "wan", "cluster_status": "a", "rotate_keys": "a",
+		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
+		"use_root":   "a",
+		"change_map": "a", "split": "n",
+	}
+	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
+	for i := range calls.Len() {
+		got := ""
+		for _, who := range callers {
+			request := &pb.Request{Object: "config"}
+			request.ProtoReflect().Mutable(calls.Get(i))
+			if _, err := permit(who, request); err == nil {
+				got += who.Name
+			}
+		}
+		if name := string(calls.Get(i).Name()); got != allowed[name] {
+			t.Errorf("%s is allowed to %q, want %q", name, got, allowed[name])
+		}
+	}
+}

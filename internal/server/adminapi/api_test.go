@@ -1,0 +1,73 @@
+package adminapi
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// fakeCluster has keys of generation 4, and one status for all its nodes.
+type fakeCluster struct {
+	Cluster
+	changes int
+	status  *pb.NodeStatus
+}
+
+func (f *fakeCluster) AskControl(call *pb.ControlCall, done func(*pb.Reply)) {
+	if control.Changes(call) {
+		f.changes++
+	}
+	done(&pb.Reply{Control: &pb.ControlState{Keyring: &pb.Keyring{Active: 4, Next: 5, Revision: 9}}})
+}
+
+func (f *fakeCluster) ChangeMap(_ *pb.MapChange, done func(*pb.Reply)) {
+	f.changes++
+	done(new(pb.Reply))
+}
+
+func (f *fakeCluster) StatusOf(uint32, time.Duration) *pb.NodeStatus { return f.status }
+
+func serve(r *envtest.Rig, f *fakeCluster, request *pb.Request) *pb.Reply {
+	var replies envtest.Replies
+	New(r.Env, f, seal.RootKeys{{1}}).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
+	r.Sleep(time.Millisecond)
+	return replies[0]
+}
+
+func TestARepeatedRotationChangesNothingAndShowsOnlyTheGenerations(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		f := new(fakeCluster)
+		reply := serve(r, f, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: &pb.RotateKeys{From: 3}}})
+		must.Equal(t, f.changes, 0)
+		must.Equal(t, proto.Equal(reply.Control.Keyring, &pb.Keyring{Active: 4, Next: 5}), true)
+	})
+}
+
+func TestASplitIsRefusedOnlyIfANodeIsKnownToLackRoom(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		split := func(status *pb.NodeStatus) string {
+			f := &fakeCluster{status: status}
+			reply := serve(r, f, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: &pb.MapChange{Split: 1}}})
+			return fmt.Sprint(reply.Status, f.changes)
+		}
+		withFree := func(gib uint64) *pb.NodeStatus {
+			return &pb.NodeStatus{
+				Figures:  &pb.NodeFigures{DiskBytes: 100 << 30, DiskFreeBytes: gib << 30, DiskReserveBytes: 1 << 30},
+				Replicas: []*pb.ReplicaStatus{{Shard: 1, Figures: &pb.ReplicaFigures{DiskBytes: 20 << 30}}},
+			}
+		}
+		must.Equal(t, split(withFree(5)), "INVALID 0")
+		must.Equal(t, split(withFree(50)), "OK 1")
+		must.Equal(t, split(nil), "OK 1")
+	})
+}

@@ -1,0 +1,54 @@
+package adminapi
+
+import (
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// Named admins and operators can be revoked, but most of their calls pass no shard, whose fence would catch a node
+// with an old map. So a node fetches the control group's map for each such call, and then checks the caller again.
+
+// recheck answers OK only if the control group's present map has not revoked the caller.
+func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
+	a.cluster.ChangeMap(nil, func(reply *pb.Reply) {
+		if reply.Status == pb.Reply_OK && c.Revoked(a.Map()) {
+			reply = c.Denial()
+		}
+		done(frontend.StatusOnly(reply))
+	})
+}
+
+// MayCopy reports whether a client is an admin who may take or send a backup. For a named admin it waits for the control group.
+func (a *API) MayCopy(c *access.Client) bool {
+	if !c.Who.Named {
+		return c.Who.Role == pki.Admin
+	}
+	replies := host.NewMailbox[*pb.Reply](a.Runtime)
+	a.recheck(c, func(reply *pb.Reply) { replies.Put(reply) })
+	return replies.Wait(a.Ctx, host.Forever) && replies.Take()[0].Status == pb.Reply_OK
+}
+
+// answerStatus works without the control group, since that is when a status is needed most.
+// The caller is then checked against the newest map that any node in reach has.
+func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
+	status := a.cluster.Status()
+	m := a.Map()
+	switch {
+	case c.Revoked(m):
+		call.Answer(c.Denial())
+	case status.Keyring == nil && slices.ContainsFunc(status.Nodes, func(other *pb.NodeStatus) bool { return other.MapVersion > m.Version }):
+		call.Busy("this node has not heard of the latest map")
+	default:
+		if c.Who.Role == pki.Operator {
+			status.Map = status.Map.CloneVT()
+			status.Map.Values = slices.DeleteFunc(status.Map.Values, register.Owns)
+		}
+		call.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(call, status)})
+	}
+}

@@ -1,0 +1,73 @@
+package anchor
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Describe fills in the incarnation, the anchors, and why the node can't anchor its writes, if so.
+func (s *Set) Describe(status *pb.NodeStatus) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	usable := 0
+	for _, l := range s.links {
+		if l.conn != nil && l.listed() {
+			usable++
+		}
+		status.Anchors = append(status.Anchors, &pb.AnchorStatus{Name: l.Name, Problem: l.describe(), Moves: new(l.Moves), Holdings: l.holdings})
+	}
+	status.Incarnation = s.incarnation
+	if s.unknown {
+		status.Problem = "no anchor has a record of this node: their disks are empty, or it was never registered"
+	} else if usable < s.majority() || s.anchored == 0 {
+		status.Problem = "waiting for its anchors: " + s.explainWait(usable)
+	}
+}
+
+// describe says why the anchor does not store this node's writes, if it doesn't.
+func (l *link) describe() string {
+	switch {
+	case l.conn == nil:
+		return l.problem
+	case !l.listed() && l.claim.GetCopied():
+		return "it runs on a copy of its data, and is not trusted until enough other anchors answer from their own"
+	case !l.listed():
+		return "it has started, and is not trusted until enough other anchors answer"
+	case !l.written:
+		return "it has yet to store the node's record"
+	}
+	return ""
+}
+
+// explainWait says why the node waits, and what an admin can do about it.
+func (s *Set) explainWait(usable int) string {
+	var down, copies, lost []string
+	for _, l := range s.links {
+		switch {
+		case l.conn == nil:
+			down = append(down, l.Name)
+		case l.claim.GetCopied():
+			copies, lost = append(copies, l.Name), append(lost, l.Name)
+		case l.claim != nil && l.claim.Record == nil && s.record == nil:
+			lost = append(lost, l.Name)
+		}
+	}
+	count := fmt.Sprintf("%d of %d are usable", usable, len(s.links))
+	now, _ := s.tally()
+	withOneMore := tally{now.replies + 1, now.suspects + 1, now.copies, now.empty + 1}
+	switch {
+	case len(copies) > s.Budget:
+		return fmt.Sprintf("%s run on copies of their data, which may be old. If one was only moved, stop it and run: ledgerlock anchor confirm-move FOLDER. "+
+			"If they were restored, put back their newest data and confirm that, or see: ledgerlock restore --help", strings.Join(copies, ", "))
+	case len(lost) > s.Budget && len(down) == 0:
+		return fmt.Sprintf("its record is lost on %s, which is more than anchor_budget allows. Put back their data, or remove this node, "+
+			"or see: ledgerlock restore --help", strings.Join(lost, ", "))
+	case len(down) == 0:
+		return count
+	case len(lost) < s.Budget && now.replies+len(down) == len(s.links) && withOneMore.sufficient(len(s.links), s.Budget):
+		return fmt.Sprintf("%s. Start %s. If it is gone for good, and no other anchor was emptied or restored, run: ledgerlock anchor replace %[2]s --others-intact", count, down[0])
+	}
+	return fmt.Sprintf("%s. Start %s", count, strings.Join(down, ", "))
+}

@@ -1,0 +1,136 @@
+package anchor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+const (
+	redialAfter  = 50 * time.Millisecond
+	maxDoublings = 5
+)
+
+var errSilent = errors.New("it does not answer")
+
+// link is a node's connection to one anchor. The Set's lock guards it.
+type link struct {
+	*pb.AnchorInfo
+	greeting *transport.Conn // connected, and waiting for the Hello
+	conn     *transport.Conn // nil unless the boot is known
+	boot     uint64          // of conn
+	problem  string          // why conn is nil
+
+	owed  int           // answers
+	heard time.Duration // when the wait for the next one began
+	// timeouts counts the connections that were closed for silence since the anchor last stored a record promptly.
+	// Each doubles the time that it is given, since it may only be slow.
+	timeouts int
+
+	claim     *pb.AnchorReply // its answer in the current round,
+	claimBoot uint64          // and the boot that gave it
+	roster    uint64          // the last boot that answered a sufficient round
+	sent      uint64          // the highest counter sent on conn
+	stored    uint64          // the highest counter acknowledged
+
+	written  bool               // it has acknowledged a record on conn
+	holdings *pb.AnchorHoldings // the latest that came on conn
+
+	spare  bool          // It is not of the majority that gets every record.
+	sentAt time.Duration // This is when it was last sent one.
+	delay  delay
+}
+
+func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }
+
+func (l *link) disconnect(problem string) {
+	if l.conn != nil {
+		l.conn.Close()
+	}
+	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
+	l.written, l.holdings, l.delay = false, nil, delay{}
+}
+
+func (s *Set) keepConnected(ctx context.Context, l *link) {
+	for {
+		err := s.converse(ctx, l)
+		s.mu.Lock()
+		l.greeting = nil
+		l.disconnect(err.Error())
+		s.mu.Unlock()
+		if !host.Sleep(ctx, s.Runtime, host.Jitter(redialAfter)) {
+			return
+		}
+	}
+}
+
+// converse runs one connection until it fails.
+func (s *Set) converse(ctx context.Context, l *link) error {
+	s.mu.Lock()
+	dialed := l.AnchorInfo
+	s.mu.Unlock()
+	conn, err := transport.DialMachine(ctx, s.Runtime, s.Network, dialed.Address, pki.Identity{Role: pki.Anchor, Name: dialed.Name}, pb.Hello_ANCHOR, s.Timeout)
+	if err != nil {
+		return err
+	}
+	defer s.conns.Add(conn, nil)()
+	s.mu.Lock()
+	l.greeting, l.heard = conn, s.Runtime.Elapsed()
+	s.mu.Unlock()
+	hello, err := conn.ReceiveHello()
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	if l.AnchorInfo != dialed {
+		s.mu.Unlock()
+		return errors.New("it has moved")
+	}
+	l.greeting, l.conn, l.boot = nil, conn, hello.Boot
+	s.connected(l)
+	s.mu.Unlock()
+	for {
+		reply := new(pb.AnchorReply)
+		if err := conn.Receive(reply, transport.MaxFrame); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if l.conn == conn {
+			s.received(l, reply)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// watch closes connections that have gone silent. It also asks idle anchors for a sign of life,
+// so that a dead one shows in the status, and one that came back is no longer suspect when it is needed.
+func (s *Set) watch(ctx context.Context) {
+	defer s.conns.Close()
+	host.Sleep(ctx, s.Runtime, s.Timeout/8)
+	s.mu.Lock()
+	s.hurried = true
+	s.closeRound()
+	s.mu.Unlock()
+	for host.Sleep(ctx, s.Runtime, s.Timeout/2) {
+		s.mu.Lock()
+		for _, l := range s.links {
+			switch silent := s.Runtime.Elapsed()-l.heard > s.Timeout<<min(l.timeouts, maxDoublings); {
+			case !silent:
+			case l.greeting != nil:
+				l.timeouts++
+				l.greeting.CloseWith(errSilent)
+			case l.owed > 0:
+				l.timeouts++
+				l.conn.CloseWith(errSilent)
+			case l.conn != nil:
+				s.send(l, claimTag, nil) // a claim of no round
+			}
+		}
+		s.mu.Unlock()
+	}
+}

@@ -1,0 +1,79 @@
+package anchor_test
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// replace starts an empty anchor-0 at another address, as the last of the anchors. The old one runs on.
+func (r *rig) replace() []*pb.AnchorInfo {
+	s := &server{Machine: r.NewMachine("elsewhere"), disk: r.NewDisk("elsewhere")}
+	s.Start(pki.Identity{Role: pki.Anchor, Name: "anchor-0"}, func(p *machine.Process) {
+		s.err = anchor.Serve(p.Context(), anchor.Config{Runtime: p, Listener: p.Listen(s.Name), Dir: p.Dir(s.disk), Logger: slog.New(slog.DiscardHandler)})
+	})
+	r.anchors = append(r.anchors, s)
+	return []*pb.AnchorInfo{{Name: "anchor-0", Address: s.Name, Moves: 1}}
+}
+
+// The old process is not suspect, and with a lagging second anchor it would make a majority for an old record.
+func TestNodeThatKnowsOnlyAnAnchorsOldAddressIsNotRolledBack(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	must.Equal(t, n.stores(1), true)
+	n.set.Move(r.replace())
+	r.RunFor(time.Second)
+	n.part(1)
+	must.Equal(t, n.stores(2), true)
+	n.crash()
+
+	r.start(2).joinsWith(2)
+}
+
+func TestAnchorThatGetsItsOldAddressBackIsSuspect(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	r.RunFor(time.Second)
+	n.set.Move(r.replace())
+	r.RunFor(time.Second)
+	n.part(1)
+	must.Equal(t, n.stores(1), true)
+	n.crash()
+
+	r.cluster.Anchors = slices.Clone(r.cluster.Anchors)
+	r.cluster.Anchors[0] = &pb.AnchorInfo{Name: "anchor-0", Address: "anchor-0", Moves: 2}
+	n = r.start(2)
+	must.Equal(t, n.joins(), false)
+	n.heal()
+	n.joinsWith(1)
+}
+
+func (r *rig) introduce(name string) (err error) {
+	r.NewMachine("admin").Do(pki.Identity{Role: pki.Node, Name: name}, patience, func(p *machine.Process) {
+		err = anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second})
+	})
+	return err
+}
+
+func TestIntroductionNeverReplacesANodesRecord(t *testing.T) {
+	r := newRig(t, 3)
+	must.Do(r.introduce("node-2"))
+	must.Do(r.introduce("node-2"))
+	must.Equal(t, errors.Is(r.introduce(nodeID.Name), anchor.ErrKnown), true) // although it has never started
+
+	r.life(0, 1)
+	for _, s := range r.anchors[:2] {
+		r.restart(s, r.NewDisk("wiped"))
+	}
+	must.Equal(t, errors.Is(r.introduce(nodeID.Name), anchor.ErrKnown), true)
+	r.anchors[2].process.Kill()
+	must.Equal(t, r.introduce(nodeID.Name) != nil, true)
+}

@@ -1,0 +1,245 @@
+package anchor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// ErrSuperseded means that another copy of this node has started.
+var ErrSuperseded = errors.New("another copy of this node has claimed its anchors, so this one stops")
+
+// SetConfig says where a node's anchors are.
+type SetConfig struct {
+	Runtime host.Runtime
+	Network transport.Network
+	Anchors []*pb.AnchorInfo
+	Budget  int           // anchors that may be restored at once
+	Timeout time.Duration // of a dial, and of an answer
+	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
+	Anchored func(counter uint64)
+	// Superseded is called if the node must stop.
+	Superseded func(error)
+}
+
+// Set is a node's side of the anchor protocol.
+//
+//   - A round of claims fences lower incarnations. It is sufficient when its replies must include
+//     one from an anchor that holds every record that a majority has stored.
+//   - Every request names the anchor's boot, and records go only to boots that answered a sufficient
+//     round. So a restored anchor, which has forgotten a claim, never lets a superseded clone back in.
+//   - A starting node takes the highest record of its first sufficient round, and relies on it only
+//     once a majority has stored it under the new incarnation.
+type Set struct {
+	SetConfig
+	conns   transport.Conns
+	changed host.Signal // the node has joined
+
+	mu                 sync.Mutex
+	links              []*link
+	moved              []*pb.AnchorInfo // of the links' anchors, those that ever have
+	incarnation, nonce uint64
+	round              uint64     // the tag of the current round's claims
+	record             *pb.Record // the newest; nil before the first sufficient round
+	anchored           uint64     // the highest counter that a majority has stored; 0 until the node has joined
+	hurried            bool       // the node has stopped waiting for the last anchors, which may know of a higher claim
+	unknown            bool       // every anchor has answered, and none has a record
+	spares
+}
+
+// Claims have tags with this bit. A write's tag is its record's counter.
+const claimTag = 1 << 63
+
+// NewSet starts to claim an incarnation. Its tasks run in the group until ctx ends.
+func NewSet(ctx context.Context, tasks *host.Group, c SetConfig) *Set {
+	// Any incarnation is safe. Starting from the clock makes it unlikely that a claim left half made by
+	// an earlier start is higher, and would stop this node as a clone when that anchor returns.
+	s := &Set{
+		SetConfig: c, moved: latest(nil, c.Anchors), changed: c.Runtime.NewSignal(), round: claimTag,
+		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(),
+	}
+	for _, info := range c.Anchors {
+		s.links = append(s.links, &link{AnchorInfo: info, problem: "not connected yet"})
+	}
+	s.spares = spares{ranked: slices.Clone(s.links), hedger: c.Runtime.NewSignal(), hedgerIdle: true}
+	for _, l := range s.links {
+		tasks.Go(func() { s.keepConnected(ctx, l) })
+	}
+	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() { s.hedge(ctx) })
+	return s
+}
+
+// Join waits until the node has its incarnation, and returns its record under that.
+func (s *Set) Join(ctx context.Context) (*pb.Record, error) {
+	if !s.changed.Wait(ctx, host.Forever) {
+		return nil, ctx.Err()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record, nil
+}
+
+// Store sends the node's promises, which must already be on its disk and never change afterwards,
+// and returns the counter by which Anchored will know them.
+func (s *Set) Store(mapVersion uint64, promises []*pb.Promise) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
+	s.record = &pb.Record{Version: version, Promises: promises, MapVersion: mapVersion}
+	s.chooseMajority()
+	s.writeWhereDue()
+	return s.record.Version.Counter
+}
+
+func (s *Set) majority() int { return len(s.links)/2 + 1 }
+
+// connected runs when a link has heard its anchor's boot.
+func (s *Set) connected(l *link) {
+	if slices.ContainsFunc(s.links, func(l *link) bool { return l.conn != nil && !l.listed() }) {
+		s.startRound()
+	}
+	s.write(l)
+}
+
+func (s *Set) startRound() {
+	s.round++
+	for _, l := range s.links {
+		if l.claim = nil; l.conn != nil {
+			s.send(l, s.round, nil)
+		}
+	}
+}
+
+func (s *Set) send(l *link, tag uint64, record *pb.Record) {
+	if l.owed++; l.owed == 1 {
+		l.heard = s.Runtime.Elapsed()
+	}
+	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves}
+	if record == nil {
+		request.Moved = s.moved
+	}
+	l.conn.Send(request)
+}
+
+func (s *Set) writeWhereDue() {
+	for _, l := range s.links {
+		s.write(l)
+	}
+}
+
+// lacksRecord reports whether an anchor may be sent the newest record, and has not been.
+func (s *Set) lacksRecord(l *link) bool {
+	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
+}
+
+// write sends the newest record, if it is due. A slow anchor skips those that come while two are on their way.
+func (s *Set) write(l *link) {
+	if s.lacksRecord(l) && l.owed < 2 && s.due(l) {
+		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
+		l.delay.sent(l.sent, l.sentAt)
+		s.send(l, l.sent, s.record)
+	}
+}
+
+func (s *Set) received(l *link, reply *pb.AnchorReply) {
+	l.owed--
+	if reply.Tag&claimTag == 0 && s.Runtime.Elapsed()-l.heard < s.Timeout/2 {
+		l.timeouts = 0
+	}
+	l.heard = s.Runtime.Elapsed()
+	l.holdings = cmp.Or(reply.Holdings, l.holdings)
+	switch {
+	case reply.Status == pb.AnchorReply_OTHER_BOOT:
+		l.conn.Close()
+	case reply.Status == pb.AnchorReply_SUPERSEDED && s.anchored > 0:
+		s.Superseded(ErrSuperseded)
+	case reply.Status == pb.AnchorReply_SUPERSEDED:
+		s.raiseIncarnation(reply.Claimed + 1)
+	case s.move(reply.Moved):
+	case reply.Tag == s.round:
+		l.claim, l.claimBoot = reply, l.boot
+		s.closeRound()
+	case reply.Tag&claimTag == 0:
+		l.stored, l.written = max(l.stored, reply.Tag), true
+		l.delay.answered(reply.Tag, l.heard)
+		s.count()
+	}
+	s.write(l)
+}
+
+// raiseIncarnation starts afresh, on new connections, so that no answer to the old incarnation counts.
+func (s *Set) raiseIncarnation(above uint64) {
+	s.incarnation, s.record = max(s.incarnation+1, above), nil
+	s.round++
+	for _, l := range s.links {
+		l.claim, l.roster, l.stored = nil, 0, 0
+		l.disconnect("claiming a higher incarnation")
+	}
+}
+
+// closeRound admits the boots that have answered, if they are enough.
+func (s *Set) closeRound() {
+	round, highest := s.tally()
+	if s.record == nil && round.replies < len(s.links) && !s.hurried {
+		return
+	}
+	// No record never means a new node.
+	if s.unknown = s.record == nil && highest == nil && round.replies == len(s.links); s.unknown {
+		return
+	}
+	if !round.sufficient(len(s.links), s.Budget) {
+		return
+	}
+	if s.record == nil {
+		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
+	}
+	for _, l := range s.links {
+		if l.claim != nil {
+			l.roster = l.claimBoot
+		}
+	}
+	s.writeToAll()
+}
+
+// tally counts the current round's replies, and returns the highest record among them.
+func (s *Set) tally() (t tally, highest *pb.Record) {
+	for _, l := range s.links {
+		if l.claim == nil {
+			continue
+		}
+		t.add(l.claim)
+		if l.claim.Record == nil && s.record == nil {
+			t.empty++
+		}
+		if l.claim.Record.GetVersion().Compare(highest.GetVersion()) > 0 {
+			highest = l.claim.Record
+		}
+	}
+	return t, highest
+}
+
+// count reports the highest counter that a majority has stored.
+func (s *Set) count() {
+	stored := make([]uint64, 0, 8)
+	for _, l := range s.links {
+		stored = append(stored, l.stored)
+	}
+	slices.Sort(stored)
+	counter := stored[len(stored)-s.majority()]
+	if counter <= s.anchored {
+		return
+	}
+	if s.anchored == 0 {
+		s.changed.Notify()
+	}
+	s.anchored, s.waitingSince = counter, s.Runtime.Elapsed()
+	s.Anchored(counter)
+}

@@ -1,0 +1,139 @@
+package anchor_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestRecordCountsOnceAMajorityHasIt(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	n.part(0)
+	must.Equal(t, n.stores(1), true)
+	heal := n.part(1)
+	must.Equal(t, n.stores(2), false)
+	heal()
+	must.Equal(t, n.stores(3), true)
+}
+
+func TestRoundSuffices(t *testing.T) {
+	for _, c := range []struct {
+		anchors, budget, replies, suspects int
+		suffices                           bool
+	}{
+		{3, 1, 1, 0, false}, {3, 1, 2, 0, true}, {3, 1, 2, 1, false}, {3, 1, 3, 3, true},
+		{5, 1, 2, 0, false}, {5, 1, 3, 0, true}, {5, 1, 3, 1, false}, {5, 1, 4, 4, true},
+		{5, 2, 4, 1, true}, {5, 2, 4, 2, false}, {5, 2, 5, 5, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			r := newRig(t, c.anchors)
+			r.budget = c.budget
+			r.life(0, 1)
+			for _, s := range r.anchors[:c.suspects] {
+				r.restart(s, s.disk)
+			}
+			for _, s := range r.anchors[c.replies:] {
+				s.process.Kill()
+			}
+			must.Equal(t, r.start().joins(), c.suffices)
+		})
+	}
+}
+
+// A plain majority of claims would be anchors 0 and 2, and neither has the last record.
+func TestRestoredAnchorCannotHideARecord(t *testing.T) {
+	r := newRig(t, 3)
+	r.life(0, 1)
+	saved := r.anchors[0].disk.Copy()
+	r.life(1, 2, 2)
+	r.restart(r.anchors[0], saved)
+
+	first := r.start(1)
+	must.Equal(t, first.joins(), false)
+	first.crash()
+	second := r.start(1) // the first one's claim has not cleared the suspicion
+	must.Equal(t, second.joins(), false)
+	second.heal()
+	second.joinsWith(2)
+}
+
+func TestStartWritesItsRecordBackBeforeRelyingOnIt(t *testing.T) {
+	r := newRig(t, 3)
+	r.life(0, 1)
+	n := r.start().joinsWith(1)
+	n.part(1, 2)
+	must.Equal(t, n.stores(2), false) // only anchor 0 has it
+	n.crash()
+
+	r.start(2).joinsWith(2).crash()
+	r.start(0).joinsWith(2)
+}
+
+func TestSupersededCloneAnchorsNothingAndStops(t *testing.T) {
+	r := newRig(t, 3)
+	original := r.start().joinsWith(0)
+	clone := r.start()
+	clone.machine.Skew = -time.Hour // it takes its incarnation from the anchors, whatever its clock says
+	clone.joinsWith(0)
+	must.Equal(t, original.stores(1), false)
+	must.Equal(t, original.stopped, anchor.ErrSuperseded)
+	must.Equal(t, clone.stores(2), true)
+}
+
+// Anchor 0 forgets the clone's claim, and anchor 2 never heard it. Together they are a majority.
+func TestRestoredAnchorDoesNotLetASupersededCloneBackIn(t *testing.T) {
+	r := newRig(t, 3)
+	original := r.start().joinsWith(0)
+	r.RunFor(time.Second)
+	saved := r.anchors[0].disk.Copy()
+	heal := original.part(0)
+	original.part(1)
+	r.life(0, 1, 2)
+
+	r.restart(r.anchors[0], saved)
+	heal()
+	must.Equal(t, original.stores(2), false)
+}
+
+// A start with a wild clock reached only the slowest anchor. If later starts joined before they heard
+// from that one, each would take itself for a superseded clone.
+func TestHalfMadeClaimDoesNotStopLaterStarts(t *testing.T) {
+	r := newRig(t, 3)
+	r.answers(claim(1<<60, 1), pb.AnchorReply_OK)
+	r.anchors[0].disk.SyncTime = 20 * time.Millisecond
+	n := r.start().joinsWith(0)
+	r.RunFor(patience)
+	must.Equal(t, n.stopped, nil)
+	must.Equal(t, n.stores(1), true)
+}
+
+func TestRunningNodeRefillsWipedAnchors(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	must.Equal(t, n.stores(1), true)
+	for _, s := range r.anchors {
+		r.restart(s, r.NewDisk("empty"))
+		r.RunFor(time.Second)
+	}
+	n.crash()
+	r.start(0).joinsWith(1) // none is suspect any more
+}
+
+func TestNoRecordNeverMeansANewNode(t *testing.T) {
+	r := newRig(t, 3)
+	must.Fail(t, r.register(r.anchors[0]), `already knows node "node-1"`)
+	for _, s := range r.anchors {
+		r.restart(s, r.NewDisk("empty"))
+	}
+	n := r.start()
+	must.Equal(t, n.joins(), false)
+	var status pb.NodeStatus
+	n.set.Describe(&status)
+	must.Equal(t, strings.HasPrefix(status.Problem, "no anchor has a record"), true)
+}

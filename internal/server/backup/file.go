@@ -1,0 +1,169 @@
+// Package backup is the format of a backup: a directory with a file for each shard, and a manifest that is written last.
+//
+// A file is a line that names the format, and then frames: a length and a CRC-32, of 4 bytes each, and a message.
+// A shard's file is what a wiped replica would be sent, so a node can take it as one more source of a repair.
+// Contents are sealed and keys are wrapped, as on a node's disk. A backup holds no root key.
+package backup
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"math"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Format numbers the format.
+const Format = 1
+
+const (
+	heading = "ledgerlock backup %d\n"
+	// Manifest is the name of the file that holds a pb.Backup.
+	Manifest = "manifest"
+)
+
+// PartName is the name of a shard's file.
+func PartName(shard uint32) string { return fmt.Sprint("shard-", shard) }
+
+// SeedName is its name beside a node's log, where that shard's replica looks for it.
+func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
+
+// ErrDamaged means that a file is not as it was written.
+var ErrDamaged = errors.New("it is damaged or cut short")
+
+// save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
+func save(dir host.Dir, name string, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
+	digest := sha256.New()
+	err = host.Replace(dir, name, name+".tmp", func(f host.File) error {
+		add := func(b []byte) error {
+			digest.Write(b)
+			n, err := f.WriteAt(b, size)
+			size += int64(n)
+			return err
+		}
+		if err := add(fmt.Appendf(nil, heading, Format)); err != nil {
+			return err
+		}
+		return frames(func(m transport.Outgoing) error {
+			frame := make([]byte, 8+m.SizeVT())
+			if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
+				return err
+			}
+			binary.BigEndian.PutUint32(frame, uint32(len(frame)-8))
+			binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
+			return add(frame)
+		})
+	})
+	return digest.Sum(nil), size, err
+}
+
+// SaveManifest finishes a backup.
+func SaveManifest(dir host.Dir, b *pb.Backup) error {
+	_, _, err := save(dir, Manifest, func(write func(transport.Outgoing) error) error { return write(b) })
+	return err
+}
+
+// Reader reads a file.
+type Reader struct {
+	io.Closer
+	in     *bufio.Reader
+	digest hash.Hash
+}
+
+// Open opens a file.
+func Open(dir host.Dir, name string) (*Reader, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{Closer: file, digest: sha256.New()}
+	r.in = bufio.NewReader(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), r.digest))
+	line, _ := r.in.ReadSlice('\n')
+	var format int
+	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
+		err = ErrDamaged
+	} else if format != Format {
+		err = fmt.Errorf("it has format %d, and this release reads format %d", format, Format)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return r, nil
+}
+
+// Read reads the next frame.
+func (r *Reader) Read(m transport.Incoming) error {
+	var header [8]byte
+	if _, err := io.ReadFull(r.in, header[:]); err != nil {
+		return cutShort(err)
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > transport.MaxFrame {
+		return ErrDamaged
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r.in, data); err != nil {
+		return cutShort(err)
+	}
+	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(header[4:]) || m.UnmarshalVTUnsafe(data) != nil {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func cutShort(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return ErrDamaged
+	}
+	return err
+}
+
+// Digest reads the rest, and returns the SHA-256 of the whole file.
+func (r *Reader) Digest() ([]byte, error) {
+	_, err := io.Copy(io.Discard, r.in)
+	return r.digest.Sum(nil), err
+}
+
+// OpenPart opens a shard's file, and reads its first frame.
+func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
+	r, err := Open(dir, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	part := new(pb.Part)
+	if err = r.Read(part); err == nil && (part.Shard == nil || part.Log == nil) {
+		err = ErrDamaged
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, r.Close())
+	}
+	return r, part, nil
+}
+
+// SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
+func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
+	sum, size, err := save(dir, name, func(write func(transport.Outgoing) error) error {
+		err := write(part)
+		for frame := new(pb.Transfer); err == nil && !frame.End; {
+			frame.Reset()
+			if err = next(frame); err == nil {
+				err = write(frame)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	part = part.CloneVT()
+	part.Sha256, part.Bytes = sum, size
+	return part, nil
+}

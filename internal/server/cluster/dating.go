@@ -1,0 +1,138 @@
+package cluster
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// While a restored cluster is down, another restore of its backup may serve, and decide IDs above this one's floor.
+// So as long as its date is provisional:
+//
+//   - It decides nothing. Then a new date, with a new epoch, floor and keys, costs no ID its verdict.
+//   - A node serves reads only under a date that is no older than its own unbroken touch with the control group.
+//     Each start or break has the cluster dated anew. It goes by the latest of its own clock and those of the
+//     control group's nodes, so no single slow clock can vouch for an old date. It leaves out a clock that is ahead
+//     of the cluster's time, so no single fast one can move the date into the future.
+//   - The first write makes the date final, through a node that could serve reads.
+//
+// And a shard serves only once it has logged the map's date.
+
+// Dating is a node's part in that.
+type Dating struct {
+	*nodeenv.Env
+	cluster *Cluster
+	time    *Timekeeper
+
+	// trustedUntil is when the node stops serving reads. It is in milliseconds of the wall clock,
+	// since monotonic time may stand still with the machine.
+	trustedUntil atomic.Int64
+	wanted       atomic.Bool // A client waits to write.
+	prompted     host.Signal // This says that wanted has been set.
+}
+
+// NewDating returns a Dating that trusts no provisional date yet.
+func NewDating(c *Cluster, t *Timekeeper) *Dating {
+	return &Dating{Env: c.Env, cluster: c, time: t, prompted: c.Runtime.NewSignal()}
+}
+
+// EpochPending is why a call is turned away after EpochNotFinal.
+const EpochPending = "the restored cluster is taking its date, which needs the control group"
+
+// Run runs until the cluster's date is final.
+func (d *Dating) Run() {
+	longestBreak := max(ledger.Spacing, 6*d.Election).Milliseconds()
+	var since, last int64 // The unbroken touch spans these times.
+	clocks := new(survey)
+	for change := new(pb.MapChange); d.Ctx.Err() == nil && d.Map().Settings.Provisional; {
+		answered, ok := d.Runtime.NewSignal(), false
+		asked := d.Runtime.Now().UnixMilli()
+		d.cluster.ChangeMap(change, func(reply *pb.Reply) { ok = reply.Status == pb.Reply_OK; answered.Notify() })
+		if !answered.Wait(d.Ctx, host.Forever) {
+			return
+		}
+		now := d.Runtime.Now().UnixMilli()
+		if now-last > longestBreak || now < since {
+			since, clocks = now, new(survey)
+		}
+		if change = new(pb.MapChange); ok {
+			last = asked
+			lag, heard := d.lag(clocks)
+			switch epoch := ledger.EpochAt(since + lag); {
+			case !heard || now-since < ledger.Spacing.Milliseconds():
+			case epoch <= d.Map().Settings.FirstEpoch:
+				d.trustedUntil.Store(last + longestBreak)
+				change.FinalDate = d.wanted.Load()
+			default:
+				latest, _ := control.LatestLoss(d.Map())
+				change.Redate = ledger.Dated(max(epoch, latest+1))
+			}
+		}
+		if change.SizeVT() == 0 {
+			d.prompted.Wait(d.Ctx, d.Election)
+		}
+	}
+}
+
+// survey is what a node has heard of the clocks of the control group's other nodes.
+type survey struct {
+	mu      sync.Mutex
+	awaited int
+	heard   bool
+	lag     int64 // This node's clock is so many milliseconds behind the latest.
+}
+
+// lag returns how far this node's clock is behind, as far as it has heard. It asks until one has answered, and never waits.
+func (d *Dating) lag(s *survey) (millis int64, heard bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard || s.awaited > 0 || !d.time.surveyed() || !d.time.KnowsTime() {
+		return s.lag, s.heard
+	}
+	s.lag = -d.Clock.Skew().Milliseconds()
+	r := d.cluster.roster.Load()
+	for _, m := range r.Shard(control.Group).Members {
+		if p := r.byID[m.Node]; p != nil && m.Node != d.ID {
+			s.awaited++
+			d.Runtime.Go(func() { s.note(p.askStatus(3*d.Election).NodeStatus, d.Clock) })
+		}
+	}
+	return s.lag, s.awaited == 0
+}
+
+func (s *survey) note(status *pb.NodeStatus, cluster *clock.Clock) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaited--; status == nil {
+		return
+	}
+	if s.heard = true; status.ClockMs <= cluster.Now().Add(clock.Tolerance).UnixMilli() {
+		s.lag = max(s.lag, status.ClockMs-cluster.Runtime.Now().UnixMilli())
+	}
+}
+
+// EpochNotFinal reports whether a request to the shard with that ledger has to wait for the cluster's date.
+func (d *Dating) EpochNotFinal(request *pb.Request, l *ledger.Ledger) bool {
+	settings := d.Map().Settings
+	if settings.FirstEpoch == 0 {
+		return false
+	}
+	switch request.Call.(type) {
+	case *pb.Request_InstallKeys, *pb.Request_Release, *pb.Request_Retain, *pb.Request_Split:
+		return false
+	case *pb.Request_Prepare, *pb.Request_Open, *pb.Request_Commit, *pb.Request_Resolve: // An ID is minted after a Prepare.
+		if settings.Provisional {
+			if !d.wanted.Swap(true) {
+				d.prompted.Notify()
+			}
+			return true
+		}
+	}
+	return settings.Provisional && d.Runtime.Now().UnixMilli() > d.trustedUntil.Load() || l.Epoch() < settings.FirstEpoch
+}

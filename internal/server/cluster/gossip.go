@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// The map spreads in two ways, and each costs the cluster a fixed amount of work a node. The control group's leader
+// keeps a connection to every node, on which it sends each new map and hears who is alive. And every node now and then
+// compares maps with one other, so that one with a restored disk needs no control group to find its members.
+
+// These are in election time-outs.
+const gossipEvery, minHeartbeatEvery, maxHeartbeatEvery = 16, 2, 12
+
+// heartbeatEvery is how often the control group's leader asks each node. One node does all the asking, so it grows with the cluster.
+func (c *Cluster) heartbeatEvery() time.Duration {
+	return time.Duration(min(max(len(c.members())/64, minHeartbeatEvery), maxHeartbeatEvery)) * c.Election
+}
+
+// Gossip compares maps with one node after another, until this node stops.
+func (c *Cluster) Gossip() {
+	for heard := false; ; {
+		members := c.members()
+		if p := members[host.Random()%uint64(len(members))]; p.Id != c.ID {
+			p.exchangeMaps(func() bool { heard = true; return false })
+		}
+		pause := gossipEvery * c.Election
+		if !heard && len(members) > 1 || c.Map().Version < c.local.AnchoredMap() {
+			pause = c.Election
+		}
+		if !c.Sleep(host.Jitter(pause)) {
+			return
+		}
+	}
+}
+
+// heartbeat keeps a node up to date while this one leads the control group. Its last news is that it was removed.
+func (p *member) heartbeat() {
+	c := p.cluster
+	if p.Id == c.ID {
+		p.noteUsable(c.local.Usable())
+		p.noteLevel(pb.Level)
+		return
+	}
+	if p.heartbeating.Swap(true) {
+		return
+	}
+	c.Tasks.Go(func() {
+		// A new leader that shook hands with hundreds of nodes at once would be too busy to stay the leader.
+		if spread := 2 * (c.heartbeatEvery() - minHeartbeatEvery*c.Election); spread > 0 {
+			c.Sleep(time.Duration(host.Random() % uint64(spread)))
+		}
+		p.exchangeMaps(func() bool {
+			present := c.member(p.Id) != nil
+			p.news.Wait(c.Ctx, c.heartbeatEvery())
+			return present && c.local.LeadsControl()
+		})
+		c.Sleep(c.Election)
+		p.heartbeating.Store(false)
+	})
+}
+
+func (p *member) noteUsable(usable bool) {
+	if usable {
+		p.usable.Store(int64(p.cluster.Runtime.Elapsed()) + 1)
+	}
+}
+
+// exchangeMaps leaves both nodes with the newer of their maps, and does so again for as long as more says.
+func (p *member) exchangeMaps(more func() bool) {
+	c := p.cluster
+	conn, release, err := c.DialNode(p.NodeInfo, pb.Hello_MAP)
+	if err != nil {
+		return
+	}
+	defer release()
+	progress, stop := transport.Watch(c.Ctx, c.Runtime, conn, c.Election)
+	defer stop()
+	theirs := &pb.MapNews{Version: c.Map().Version}
+	for greeted := false; ; greeted = true {
+		progress(3*c.Election + c.heartbeatEvery())
+		conn.Send(c.newsFor(theirs))
+		if !greeted {
+			_, err = conn.ReceiveHello()
+		}
+		if theirs = new(pb.MapNews); err != nil || conn.Receive(theirs, transport.MaxFrame) != nil {
+			return
+		}
+		c.router.Learn(theirs.Map)
+		p.noteLevel(theirs.Level)
+		if p.noteUsable(theirs.Usable); theirs.Version >= c.Map().Version && !more() {
+			return
+		}
+	}
+}
+
+func (c *Cluster) newsFor(theirs *pb.MapNews) *pb.MapNews {
+	m := c.Map()
+	news := &pb.MapNews{Version: m.Version, Usable: c.local.Usable(), Level: pb.Level}
+	if theirs.Version < m.Version {
+		news.Map = m
+	}
+	return news
+}
+
+// ServeMap is the other side of exchangeMaps. The caller may be too new for this node's map to list it.
+func (c *Cluster) ServeMap(conn *transport.Conn) error {
+	progress, stop := transport.Watch(c.Ctx, c.Runtime, conn, c.Election)
+	defer stop()
+	for {
+		progress(gossipEvery * c.Election)
+		theirs := new(pb.MapNews)
+		if err := conn.Receive(theirs, transport.MaxFrame); err != nil {
+			return err
+		}
+		if !c.Map().Removed(conn.Peer().Name) {
+			c.router.Learn(theirs.Map)
+		}
+		conn.Send(c.newsFor(theirs))
+	}
+}

@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file keeps a rolling upgrade safe. The control group's leader records in the map the feature level that all
+// nodes have reached. The first use of a new feature then puts that level in use (see pb.ClusterMap.UseLevel).
+// From then on an older build can't open a node's data directory, and no node serves it or sends it log entries.
+
+// levelReport is the feature level that a node last reported, and when.
+type levelReport struct {
+	level uint32
+	at    time.Duration
+}
+
+func (p *member) noteLevel(level uint32) {
+	p.level.Store(&levelReport{level, p.cluster.Runtime.Elapsed()})
+}
+
+// recordLevel brings the map's reached level up to date. Any node's report can lower it,
+// but raising it takes a recent report from every node.
+func (c *Cluster) recordLevel(ctx context.Context, r *roster) {
+	lowest, heardAll := uint32(pb.Level), true
+	for _, p := range r.members {
+		if report := p.level.Load(); report != nil && c.Runtime.Elapsed()-report.at < 2*c.heartbeatEvery() {
+			lowest = min(lowest, report.level)
+		} else {
+			heardAll = false
+		}
+	}
+	if reached := r.LevelReached(); lowest < reached || lowest > reached && heardAll {
+		answered := c.Runtime.NewSignal()
+		c.ChangeMap(r.ReachLevel(lowest), func(*pb.Reply) { answered.Notify() })
+		answered.Wait(ctx, host.Forever)
+	}
+}
+
+// FollowLevel marks the data directory with the level in use, or stops a node that is below it.
+// It waits for the disk, but only once for each level. Mark may be nil.
+func (c *Cluster) FollowLevel(old, latest *pb.ClusterMap, mark func(level uint32) error) {
+	switch level := latest.LevelInUse(); {
+	case level > pb.Level:
+		c.Stop(fmt.Errorf("the cluster uses feature level %d, and this release has level %d: upgrade this node", level, pb.Level))
+	case level > old.LevelInUse() && mark != nil:
+		if err := mark(level); err != nil {
+			c.Stop(fmt.Errorf("cannot record the feature level: %w", err))
+		}
+	}
+}
+
+// flagDowngrade gives a node that is shut out for its level that as its problem. The status may be nil.
+func flagDowngrade(status *pb.NodeStatus, m *pb.ClusterMap) {
+	if status != nil && status.Level < m.LevelInUse() {
+		status.Problem = fmt.Sprintf("upgrade it: its release has feature level %d, and the cluster uses level %d", status.Level, m.LevelInUse())
+	}
+}

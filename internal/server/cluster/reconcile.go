@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// goneAfter is in election time-outs, since a node last said that it can anchor its writes.
+const goneAfter = 40
+
+// Reconcile does the work of the control group's leader, whenever this node is that.
+// It plans again only when the map or a node's health has changed.
+func (c *Cluster) Reconcile(ctx context.Context) {
+	var since time.Duration  // This node has led since then.
+	var idle *pb.ClusterMap  // There was nothing to do for this map,
+	var was []control.Health // with these healths.
+	for host.Sleep(ctx, c.Runtime, c.Election/8) {
+		now, r := c.Runtime.Elapsed(), c.roster.Load()
+		if c.local.LeadingControl().GetMap() == nil {
+			since = now
+			continue
+		}
+		var healths []control.Health
+		for _, p := range r.members {
+			p.heartbeat()
+			healths = append(healths, p.health(now, since))
+		}
+		c.recordLevel(ctx, r)
+		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) {
+			continue
+		}
+		change := control.Plan(r.ClusterMap, func(id uint32) control.Health { return r.byID[id].health(now, since) })
+		if change == nil {
+			idle, was = r.ClusterMap, healths
+			continue
+		}
+		answered := c.Runtime.NewSignal()
+		c.ChangeMap(change, func(reply *pb.Reply) {
+			c.Logger.Debug("planned", "change", change, "status", reply.Status, "detail", reply.Detail)
+			answered.Notify()
+		})
+		answered.Wait(ctx, host.Forever)
+	}
+}
+
+func (p *member) health(now, leadingSince time.Duration) control.Health {
+	switch usable := time.Duration(p.usable.Load()); {
+	case usable != 0 && now-usable < 2*p.cluster.heartbeatEvery():
+		return control.Alive
+	case now-max(usable, leadingSince) < goneAfter*p.cluster.Election:
+		return control.Silent
+	}
+	return control.Gone
+}

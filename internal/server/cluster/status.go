@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Status asks every node about itself, and has every group commit an entry. The answer is fit for admins only.
+func (c *Cluster) Status() *pb.ClusterStatus {
+	timeout, roster := 3*c.Timeout(), c.roster.Load()
+	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
+	var mu sync.Mutex
+	missing, arrived := len(nodes)+len(groups), c.Runtime.NewSignal()
+	into := func(slot **pb.Reply) func(*pb.Reply) {
+		return func(reply *pb.Reply) {
+			mu.Lock()
+			defer mu.Unlock()
+			*slot = reply
+			if missing--; missing == 0 {
+				arrived.Notify()
+			}
+		}
+	}
+	// In a large cluster the questions go in bursts, which leave time for this node's own replicas and clients.
+	const burst = 32
+	pace := func(i int) {
+		if i > 0 && i%burst == 0 {
+			c.Sleep(c.Election / 8)
+		}
+	}
+	for i, g := range roster.Shards {
+		pace(i)
+		c.router.AskWithin(timeout, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
+	}
+	for i, p := range roster.members {
+		pace(i)
+		c.Runtime.Go(func() { into(&nodes[i])(p.askStatus(timeout)) })
+	}
+	const maxAllowance = 5 * time.Second // After a slower dial, the connection is there for the next status.
+	arrived.Wait(c.Ctx, timeout+c.Election+min(c.Dialer.Allowance(), maxAllowance))
+
+	mu.Lock()
+	defer mu.Unlock()
+	state := groups[control.Group].GetControl()
+	c.router.Learn(state.GetMap())
+	status := &pb.ClusterStatus{
+		Map: roster.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
+	}
+	status.Keyring = describeKeyring(state)
+	for i, reply := range nodes {
+		unknown := &pb.NodeStatus{Id: roster.members[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), "it does not answer")}
+		flagDowngrade(reply.GetNodeStatus(), roster.ClusterMap)
+		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))
+	}
+	for i, reply := range groups {
+		shard := &pb.ShardStatus{Id: roster.Shards[i].Id, Problem: cmp.Or(reply.GetDetail(), "it commits nothing"), KeyGeneration: reply.GetKeyGeneration()}
+		if reply != nil && reply.Status == pb.Reply_OK {
+			shard.Serving, shard.Problem, shard.Leader = true, "", cmp.Or(reply.Route.GetNode(), c.ID)
+		}
+		status.Shards = append(status.Shards, shard)
+	}
+	return status
+}
+
+func describeKeyring(state *pb.ControlState) *pb.KeyringStatus {
+	k := state.GetKeyring()
+	if k == nil {
+		return nil
+	}
+	return &pb.KeyringStatus{Revision: k.Revision, InstalledRevision: state.InstalledRevision, Root: control.Root(k), RootRevision: k.RootRevision}
+}

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+const releasePrefix = "release/"
+
+// ReleaseValue is how the map lets a shard's new epoch serve.
+func ReleaseValue(shard uint32, r *pb.Release) *pb.Value {
+	data, _ := r.MarshalVT() // it has no field that can fail
+	return &pb.Value{Name: fmt.Sprint(releasePrefix, shard), Data: data}
+}
+
+// ReleaseOf returns a shard's release, or nil.
+func ReleaseOf(m *pb.ClusterMap, shard uint32) *pb.Release {
+	data, r := m.Value(fmt.Sprint(releasePrefix, shard)), new(pb.Release)
+	if data == nil || r.UnmarshalVT(data) != nil {
+		return nil
+	}
+	return r
+}
+
+// LatestLoss returns the highest epoch that the map knows of, and the highest floor that a loss has left.
+func LatestLoss(m *pb.ClusterMap) (epoch uint32, floorMillis int64) {
+	for _, v := range m.ValuesUnder(releasePrefix) {
+		if r := new(pb.Release); r.UnmarshalVT(v.Data) == nil {
+			epoch, floorMillis = max(epoch, r.Epoch), max(floorMillis, r.FloorMs)
+		}
+	}
+	for _, s := range m.Shards {
+		epoch = max(epoch, s.Loss.GetEpoch())
+	}
+	return epoch, floorMillis
+}
+
+// Redate gives a restored cluster a later first epoch, and keeps what its shards must take as the control group's release.
+// It changes nothing once the date is final: a higher floor would leave the IDs in flight without a verdict.
+func Redate(m *pb.ClusterMap, date *pb.Release) {
+	if latest, _ := LatestLoss(m); m.Settings.Provisional && date.GetEpoch() > latest {
+		m.Settings.FirstEpoch, m.Settings.LeastGeneration = date.Epoch, max(m.Settings.LeastGeneration, date.KeyGeneration)
+		_ = draft{ClusterMap: m}.setValues([]*pb.Value{ReleaseValue(Group, date)}) // it takes a few bytes, whatever the limit
+	}
+}
+
+// rotationTo is a plain rotation, unless that would not reach the least generation.
+func rotationTo(least uint64, from *pb.Keyring, roots seal.Roots) *pb.ControlCall {
+	if from == nil || from.Next >= least {
+		return Rotation(from, roots, false)
+	}
+	from = from.CloneVT()
+	from.Next = least - 1
+	return Rotation(from, roots, true)
+}

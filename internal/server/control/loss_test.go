@@ -1,0 +1,47 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// Until then the lost shard may still serve behind a partition, with its old keys and revocations.
+func TestNewEpochCountsForRetirementOnlyOnceItIsReleased(t *testing.T) {
+	s := newSchedule(t)
+	s.start()
+	s.RunFor(time.Second)
+	revision := s.state.InstalledRevision
+
+	s.change = func(m *pb.ClusterMap) { m.Shards[1].Loss = &pb.Loss{Epoch: 1} }
+	s.RunFor(11 * time.Minute)
+	must.Equal(t, s.installed, [3]uint64{0, 2, 2})
+	must.Equal(t, [2]uint64{s.state.RetiredBelow, s.state.InstalledRevision}, [2]uint64{1, revision})
+
+	s.change = func(m *pb.ClusterMap) {
+		m.Shards[1].Loss, m.Values = &pb.Loss{Epoch: 1}, []*pb.Value{control.ReleaseValue(1, &pb.Release{Epoch: 1})}
+	}
+	s.RunFor(time.Second)
+	must.Equal(t, s.state.RetiredBelow, 2)
+}
+
+func TestOnlyAProvisionalDateRises(t *testing.T) {
+	m := &pb.ClusterMap{Settings: control.DefaultSettings(), Shards: control.Place([]*pb.NodeInfo{{Id: 1}}, 1, 1)}
+	m.Settings.Provisional = true
+	for _, step := range []struct {
+		change *pb.MapChange
+		want   uint32
+	}{
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 7}}, 7},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 6}}, 7},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 9}}, 9},
+		{&pb.MapChange{FinalDate: true}, 9},
+		{&pb.MapChange{Redate: &pb.Release{Epoch: 11}}, 9},
+	} {
+		m = must.Get(control.Changed(m, step.change))
+		must.Equal(t, [...]uint32{m.Settings.FirstEpoch, control.ReleaseOf(m, control.Group).Epoch}, [...]uint32{step.want, step.want})
+	}
+}

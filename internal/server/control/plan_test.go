@@ -1,0 +1,218 @@
+package control_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// cluster is a map whose groups do at once what it asks.
+type cluster struct {
+	*pb.ClusterMap
+	health map[uint32]control.Health
+	copies int // replicas made by moves
+}
+
+func newCluster(nodes, shards, zones int) *cluster {
+	m := &pb.ClusterMap{Settings: control.DefaultSettings(), Anchors: []*pb.AnchorInfo{{Name: "anchor", Address: "anchor"}}}
+	m.Settings.Replicas, m.Settings.SplitWithGrowth = 3, shards == 0
+	for i := range nodes {
+		m.Nodes = append(m.Nodes, nodeInfo(i+1, zones))
+	}
+	m.Shards = control.Place(m.Nodes, shards, 3)
+	return &cluster{ClusterMap: m, health: map[uint32]control.Health{}}
+}
+
+func nodeInfo(n, zones int) *pb.NodeInfo {
+	name := fmt.Sprint("node-", n)
+	return &pb.NodeInfo{Id: uint32(n), Name: name, Address: name, Zone: fmt.Sprint(n % zones), Anchors: []string{"anchor"}}
+}
+
+func (c *cluster) change(change *pb.MapChange) (err error) {
+	c.ClusterMap, err = control.Changed(c.ClusterMap, change)
+	return err
+}
+
+func (c *cluster) plan() *pb.MapChange {
+	return control.Plan(c.ClusterMap, func(id uint32) control.Health { return c.health[id] })
+}
+
+func (c *cluster) settle(s *pb.ShardInfo) {
+	must.Do(c.change(&pb.MapChange{Settle: &pb.MapChange_Settle{Shard: s.Id, Version: s.Version}}))
+}
+
+// converge follows the plans until there is none, and returns the number of rounds that it took.
+func (c *cluster) converge(t *testing.T) (rounds int) {
+	for ; c.plan() != nil; rounds++ {
+		if rounds == 1000 {
+			t.Fatal("the plans never end")
+		}
+		for change := c.plan(); change != nil; change = c.plan() {
+			must.Do(c.change(change))
+		}
+		for _, s := range c.Shards {
+			if slices.ContainsFunc(s.Members, (*pb.Member).GetJoining) {
+				c.copies++
+			}
+			c.settle(c.Shard(s.Id))
+		}
+	}
+	return rounds
+}
+
+// heaviest returns the most that any node holds, and leads, as multiples of a fair share.
+func (c *cluster) heaviest() (holds, leads float64) {
+	held, led := map[uint32]float64{}, map[uint32]float64{}
+	for _, s := range c.Shards[1:] {
+		share := s.Share() * float64(len(c.Nodes))
+		led[s.Members[0].Node] += share
+		for _, m := range s.Members {
+			held[m.Node] += share / 3
+			holds, leads = max(holds, held[m.Node]), max(leads, led[m.Node])
+		}
+	}
+	return holds, leads
+}
+
+func (c *cluster) mustSpanZones(t *testing.T) {
+	for _, s := range c.Shards {
+		zones := map[string]bool{}
+		for _, m := range s.Members {
+			zones[c.Node(m.Node).Zone] = true
+		}
+		must.Equal(t, [2]int{len(s.Members), len(zones)}, [2]int{3, 3})
+	}
+}
+
+func TestANewClusterHasNothingToMove(t *testing.T) {
+	for nodes := 3; nodes <= 50; nodes++ {
+		for _, shards := range []int{0, 1, 2, 7, 2 * nodes} {
+			for _, zones := range []int{1, 2, 3, 4} {
+				if change := newCluster(nodes, shards, zones).plan(); change != nil {
+					t.Errorf("%d nodes, %d shards, %d zones: %v", nodes, shards, zones, change)
+				}
+			}
+		}
+	}
+}
+
+func TestThreeNodesGrowToAHundred(t *testing.T) {
+	for _, step := range []int{1, 99} {
+		c, rounds := newCluster(3, 0, 3), 0
+		for n := 4; n <= 102; n++ {
+			if must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(n, 3)})); (n-3)%step == 0 {
+				rounds += c.converge(t)
+				c.mustSpanZones(t)
+			}
+		}
+		holds, leads := c.heaviest()
+		t.Logf("%d at a time: %d shards, %d copies in %d rounds; the busiest node holds %.2f and leads %.2f of its share", step, len(c.Shards)-1, c.copies, rounds, holds, leads)
+		if holds > 1.34 || leads > 1.5 {
+			t.Errorf("a node holds %.2f, and one leads %.2f of its share", holds, leads)
+		}
+	}
+}
+
+func TestGroupsSpreadOverZonesThatAreAddedLater(t *testing.T) {
+	c := newCluster(3, 4, 1)
+	must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(4, 3)}))
+	must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(5, 3)}))
+	c.converge(t)
+	c.mustSpanZones(t)
+}
+
+func TestADeadNodeLosesItsReplicasOnlyOnceItIsRemoved(t *testing.T) {
+	c := newCluster(4, 0, 1)
+	c.health[1] = control.Gone
+	must.Equal(t, c.converge(t), 0)
+	must.Do(c.change(&pb.MapChange{RemoveNode: "node-1"}))
+	must.Equal(t, c.Removed("node-1"), false)
+	c.converge(t)
+	must.Equal(t, c.Removed("node-1"), true)
+	must.Equal(t, len(c.FirstPromises(1)), 0)
+}
+
+func TestAMoveToANodeThatDiesIsUndone(t *testing.T) {
+	c := newCluster(3, 3, 1)
+	before := c.ClusterMap
+	must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(4, 1)}))
+	must.Do(c.change(c.plan()))
+	must.Equal(t, len(c.FirstPromises(4)), 1)
+	c.health[4] = control.Gone
+	c.converge(t)
+	for id := range uint32(5) {
+		must.Equal(t, slices.EqualFunc(c.FirstPromises(id), before.FirstPromises(id), (*pb.Promise).EqualVT), true)
+	}
+
+	c.health[4] = control.Alive // its second replica of a shard is another one
+	must.Do(c.change(c.plan()))
+	must.Equal(t, c.FirstPromises(4)[0].Replica, pb.ReplicaID(c.Version, 4))
+}
+
+func TestALateReportSettlesNothing(t *testing.T) {
+	c := newCluster(3, 3, 1)
+	must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(4, 1)}))
+	must.Do(c.change(c.plan()))
+	moving := c.Shard(c.FirstPromises(4)[0].Shard)
+	c.health[4] = control.Gone
+	must.Do(c.change(c.plan()))
+	version := c.Version
+	c.settle(moving)
+	must.Equal(t, c.Version, version)
+}
+
+func TestBadChangesAreRefusedWhole(t *testing.T) {
+	c := newCluster(4, 2, 1)
+	must.Do(c.change(&pb.MapChange{RemoveNode: "node-4"}))
+	c.converge(t)
+	short := c.Shards[1].CloneVT()
+	short.Members = short.Members[1:]
+	for want, change := range map[string]*pb.MapChange{
+		"add a node first":        {RemoveNode: "node-1"},
+		"has no node":             {RemoveNode: "node-9"},
+		"never used again":        {AddNode: nodeInfo(4, 1)},
+		"is taken":                {AddNode: &pb.NodeInfo{Name: "NODE-1", Address: "x"}},
+		"is the address of":       {Anchors: []*pb.AnchorInfo{{Name: "anchor", Address: "node-1"}}},
+		"is not a set":            {AddNode: &pb.NodeInfo{Name: "x", Address: "x", Anchors: []string{"y"}}},
+		"there is no shard":       {Split: 9},
+		"leave some hashes out":   {DropShards: []uint32{2}},
+		"once its log has":        {Shards: []*pb.ShardInfo{short}},
+		"by now":                  {IfVersion: new(uint64(0))},
+		"which is over the limit": {Values: []*pb.Value{{Name: "big", Data: make([]byte, 5<<20)}}},
+	} {
+		before := c.CloneVT()
+		change.Values = append(change.Values, &pb.Value{Name: "a", Data: []byte{1}})
+		if err := c.change(change); err == nil || !strings.Contains(err.Error(), want) || !c.EqualVT(before) {
+			t.Errorf("got %v, want %q and no change", err, want)
+		}
+	}
+}
+
+// A parent that takes the keys just after its split no longer speaks for its child, whatever the map says.
+func TestRetirementWaitsForAChildThatTheMapDoesNotShow(t *testing.T) {
+	for last, retired := range map[uint64]bool{math.MaxUint64: true, math.MaxUint64 / 2: false} {
+		w, asked := machine.NewWorld(t, 1), false
+		state := &pb.ControlState{Map: newCluster(3, 1, 1).ClusterMap, Keyring: control.Rotation(nil, roots, false).Rotate.To}
+		w.NewMachine("leader").Start(pki.Identity{}, func(p *machine.Process) {
+			(&control.Scheduler{
+				Runtime: p, Roots: roots, Wake: p.NewSignal(), Leading: func() *pb.ControlState { return state },
+				Send: func(request *pb.Request, done func(*pb.Reply)) {
+					if asked = asked || request.GetControl().GetRetireBelow() > 0; request.Shard != control.Group {
+						done(&pb.Reply{KeyGeneration: 1, LastOwned: last})
+					}
+				},
+			}).Run(p.Context())
+		})
+		w.RunFor(time.Second)
+		must.Equal(t, asked, retired)
+	}
+}

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+const stateName = "control"
+
+// Load returns the control group's state.
+func Load(s *store.Store) (*pb.ControlState, error) {
+	data, err := s.Value(stateName)
+	state := new(pb.ControlState)
+	if err == nil && state.UnmarshalVT(data) != nil {
+		err = fmt.Errorf("%w: the control group's state is malformed", store.ErrCorrupt)
+	}
+	return state, err
+}
+
+// Apply makes a call's change, and returns the state after it.
+func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlState, error) {
+	state, err := Load(s)
+	if err != nil || !Changes(call) {
+		return state, err
+	}
+	keyring, version := state.Keyring, state.Map.GetVersion()
+	// A rotation names the generation that it follows, so a number is never given to two keys.
+	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() && sameRoot(keyring, r.To) {
+		state.Keyring, state.RotatedMs = r.To.CloneVT(), timeMillis
+		if state.Keyring.InTurnSince = r.To.Active; r.To.Active == keyring.GetNext() {
+			state.Keyring.InTurnSince = keyring.InTurnSince
+		}
+	}
+	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
+	state.Map = cmp.Or(state.Map, call.FirstMap)
+	var refusal error
+	if call.Change != nil && state.Map != nil {
+		state.Map, refusal = Changed(state.Map, call.Change)
+	}
+	revise(state, call, keyring, version)
+	data, err := state.MarshalVT()
+	s.SetValue(stateName, data)
+	if refusal != nil {
+		state.Refusal = refusal.Error()
+	}
+	return state, err
+}
+
+// Changes reports whether a call needs to be in the log.
+func Changes(call *pb.ControlCall) bool {
+	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0
+}
+
+// Rotation is the call that moves on from a keyring, which is nil at first. The announced generation
+// becomes the active one, except in an emergency, which skips it.
+func Rotation(from *pb.Keyring, all seal.Roots, emergency bool) *pb.ControlCall {
+	roots := rootFor(from, all.Current())
+	to := &pb.Keyring{Secret: from.GetSecret(), Active: from.GetNext(), ActiveKey: from.GetNextKey()}
+	if from == nil {
+		to.Secret = roots.NewWrapped(0)
+	}
+	if from == nil || emergency {
+		to.Active++
+		to.ActiveKey = roots.NewWrapped(proof.KeyGeneration(to.Active))
+	}
+	to.Next = to.Active + 1
+	to.NextKey = roots.NewWrapped(proof.KeyGeneration(to.Next))
+	return &pb.ControlCall{Rotate: &pb.ControlCall_Rotate{From: from.GetActive(), To: to}}
+}

@@ -1,0 +1,102 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
+	"github.com/ledgerlock/ledgerlock/internal/server/node"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/shared/web"
+)
+
+// Serve runs the node or anchor whose folder is path, and logs to slog's default logger.
+// Unless metrics is empty, it serves the machine's metrics, health and readiness on that address.
+// It returns nil once ctx has ended, and an error if the machine can't start or must stop.
+func Serve(ctx context.Context, path, metrics string) error {
+	f, err := folder.Read(path)
+	if err != nil {
+		return err
+	}
+	setThreads(f)
+	self := f.Credentials.Identity
+	log := slog.With("machine", self.Name)
+	lock, err := folder.ClaimData(path, f.Credentials, log)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	roots := f.Follow(ctx, path, log)
+	watched := monitor.New(f.Credentials, filepath.Join(path, folder.DataDir))
+	defer context.AfterFunc(ctx, watched.Stopping)()
+	if metrics != "" {
+		server, err := web.Serve(metrics, watched.Handler())
+		if err != nil {
+			return fmt.Errorf("cannot serve metrics: %w", err)
+		}
+		defer server.Close()
+		log.Info("serving metrics", "url", server.URL+"/metrics")
+	}
+	network := transport.TLS{Credentials: f.Credentials}
+	listener, err := network.Listen(f.Listen, log)
+	if err != nil {
+		return explainListen(err, path)
+	}
+	defer listener.Close()
+	log.Info("listening", "address", f.Listen, "cluster", f.Credentials.CA.Cluster.String(), "release", monitor.Release())
+
+	if self.Role == pki.Anchor {
+		records, identify, err := folder.OpenRecords(path)
+		if err != nil {
+			return err
+		}
+		return anchor.Serve(ctx, anchor.Config{
+			Runtime: host.Real, Listener: listener, NewPoller: transport.NewSystemPoller, Dir: records, Identify: identify, Logger: log, Figures: &watched.Anchor,
+		})
+	}
+	i := slices.IndexFunc(f.Map.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
+	if i < 0 {
+		return fmt.Errorf("%s does not list %s", filepath.Join(path, folder.MapFile), self)
+	}
+	config := node.Config{
+		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
+		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
+		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Poison: raceDetector,
+		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
+		MarkLevel: func(level uint32) error {
+			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)
+		},
+	}
+	if folder.OnReadOnlyDisk(path) {
+		return offerReadOnly(ctx, path, config)
+	}
+	if config.LogDir, err = host.OpenDir(filepath.Join(path, folder.DataDir, folder.LogDir)); err != nil {
+		return err
+	}
+	if _, err = host.OpenDir(config.StoreDir); err != nil {
+		return err
+	}
+	go watched.LogChanges(ctx, log)
+	return node.Run(ctx, config)
+}
+
+// explainListen adds the cure for a folder that runs on the wrong host, or behind NAT.
+func explainListen(err error, home string) error {
+	if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return err
+	}
+	return fmt.Errorf("%w: this host does not have that address. Run the folder on its own host, or change listen in %s",
+		err, filepath.Join(home, folder.ConfigFile))
+}

@@ -1,0 +1,198 @@
+package folder
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// A machine's folder. The machine writes only under DataDir.
+const (
+	DataDir         = "data"
+	ConfigFile      = "machine.toml"
+	CertificateFile = "certificate.pem"
+	keyFile         = "key.pem"
+	// Nodes only:
+	SignerPrefix = "signer-"
+	MapFile      = "cluster.json"
+	RootKeysFile = "root-keys"
+)
+
+// folderFormat numbers the layout of a folder, outside its data directory.
+const folderFormat = 1
+
+// Folder is all that a machine needs to run, apart from its data.
+type Folder struct {
+	Listen      string
+	Credentials *pki.Credentials
+	// Only a node has the rest.
+	Signer      *pki.Credentials
+	Map         *pb.ClusterMap
+	RootKeys    seal.RootKeys
+	formerRoots seal.RootKeys // These were in the folder earlier in this run.
+}
+
+// Write writes the folder's files at a path.
+func (f *Folder) Write(path string) error {
+	dir, err := host.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	files := map[string][]byte{
+		ConfigFile:      fmt.Appendf(nil, "# Ledgerlock %s\nformat = %d\nlisten = %q\n", f.Credentials.Identity, folderFormat, f.Listen),
+		profile.CAFile:  profile.CertificatePEM(f.Credentials.CA.Certificate),
+		CertificateFile: profile.CertificatePEM(f.Credentials.Certificate),
+		keyFile:         profile.KeyPEM(f.Credentials.Key),
+	}
+	if f.Credentials.Identity.Role == pki.Node {
+		files[SignerPrefix+CertificateFile] = profile.CertificatePEM(f.Signer.Certificate)
+		files[SignerPrefix+keyFile] = profile.KeyPEM(f.Signer.Key)
+		for _, key := range f.RootKeys {
+			files[RootKeysFile] = fmt.Appendf(files[RootKeysFile], "%s\n", key.Line())
+		}
+		if files[MapFile], err = (protojson.MarshalOptions{Multiline: true, UseProtoNames: true}).Marshal(f.Map); err != nil {
+			return err
+		}
+	}
+	for name, data := range files {
+		if err := host.WriteFile(dir, name, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read reads the folder at a path.
+func Read(path string) (f *Folder, err error) {
+	f = new(Folder)
+	if f.Listen, err = parseFile(path, ConfigFile, parseConfig); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not the folder of a node or an anchor: it has no %s", path, ConfigFile)
+	} else if err != nil {
+		return nil, err
+	}
+	ca, err := parseFile(path, profile.CAFile, profile.ParseCA)
+	if err != nil {
+		return nil, err
+	}
+	if err = f.readSecrets(path, ca); err != nil || f.Credentials.Identity.Role == pki.Anchor {
+		return f, err
+	}
+	f.Map, err = parseFile(path, MapFile, func(data []byte) (*pb.ClusterMap, error) {
+		m := new(pb.ClusterMap)
+		return m, protojson.Unmarshal(data, m)
+	})
+	return f, err
+}
+
+// readSecrets reads the files that may be replaced while the machine runs.
+func (f *Folder) readSecrets(path string, ca *pki.CA) (err error) {
+	if f.Credentials, err = readCredentials(path, "", ca, pki.Node, pki.Anchor); err != nil || f.Credentials.Identity.Role == pki.Anchor {
+		return err
+	}
+	if f.Signer, err = readCredentials(path, SignerPrefix, ca, pki.Signer); err != nil {
+		return err
+	}
+	f.RootKeys, err = parseFile(path, RootKeysFile, ParseRootKeys)
+	return err
+}
+
+// parseFile reads one file of a folder, and names it in any error.
+func parseFile[T any](folder, name string, parse func([]byte) (T, error)) (T, error) {
+	return profile.ParseFile(filepath.Join(folder, name), parse)
+}
+
+func parseConfig(data []byte) (listen string, err error) {
+	var config struct {
+		Format int    `toml:"format"`
+		Listen string `toml:"listen"`
+	}
+	if err = profile.DecodeTOML(data, &config); err != nil && config.Format <= folderFormat {
+		return "", err
+	}
+	if config.Format != folderFormat {
+		return "", fmt.Errorf("it has format %d, and this release reads format %d", config.Format, folderFormat)
+	}
+	if _, err := topology.HostOf(config.Listen); err != nil {
+		return "", fmt.Errorf("listen: %w", err)
+	}
+	return config.Listen, nil
+}
+
+func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {
+	key, err := parseFile(path, prefix+keyFile, profile.ParseKey)
+	if err != nil {
+		return nil, err
+	}
+	return parseFile(path, prefix+CertificateFile, func(text []byte) (*pki.Credentials, error) {
+		c, err := parseCredentials(text, ca, key)
+		if err == nil && !slices.Contains(roles, c.Identity.Role) {
+			return nil, fmt.Errorf("it belongs to %s, whose role is not one of %v", c.Identity, roles)
+		}
+		return c, err
+	})
+}
+
+func parseCredentials(text []byte, ca *pki.CA, key ed25519.PrivateKey) (*pki.Credentials, error) {
+	der, err := profile.ParseCertificate(text)
+	if err != nil {
+		return nil, err
+	}
+	return pki.NewCredentials(ca, der, key)
+}
+
+var comment = regexp.MustCompile(`#.*`)
+
+// ParseRootKeys reads one key a line, in hexadecimal. A # starts a comment.
+func ParseRootKeys(data []byte) (keys seal.RootKeys, err error) {
+	for i, field := range strings.Fields(comment.ReplaceAllString(string(profile.Text(data)), "")) {
+		key, err := hex.DecodeString(field)
+		if err != nil || len(key) != seal.KeySize {
+			return nil, fmt.Errorf("key %d is not %d hexadecimal digits", i+1, 2*seal.KeySize)
+		}
+		keys = append(keys, seal.RootKey(key))
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("it holds no key")
+	}
+	return keys, nil
+}
+
+// List returns the names of the nodes and of the anchors whose folders are in dir.
+func List(dir string) (nodes, anchors []string, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, e := range entries {
+		path := filepath.Join(dir, e.Name())
+		if _, err := os.Stat(filepath.Join(path, ConfigFile)); err != nil {
+			continue
+		}
+		f, err := Read(path)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case f.Credentials.Identity.Role == pki.Node:
+			nodes = append(nodes, e.Name())
+		default:
+			anchors = append(anchors, e.Name())
+		}
+	}
+	return nodes, anchors, nil
+}

@@ -1,0 +1,62 @@
+package folder
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+const rereadEvery = time.Second
+
+// Follow keeps a running machine's certificates and root keys equal to those in its folder, until ctx ends.
+// Files that can't be used change nothing, so a copy that is half done does no harm.
+func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal.Roots {
+	var latest atomic.Pointer[Folder]
+	latest.Store(f)
+	f.Credentials.Renewed = func() *pki.Credentials { return latest.Load().Credentials }
+	if f.Signer != nil {
+		f.Signer.Renewed = func() *pki.Credentials { return latest.Load().Signer }
+	}
+	go func() {
+		for trouble := ""; host.Sleep(ctx, host.Real, rereadEvery); {
+			now := new(Folder)
+			err := now.readSecrets(path, f.Credentials.CA)
+			if err == nil && !now.Credentials.SameHolder(f.Credentials) {
+				err = fmt.Errorf("%s belongs to %s", CertificateFile, now.Credentials.Identity)
+			}
+			if err != nil {
+				if err.Error() != trouble {
+					log.Error("carrying on with the certificates and root keys in memory, but the next start would fail", "error", err)
+				}
+				trouble = err.Error()
+			} else if trouble = ""; !now.sameSecrets(latest.Load()) {
+				now.formerRoots = slices.DeleteFunc(latestRoots{&latest}.Current(), func(k seal.RootKey) bool { return slices.Contains(now.RootKeys, k) })
+				latest.Store(now)
+				log.Info("took new certificates or root keys from the folder", "expires", now.Credentials.Identity.Expires, "root_keys", len(now.RootKeys))
+			}
+		}
+	}()
+	return latestRoots{&latest}
+}
+
+func (f *Folder) sameSecrets(other *Folder) bool {
+	return f.Credentials.Certificate.Equal(other.Credentials.Certificate) && slices.Equal(f.RootKeys, other.RootKeys) &&
+		(f.Signer == nil || f.Signer.Certificate.Equal(other.Signer.Certificate))
+}
+
+type latestRoots struct{ folder *atomic.Pointer[Folder] }
+
+// Current keeps the keys that were taken out of the file, so that one wrong edit of every node's does not halt them all at once.
+func (r latestRoots) Current() seal.RootKeys {
+	f := r.folder.Load()
+	return slices.Concat(f.RootKeys, f.formerRoots)
+}
+
+func (r latestRoots) Saved() seal.RootKeys { return r.folder.Load().RootKeys }

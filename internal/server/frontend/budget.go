@@ -1,0 +1,163 @@
+package frontend
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Limits bound the bytes that a node holds for its callers: requests from their first byte, calls under way, and replies
+// until the network has taken them. A call's charge is also about its cost in processor time, so the limit
+// of a name bounds how long it can make others wait.
+//
+// Invariant: Floor <= Conn <= Name <= Node.
+type Limits struct {
+	// Conn is for one connection, and Name for all that have one client's certificate name.
+	// Admins and other nodes get several times as much.
+	Conn, Name int
+	// Node is for all clients together. Admins and other nodes are not held to it: two nodes whose budgets were full of
+	// calls for each other would wait for ever.
+	Node int
+	// Floor is what any connection may hold even when the node's budget is spent. It is enough for the calls that end doubt.
+	Floor int
+	// Stall is how long a connection may hold a buffer while no byte moves. Once others wait for credit, it is a twelfth of that.
+	Stall time.Duration
+}
+
+// DefaultLimits let a gateway keep about 1,200 commits of 1 KiB under way on each node.
+var DefaultLimits = Limits{Conn: 3 << 20, Name: 4 << 20, Node: 256 << 20, Floor: 16 << 10, Stall: time.Minute}
+
+const (
+	// callOverhead is the charge of a call beside its request: its state, and a reply with one proof.
+	callOverhead = 2 << 10
+	// These stand for the search of an ID's records, and for the two signatures that are checked to admit evidence.
+	searchCharge, evidenceCharge = 6 << 10, 64 << 10
+	// firstReplyGuess is the expected size of a connection's first reply with history.
+	firstReplyGuess = 8 << 10
+	// An admin's tools and a node's forwarding each stand for many callers.
+	adminShares, nodeShares = 6, 12
+)
+
+// budget is shared by a node's loops.
+type budget struct {
+	Limits
+	held  atomic.Int64 // This is the sum of the clients' accounts, and of the news that is queued.
+	built atomic.Int64 // This is the sum of what has been built for the clients' accounts.
+
+	mu       sync.Mutex
+	accounts map[accountKey]*account
+}
+
+type accountKey struct {
+	role pki.Role
+	name string
+}
+
+// account is what one name holds. It lasts while any of the name's connections is open or has a call under way,
+// so reconnecting earns no credit.
+type account struct {
+	held   atomic.Int64
+	built  atomic.Int64 // This is the size of the replies with history that their loops have yet to charge.
+	shares int
+	key    accountKey
+	conns  int // The budget's lock guards this.
+}
+
+// limited reports whether the account counts against the node's limit.
+func (a *account) limited() bool { return a.shares == 1 }
+
+func (b *budget) open(who pki.Identity) *account {
+	key := accountKey{who.Role, who.Name}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.accounts[key]
+	if a == nil {
+		a = &account{key: key, shares: 1}
+		switch who.Role {
+		case pki.Admin:
+			a.shares = adminShares
+		case pki.Node:
+			a.shares = nodeShares
+		}
+		if b.accounts == nil {
+			b.accounts = map[accountKey]*account{}
+		}
+		b.accounts[key] = a
+	}
+	a.conns++
+	return a
+}
+
+func (b *budget) close(a *account) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.conns--; a.conns == 0 {
+		delete(b.accounts, a.key)
+	}
+}
+
+// credit is how many more bytes the connection may hold. It is negative if it holds too many.
+func (c *Conn) credit() int {
+	b, a, unsettled := &c.loop.budget, c.account, c.held-c.settled
+	credit := min(a.shares*b.Conn-c.held, a.shares*b.Name-int(a.held.Load())-unsettled)
+	if floor := b.Floor - c.held; a.limited() && floor < credit {
+		credit = min(credit, max(b.Node-int(b.held.Load())-unsettled, floor))
+	}
+	return credit
+}
+
+// affords reports whether the connection may hold so many more bytes. A quarter of its limit is enough for anything,
+// or a call that is held for long, such as a Follow, could keep a large one out for ever.
+func (c *Conn) affords(size int) bool {
+	return c.credit() >= min(size, c.account.shares*c.loop.budget.Conn/4)
+}
+
+// settle adds the connection's latest charges to the shared totals. Doing that once a round keeps the loops off each other's cache lines.
+func (c *Conn) settle() {
+	if change := int64(c.held - c.settled); change != 0 {
+		c.settled = c.held
+		if c.account.held.Add(change); c.account.limited() {
+			c.loop.budget.held.Add(change)
+		}
+	}
+	if c.socket == nil && c.held == 0 && c.account != nil {
+		c.loop.budget.close(c.account)
+		c.account = nil
+	}
+}
+
+// countBuilt notes a reply that waits for its loop, or no longer does. Any task may call it, for a call that is under way.
+func (c *Conn) countBuilt(size int) {
+	if c.account.built.Add(int64(size)); c.account.limited() {
+		c.loop.budget.built.Add(int64(size))
+	}
+}
+
+// builtTooMuch reports whether the disk's readers are far ahead of the loops. A call is charged only a guess of its reply,
+// so without this they could build a hundred times the credit before a loop saw the first.
+func (c *Conn) builtTooMuch() bool {
+	b, a := &c.loop.budget, c.account
+	return int(a.built.Load()) > a.shares*b.Name || a.limited() && int(b.built.Load()) > b.Node/4
+}
+
+// chargeOf is what a call holds until its reply is made. A forwarded call has been charged in full by the node that its client spoke to.
+func (c *Conn) chargeOf(call *Call) int {
+	switch request := call.Request; {
+	case c.account.key.role == pki.Node:
+	case bringsHistory(request):
+		return call.Weight() + c.replyGuess
+	case request.GetResolve() != nil, request.GetLookup() != nil:
+		return call.Weight() + searchCharge
+	case request.GetEvidence() != nil:
+		return call.Weight() + evidenceCharge
+	}
+	return call.Weight()
+}
+
+// bringsHistory reports whether the size of a request's reply can't be known beforehand. All such requests are safe to refuse.
+func bringsHistory(request *pb.Request) bool {
+	return request.GetRead().GetLimit() > 0 || request.GetList() != nil
+}

@@ -1,0 +1,66 @@
+package frontend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Conn is a connection that carries requests. Closing its stream ends it.
+type Conn struct {
+	Owner  any
+	loop   *loop
+	stream transport.Stream
+	// overdrawn is set while the connection's replies are refused for want of credit.
+	overdrawn atomic.Bool
+
+	// The rest belongs to the loop.
+	adopted bool
+	socket  transport.Socket // This is nil before the loop has the connection, and after it is closed.
+	token   uint32
+	account *account // This is nil before the loop has the connection, and once it is closed and holds nothing.
+	held    int      // These bytes are charged to the connection.
+	settled int      // This much of held is also in the account's and the node's totals.
+
+	input      []byte // These bytes have been read, and are not yet calls. See inputCharge.
+	needs      int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.
+	replyGuess int    // This is the expected size of a reply that brings history.
+	broken     bool   // It has broken the protocol, and is never read again.
+
+	firstReply, lastReply *Call   // These calls are to be written in this round.
+	queue                 []chunk // These bytes wait for the socket, oldest first.
+	unsent                int     // The socket has taken these bytes, and not yet sent them.
+	writable              bool    // It is in the loop's list of those with a queue to go on with.
+	signers               []uint64
+
+	progress time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
+}
+
+// Serve hands the connection to its loop.
+func (c *Conn) Serve() { c.loop.post(message{conn: c}) }
+
+// Push sends a reply that answers no call, followed by the fields of news unless that is nil. Any task may call it.
+// Pushes give way to calls, so telling a crowd holds up no commit.
+// A connection that is behind with its reading gets the reply without the news.
+func (c *Conn) Push(reply *pb.Reply, news *News) {
+	c.loop.post(message{conn: c, reply: reply, news: news})
+}
+
+// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any task may call it,
+// for a call that is under way.
+func (c *Conn) Overdrawn() bool { return c != nil && (c.overdrawn.Load() || c.builtTooMuch()) }
+
+// News is the part of a reply that many connections get. It is encoded once, and held in memory once.
+type News struct {
+	encoded []byte
+	proofs  []*pb.Proof
+	queued  atomic.Int64 // This many connections have it in their queues.
+}
+
+// NewNews encodes a reply that has no tag.
+func NewNews(reply *pb.Reply) *News {
+	encoded, _ := reply.MarshalVT() // It has no field that can fail.
+	return &News{encoded: encoded, proofs: reply.Proofs}
+}

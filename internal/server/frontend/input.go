@@ -1,0 +1,145 @@
+package frontend
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+const (
+	// One read takes between minRead and maxRead bytes, depending on the connection's credit.
+	minRead, maxRead = 4 << 10, 256 << 10
+	// Input of up to freeInput bytes is not charged. It is the most that the smallest read can leave, and like the buffers
+	// of TLS it is part of a connection's own cost. If it were charged, connections that wait for credit could hold it all.
+	freeInput = 24 << 10
+	// Input of up to maxCarried bytes is copied to the front of the loop's buffer, and the next read goes after it.
+	maxCarried = 32 << 10
+)
+
+// read makes calls of what has arrived on a connection, and reports whether more may be waiting.
+func (l *loop) read(c *Conn) (more bool) {
+	if l.in == nil {
+		l.in = make([]byte, maxCarried+maxRead+transport.ReadSlack)
+	}
+	// It reads only as much as it can make calls of, whatever frame comes last. The rest of a frame is paid for already.
+	size := min(max((c.credit()-transport.MaxRequest)/2, cap(c.input)-len(c.input), minRead), maxRead)
+	n, err := c.socket.Read(l.in[maxCarried:][:size+transport.ReadSlack])
+	if n > 0 {
+		c.progress = l.now
+		if start := maxCarried - len(c.input); start >= 0 {
+			copy(l.in[start:], c.input)
+			l.parse(c, l.in[start:maxCarried+n])
+		} else {
+			l.parse(c, append(c.input, l.in[maxCarried:][:n]...))
+		}
+	}
+	if err != nil {
+		l.close(c)
+	}
+	full := n > size-size/16 // TLS has taken its share of the size.
+	// A large frame that came one piece in each round would hold up the pings behind it, and its sender would give it up.
+	withinLargeFrame := n > 0 && cap(c.input) > maxCarried
+	return (full || withinLargeFrame) && c.needs == 0 && err == nil
+}
+
+// parse passes the whole frames at the start of data to the handler while the connection has credit, and keeps the rest
+// as its input. Data starts with the input that it had.
+func (l *loop) parse(c *Conn, data []byte) {
+	reserved, needs := c.inputCharge(), 0
+	c.held -= reserved
+	rest := data
+	for needs == 0 {
+		size, err := transport.FrameSize(rest, transport.MaxRequest)
+		if err != nil {
+			l.reject(c, err)
+			return
+		}
+		if size == 0 || size > len(rest) {
+			break
+		}
+		call, err := newCall(rest[transport.FrameHeader:size])
+		if err != nil {
+			l.reject(c, fmt.Errorf("%w: malformed frame: %w", transport.ErrProtocol, err))
+			return
+		}
+		if call.charge = c.chargeOf(call); call.charge > reserved && !c.affords(call.charge) {
+			needs = call.charge
+			call.recycle(l.Poison)
+			break
+		}
+		c.held, reserved, rest = c.held+call.charge, 0, rest[size:]
+		if bringsHistory(call.Request) {
+			c.overdrawn.Store(false)
+		}
+		call.Conn, call.loop, call.Arrived = c, l, l.now
+		l.handler.Handle(call)
+	}
+
+	// A partial frame gets all of its memory at once, or none. If many got a part each, none might ever be complete.
+	room := len(rest)
+	if size, _ := transport.FrameSize(rest, transport.MaxRequest); size > room {
+		if whole := size + callOverhead; whole <= max(reserved, freeInput) || c.affords(whole) {
+			room = whole
+		} else {
+			needs = whole
+		}
+	}
+	switch {
+	case room == 0:
+		c.input = nil
+	case len(rest) == len(data) && room <= cap(c.input) && len(data) <= cap(c.input):
+		c.input = append(c.input, data[len(c.input):]...)
+	default:
+		c.input = append(make([]byte, 0, room), rest...)
+	}
+	c.held += c.inputCharge()
+	c.settle()
+	l.pause(c, needs)
+}
+
+func (c *Conn) inputCharge() int {
+	if cap(c.input) <= freeInput {
+		return 0
+	}
+	return cap(c.input)
+}
+
+// pause stops reading a connection until it has the credit that it needs. If it needs none, it is read again.
+func (l *loop) pause(c *Conn, needs int) {
+	if (needs > 0) != (c.needs > 0) {
+		c.socket.Pause(needs > 0)
+		if needs > 0 {
+			l.paused = append(l.paused, c)
+		}
+	}
+	c.needs = needs
+}
+
+// resumeReads goes on with the paused connections that have credit again. They go before any other, and take turns.
+func (l *loop) resumeReads() {
+	kept := l.paused[:0]
+	var again []*Conn
+	for _, c := range l.paused {
+		if c.needs == 0 || c.broken {
+			continue // It has been closed, or never will be read.
+		}
+		c.held -= c.inputCharge() // Its input is about to become calls.
+		affords := c.affords(c.needs)
+		if c.held += c.inputCharge(); !affords {
+			kept = append(kept, c)
+		} else if l.parse(c, c.input); c.needs > 0 {
+			again = append(again, c)
+		}
+	}
+	clear(l.paused[len(kept):])
+	l.paused = append(kept, again...)
+}
+
+// reject stops reading a connection that has broken the protocol. The handler tells it why, and the sweep closes it.
+func (l *loop) reject(c *Conn, err error) {
+	c.input, c.broken, c.needs = nil, true, math.MaxInt
+	c.socket.Pause(true)
+	c.settle()
+	l.handler.Broken(c, err)
+}

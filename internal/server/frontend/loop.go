@@ -1,0 +1,233 @@
+package frontend
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+const (
+	// A turn reads up to maxEvents connections and delivers up to maxMessages pushes, which each take a few milliseconds at most.
+	maxEvents, maxMessages = 256, 64
+	// creditPoll is how soon a paused connection notices credit that another loop has freed.
+	creditPoll = 2 * time.Millisecond
+	// maxPause is the longest that it waits although it has credit.
+	maxPause = 10 * time.Millisecond
+)
+
+// loop is one event loop. All but its mailboxes belong to its task.
+type loop struct {
+	*Server
+	handler  Handler
+	poller   transport.Poller
+	wake     host.Signal // Both mailboxes and the poller notify this.
+	returned *host.Mailbox[*Call]
+	messages *host.Mailbox[message]
+
+	conns      []*Conn // A connection's token is its place here. A free place is nil.
+	freeTokens []uint32
+	paused     []*Conn   // These wait for credit, oldest first.
+	writable   []*Conn   // These have a queue that their socket would take more of.
+	replying   []*Conn   // These have replies in this turn.
+	pending    []message // These are taken from the mailbox, and not yet delivered.
+
+	now        time.Duration // This is when the turn began.
+	nextRead   time.Duration
+	nextResume time.Duration
+	nextSweep  time.Duration
+
+	// These are scratch space.
+	events   []transport.Event
+	in, out  []byte
+	attester proof.Attester
+	proofs   []*pb.Proof
+	finished []*Call
+}
+
+// message brings a loop a connection, which may be new, and perhaps a push for it.
+type message struct {
+	conn  *Conn
+	reply *pb.Reply
+	news  *News
+}
+
+func newLoop(s *Server) (l *loop, err error) {
+	l = &loop{Server: s, handler: s.NewHandler(), wake: s.Runtime.NewSignal(), events: make([]transport.Event, 0, maxEvents)}
+	l.returned, l.messages = &host.Mailbox[*Call]{Signal: l.wake}, &host.Mailbox[message]{Signal: l.wake}
+	l.poller, err = s.NewPoller(s.Runtime, l.wake)
+	return l, err
+}
+
+func (l *loop) post(m message) { l.messages.Put(m) }
+
+// run takes turns until ctx ends. Replies go out as soon as they return. Only reading waits for the node's pace.
+func (l *loop) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		l.now = l.Runtime.Elapsed()
+		l.reply(l.returned.Take())
+		l.resumeWrites()
+		l.deliver()
+		idle := false
+		if l.now >= l.nextRead {
+			idle = l.readRound()
+		}
+		l.handler.Flush()
+		l.sweep()
+		if len(l.writable)+len(l.pending) == 0 {
+			l.sleep(ctx, idle)
+		}
+	}
+	for _, c := range l.conns {
+		if c != nil {
+			l.close(c)
+		}
+	}
+	l.poller.Close()
+}
+
+// readRound reads the connections that are ready, and sets the time of the next round.
+// It reports whether the loop should then wait for the network, and not for the clock.
+func (l *loop) readRound() (idle bool) {
+	if len(l.paused) > 0 && l.now >= l.nextResume {
+		start := l.Runtime.Elapsed()
+		l.resumeReads()
+		// A name that is at its limit gets at most a quarter of the loop's time, since replying costs as much again.
+		now := l.Runtime.Elapsed()
+		l.nextResume = now + min(7*(now-start), maxPause)
+	}
+	l.events = l.poller.Poll(l.events[:0])
+	more := len(l.events) == cap(l.events)
+	for _, e := range l.events {
+		if c := l.conns[e.Token]; c != nil {
+			more = l.attend(c, e.Failed) || more
+		}
+	}
+	if more {
+		return false
+	}
+	if round := l.Pace.Round(); round > 0 && len(l.events) > 0 {
+		l.nextRead = l.now + round
+		return false
+	}
+	return true
+}
+
+// attend acts on a socket's event, and reports whether it may have more to read.
+func (l *loop) attend(c *Conn, failed bool) (more bool) {
+	l.drain(c) // TLS may have written by itself, so the socket may have bytes to send that the connection does not know of.
+	switch {
+	case c.socket == nil:
+	case c.needs == 0 && len(c.input) == 0 && !c.affords(callOverhead):
+		l.pause(c, callOverhead)
+	case c.needs == 0:
+		return l.read(c)
+	case failed:
+		l.close(c)
+	}
+	return false
+}
+
+func (l *loop) sleep(ctx context.Context, idle bool) {
+	timeout := host.Forever
+	switch {
+	case !idle:
+		if timeout = l.nextRead - l.Runtime.Elapsed(); timeout <= 0 {
+			return
+		}
+	case len(l.paused) > 0:
+		timeout = max(creditPoll, l.nextResume-l.now)
+	case len(l.freeTokens) < len(l.conns):
+		timeout = l.sweepEvery()
+	}
+	if idle {
+		l.poller.Arm()
+	}
+	l.wake.Wait(ctx, timeout)
+}
+
+// deliver takes on a few new connections and pushes.
+func (l *loop) deliver() {
+	if len(l.pending) == 0 {
+		l.pending = l.messages.Take()
+	}
+	n := min(len(l.pending), maxMessages)
+	for _, m := range l.pending[:n] {
+		if !m.conn.adopted {
+			l.adopt(m.conn)
+		}
+		if m.reply != nil && m.conn.socket != nil {
+			l.push(m.conn, m.reply, m.news)
+		}
+	}
+	if l.pending = l.pending[n:]; n > 0 && len(l.pending) == 0 {
+		l.pending = l.messages.Take() // Its notification may have been used up while these were pending.
+	}
+}
+
+func (l *loop) adopt(c *Conn) {
+	if c.adopted = true; len(l.freeTokens) == 0 {
+		l.freeTokens, l.conns = append(l.freeTokens, uint32(len(l.conns))), append(l.conns, nil)
+	}
+	token := l.freeTokens[0]
+	socket, err := l.poller.Add(c.stream, token)
+	if err != nil {
+		_ = c.stream.Close()
+		l.handler.Closed(c)
+		return
+	}
+	l.conns[token], l.freeTokens = c, l.freeTokens[1:]
+	c.socket, c.token, c.account = socket, token, l.budget.open(c.stream.Peer())
+	l.read(c) // It does so even without credit, since no event would announce what TLS has taken in with the Hello.
+}
+
+// close ends a connection. Its calls go on, and stay charged until they return.
+func (l *loop) close(c *Conn) {
+	c.socket.Close()
+	c.held -= c.inputCharge() + c.unsent
+	for len(c.queue) > 0 {
+		c.consume(len(c.queue[0].bytes))
+	}
+	c.socket, c.input, c.queue, c.unsent, c.needs = nil, nil, nil, 0, 0
+	l.conns[c.token], l.freeTokens = nil, append(l.freeTokens, c.token)
+	c.overdrawn.Store(true)
+	c.settle()
+	l.handler.Closed(c)
+}
+
+func (l *loop) sweepEvery() time.Duration { return l.Limits.Stall / 60 }
+
+// sweep closes the connections that hold a buffer and make no progress: those that read no replies, or stop within a request.
+// It also closes those that have broken the protocol, once they have had time to read why.
+func (l *loop) sweep() {
+	if l.now < l.nextSweep {
+		return
+	}
+	l.nextSweep = l.now + l.sweepEvery()
+	for _, c := range l.conns {
+		if c != nil && c.unsent > 0 {
+			l.drain(c) // The kernel reports room only once there is plenty.
+		}
+		if c != nil && c.socket != nil && l.now-c.progress > c.stallLimit() {
+			l.close(c)
+		}
+	}
+}
+
+// stallLimit is how long the connection may go without progress, as things stand.
+func (c *Conn) stallLimit() time.Duration {
+	b, a := &c.loop.budget, c.account
+	switch waitsForCalls := c.needs > 0 && (c.inputCharge() == 0 || c.held > c.inputCharge()); {
+	case c.broken:
+		return c.loop.sweepEvery()
+	case c.unsent == 0 && (len(c.input) == 0 || waitsForCalls):
+		return math.MaxInt64
+	case int(b.held.Load()) > b.Node/8*7, int(a.held.Load()) > a.shares*b.Name/8*7: // Others are short of credit.
+		return b.Stall / 12
+	}
+	return b.Stall
+}

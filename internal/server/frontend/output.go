@@ -1,0 +1,238 @@
+package frontend
+
+import (
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+const (
+	// treeSize is about the most statements under one signature. It bounds the length of a proof.
+	treeSize = 256
+	// Replies are gathered for a write until they have maxGathered bytes. One write takes up to maxWrite bytes,
+	// and one connection up to maxDrained in a turn.
+	maxGathered, maxWrite, maxDrained = 48 << 10, 64 << 10, 256 << 10
+)
+
+// chunk is some bytes that wait for a socket.
+type chunk struct {
+	bytes []byte
+	news  *News // If this is set, the bytes are shared.
+}
+
+// reply finishes the calls that have returned: it makes their replies, signs them, and writes them.
+func (l *loop) reply(calls []*Call) {
+	if len(calls) == 0 {
+		return
+	}
+	l.attester.Reset()
+	for _, call := range calls {
+		if call.stage == decided {
+			if call.stage = underWay; !l.handler.Complete(call) {
+				continue
+			}
+			call.stage = unsigned
+		}
+		if call.stage == unsigned {
+			if l.proofs = append(l.proofs, call.Reply.Proofs...); len(l.proofs) >= treeSize {
+				l.sign()
+			}
+		}
+		l.finished = append(l.finished, call)
+	}
+	l.sign()
+	for _, call := range l.finished {
+		switch c := call.Conn; {
+		case c == nil:
+			call.done(call.Reply.CloneVT()) // Its proofs point into the attester.
+		case c.firstReply == nil:
+			c.firstReply, c.lastReply, l.replying = call, call, append(l.replying, c)
+		default:
+			c.lastReply.next, c.lastReply = call, call
+		}
+	}
+	for _, c := range l.replying {
+		l.writeReplies(c)
+	}
+	clear(l.finished)
+	clear(l.replying)
+	l.finished, l.replying = l.finished[:0], l.replying[:0]
+}
+
+func (l *loop) sign() {
+	if len(l.proofs) > 0 {
+		l.attester.Attest(l.Signer(), l.proofs)
+		clear(l.proofs)
+		l.proofs = l.proofs[:0]
+	}
+}
+
+// writeReplies sends a connection all its replies of this turn, and ends their calls.
+func (l *loop) writeReplies(c *Conn) {
+	for call := c.firstReply; call != nil; {
+		c.held -= call.charge
+		if call.built != 0 {
+			c.countBuilt(-call.built)
+			call.built = 0
+		}
+		if call.Reply != nil && bringsHistory(call.Request) && c.socket != nil {
+			c.admitReply(call)
+		}
+		l.handler.Replying(call)
+		if reply := call.Reply; reply != nil && c.socket != nil {
+			reply.Tag = call.Request.Tag
+			l.introduce(c, reply, reply.Proofs)
+			if l.out = transport.AppendFrame(l.out, reply, 0); len(l.out) >= maxGathered {
+				l.send(c)
+			}
+		}
+		next := call.next
+		call.recycle(l.Poison)
+		call = next
+	}
+	c.firstReply, c.lastReply = nil, nil
+	l.send(c)
+	c.settle()
+}
+
+// admitReply refuses a reply that has turned out larger than its call was charged for, unless the connection has the credit.
+func (c *Conn) admitReply(call *Call) {
+	if call.Reply.Status != pb.Reply_OK {
+		return
+	}
+	size := call.Reply.SizeVT()
+	c.replyGuess = max(size, c.replyGuess/4*3)
+	refused := size > call.charge && !c.affords(size)
+	if c.overdrawn.Store(refused); refused {
+		call.Reply = busy("the connection has too many replies to read")
+	}
+}
+
+// introduce adds to a reply the certificates that proofs need, and that the connection has not carried.
+func (l *loop) introduce(c *Conn, reply *pb.Reply, proofs []*pb.Proof) {
+	for _, p := range proofs {
+		if !slices.Contains(c.signers, p.Signer) {
+			c.signers = append(c.signers, p.Signer)
+			reply.Certificates = append(reply.Certificates, l.Certificate(p.Signer))
+		}
+	}
+}
+
+// push sends a reply that answers no call.
+func (l *loop) push(c *Conn, reply *pb.Reply, news *News) {
+	if news == nil || len(news.proofs) > 0 && !c.affordsNews(news) {
+		news = new(News)
+	}
+	l.introduce(c, reply, news.proofs)
+	l.out = transport.AppendFrame(l.out, reply, len(news.encoded))
+	if len(news.encoded) <= maxGathered {
+		l.out = append(l.out, news.encoded...)
+		l.send(c)
+	} else if l.send(c); c.socket != nil {
+		if news.queued.Add(1) == 1 {
+			l.budget.held.Add(int64(len(news.encoded)))
+		}
+		l.enqueue(c, chunk{news.encoded, news})
+	}
+	c.settle()
+}
+
+// affordsNews reports whether a connection may be sent news. Large news is charged once, to the node, however many wait for it.
+// A connection may wait for only one at a time.
+func (c *Conn) affordsNews(news *News) bool {
+	b := &c.loop.budget
+	if len(news.encoded) <= maxGathered {
+		return c.affords(len(news.encoded))
+	}
+	return c.affords(maxWrite) && !slices.ContainsFunc(c.queue, func(k chunk) bool { return k.news != nil }) &&
+		(news.queued.Load() > 0 || int(b.held.Load()) < b.Node)
+}
+
+// send passes the loop's gathered output to a connection's socket, and queues what has to wait.
+func (l *loop) send(c *Conn) {
+	data := l.out
+	if l.out = l.out[:0]; cap(data) > 4*maxDrained {
+		l.out = nil
+	}
+	if len(data) > 0 && c.socket != nil && c.unsent == 0 && len(c.queue) == 0 {
+		n := min(len(data), maxWrite)
+		c.progress = l.now
+		l.write(c, data[:n])
+		data = data[n:]
+	}
+	if len(data) == 0 || c.socket == nil {
+		return
+	}
+	c.held += len(data)
+	if last := len(c.queue) - 1; last >= 0 && c.queue[last].news == nil && len(c.queue[last].bytes) < maxWrite {
+		c.queue[last].bytes = append(c.queue[last].bytes, data...)
+	} else {
+		l.enqueue(c, chunk{bytes: slices.Clone(data)})
+	}
+}
+
+func (l *loop) enqueue(c *Conn, k chunk) {
+	c.queue = append(c.queue, k)
+	l.noteWritable(c)
+}
+
+// noteWritable has the next turn go on with a connection's queue, unless it has to wait for its socket's event.
+func (l *loop) noteWritable(c *Conn) {
+	if !c.writable && c.unsent == 0 && len(c.queue) > 0 {
+		c.writable, l.writable = true, append(l.writable, c)
+	}
+}
+
+// write gives bytes to the socket, and charges for those that it has yet to send.
+func (l *loop) write(c *Conn, data []byte) {
+	unsent, err := c.socket.Write(data)
+	if unsent < c.unsent+len(data) {
+		c.progress = l.now
+	}
+	if c.held, c.unsent = c.held+unsent-c.unsent, unsent; err != nil {
+		l.close(c)
+	}
+}
+
+// drain sends on what waits for a connection, until its socket is full or it has had its share of the turn.
+func (l *loop) drain(c *Conn) {
+	l.write(c, nil)
+	for sent := 0; c.unsent == 0 && len(c.queue) > 0 && sent < maxDrained; {
+		data := c.queue[0].bytes
+		data = data[:min(len(data), maxWrite)]
+		c.consume(len(data))
+		l.write(c, data)
+		sent += len(data)
+	}
+	l.noteWritable(c)
+	c.settle()
+}
+
+// consume takes bytes off the first chunk of the queue.
+func (c *Conn) consume(n int) {
+	first := &c.queue[0]
+	if first.bytes = first.bytes[n:]; first.news == nil {
+		c.held -= n
+	}
+	if len(first.bytes) > 0 {
+		return
+	}
+	if news := first.news; news != nil && news.queued.Add(-1) == 0 {
+		c.loop.budget.held.Add(-int64(len(news.encoded)))
+	}
+	if *first, c.queue = (chunk{}), c.queue[1:]; len(c.queue) == 0 {
+		c.queue = nil
+	}
+}
+
+// resumeWrites gives a few of the connections with long queues their next share.
+func (l *loop) resumeWrites() {
+	for range min(len(l.writable), maxMessages/4) {
+		c := l.writable[0]
+		l.writable[0], l.writable = nil, l.writable[1:]
+		if c.writable = false; c.socket != nil {
+			l.drain(c)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+// Package frontend serves the connections that carry requests, on a few event loops.
+//
+// A loop works in rounds. It reads every connection that is ready, and passes each request to its Handler, which hands
+// them on as one batch for each shard. Answered calls come back to the same loop, which signs all their statements
+// together and writes each connection's replies at once. An idle connection has no task and no buffer.
+//
+// Who owns what:
+//   - A connection and its socket belong to one loop (loop.go, input.go, output.go). Other tasks use only Push and Overdrawn.
+//   - A call belongs to one task at a time. The last answers it, once, and must not touch it or its request afterwards (call.go).
+//   - Every byte that a connection makes the node hold is charged to a budget, from the read until the reply is written.
+//     A connection without credit is not read (budget.go).
+package frontend
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Config is what a Server runs on.
+type Config struct {
+	Runtime   host.Runtime
+	NewPoller transport.NewPoller // If this is nil, it is transport.NewTaskPoller.
+	Loops     int
+	Limits    Limits
+	Pace      *host.Pace
+	// NewHandler is called once for each loop.
+	NewHandler func() Handler
+	// Signer returns what to sign with, and Certificate the certificate of any signer that a reply names.
+	Signer      func() *pki.Credentials
+	Certificate func(signer uint64) []byte
+	// Poison overwrites a request's bytes once it is answered, so that a test fails if anything still points into them.
+	// It costs a pass over each request, and is for the simulator and the race detector. See journal/event-loops.md.
+	Poison bool
+}
+
+// Handler is what one loop serves. Its methods run on that loop, and must never wait.
+type Handler interface {
+	// Handle takes a call over.
+	Handle(*Call)
+	// Flush passes on the calls that Handle has gathered.
+	Flush()
+	// Complete makes the Reply of a call that has its Result. It returns false if it has taken the call over instead.
+	Complete(*Call) bool
+	// Replying sees each connection's call last, just before its reply is written.
+	Replying(*Call)
+	// Broken says that a connection has broken the protocol. Nothing more is read from it, and it is closed a moment later.
+	Broken(*Conn, error)
+	// Closed is the last that is heard of a connection, though its calls may still be under way.
+	Closed(*Conn)
+}
+
+// Server is a node's event loops.
+type Server struct {
+	Config
+	budget budget
+	loops  []*loop
+	next   atomic.Uint64
+}
+
+// Start runs the loops as tasks of the group until ctx ends. They then close their connections.
+func Start(ctx context.Context, tasks *host.Group, c Config) (*Server, error) {
+	if c.NewPoller == nil {
+		c.NewPoller = transport.NewTaskPoller
+	}
+	s := &Server{Config: c, budget: budget{Limits: c.Limits}}
+	for range c.Loops {
+		l, err := newLoop(s)
+		if err != nil {
+			return nil, err
+		}
+		s.loops = append(s.loops, l)
+		tasks.Go(func() { l.run(ctx) })
+	}
+	return s, nil
+}
+
+// NewConn prepares to serve a stream whose Hellos have been exchanged. Owner is for the Handler.
+func (s *Server) NewConn(stream transport.Stream, owner any) *Conn {
+	return &Conn{Owner: owner, stream: stream, loop: s.loops[s.next.Add(1)%uint64(len(s.loops))], replyGuess: firstReplyGuess}
+}
+
+// Held is the number of bytes that the node's clients make it hold.
+func (s *Server) Held() int { return int(s.budget.held.Load()) }

@@ -1,0 +1,90 @@
+package hosting
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A store that no replica uses is deleted only if its shard lives on elsewhere. That of a shard whose loss was accepted
+// may hold the last copy of something, and so may a damaged one. Those stay until an operator deletes them, and so do
+// the segments that they may point into.
+
+const (
+	// keeper takes the place of a shard in pinning those segments.
+	keeper = math.MaxUint32
+	// keptFile, in a store that is kept, names the log's newest segment when the store was last in use.
+	keptFile = "KEPT"
+)
+
+// discardStores deletes or keeps the stores that no promise is about. No replica will ever use them,
+// so a failure is only logged, and the next change of the map tries again.
+func (h *Host) discardStores(promises []*pb.Promise) {
+	if err := h.sortStores(promises); err != nil {
+		h.Logger.Error("cannot delete the store of a replica that is gone", "error", err)
+	}
+}
+
+func (h *Host) sortStores(promises []*pb.Promise) error {
+	m, pins := h.Map(), h.WAL.Pins(keeper)
+	pins.PinAll() // They stay until it is known which may go.
+	names, err := h.StoreFS.List(h.StoreDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var newest wal.SegmentID // A kept store may point into this one, and older ones.
+	var failure error
+	h.undecided = false
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		stem, _, damaged := strings.Cut(name, ".")
+		shard, isStore := shardOfStore(stem)
+		path := h.StoreFS.PathJoin(h.StoreDir, name)
+		switch {
+		case !isStore, slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
+		case m.Version < h.anchoredAtStart.Load():
+			h.undecided = true
+		case m.Shard(shard) != nil && !damaged:
+			failure = errors.Join(failure, h.StoreFS.RemoveAll(path))
+		default:
+			newest = slices.MaxFunc([]wal.SegmentID{newest, h.keep(path)}, wal.SegmentID.Compare)
+		}
+	}
+	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
+	return failure
+}
+
+// keep returns the newest segment that an unused store may point into. Failing to note that only keeps more.
+func (h *Host) keep(dir string) (newest wal.SegmentID) {
+	h.Logger.Warn("keeping a store that may hold the last copy of something; once it is of no more use, delete it and restart the node", "dir", dir)
+	path := h.StoreFS.PathJoin(dir, keptFile)
+	if f, err := h.StoreFS.Open(path); err == nil {
+		name, _ := io.ReadAll(f)
+		_ = f.Close()
+		if id, ok := wal.ParseSegmentID(string(name)); ok {
+			return id
+		}
+	}
+	if segments := h.WAL.Segments(); len(segments) > 0 {
+		newest = segments[len(segments)-1]
+	}
+	if f, err := h.StoreFS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = f.Write([]byte(newest.String()))
+		_ = f.Close()
+	}
+	return newest
+}
+
+// shardOfStore undoes storeName.
+func shardOfStore(name string) (shard uint32, ok bool) {
+	_, err := fmt.Sscanf(name, "shard-%d", &shard)
+	return shard, err == nil
+}

@@ -1,0 +1,73 @@
+package hosting
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// salvage lets an admin copy the disk of a node whose anchors may be gone for good, or whose disk is read-only. The disk may be an old one,
+// but what it calls committed is. These replicas never run, and no node is offered them.
+type salvage struct {
+	sought  host.Signal
+	offered atomic.Pointer[map[uint32]*replica.Replica] // This is nil until it is known.
+}
+
+// offerDisk opens the replicas that the disk has, if an admin asks before ctx ends. It has closed them when it returns.
+func (h *Host) offerDisk(ctx context.Context, logs map[uint32]*wal.Record) {
+	defer h.offered.Store(new(map[uint32]*replica.Replica))
+	if !h.sought.Wait(ctx, host.Forever) {
+		return
+	}
+	opened := map[uint32]*replica.Replica{}
+	for g := range h.Shards.All() {
+		shard, promise := g.Id, h.replicaOnDisk(g.Id)
+		if promise == nil {
+			continue
+		}
+		r, err := replica.OpenForSalvage(h.replicaConfig(g, promise), promise, logs[shard])
+		if err != nil {
+			h.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)
+			continue
+		}
+		defer r.Close()
+		opened[shard] = r
+	}
+	h.offered.Store(&opened)
+	h.Runtime.NewSignal().Wait(ctx, host.Forever)
+}
+
+// replicaOnDisk names the replica of a shard that the log or a store has anything of, or returns nil.
+func (h *Host) replicaOnDisk(shard uint32) *pb.Promise {
+	if fragments := h.WAL.Fragments(shard); len(fragments) > 0 {
+		return fragments[len(fragments)-1].Promise
+	}
+	names, err := h.StoreFS.List(h.StoreDir)
+	for _, p := range h.Map().FirstPromises(h.ID) {
+		hasStore := slices.ContainsFunc(names, func(name string) bool { return name == storeName(p) || strings.HasPrefix(name, storeName(p)+".") })
+		// If the directory can't be listed, opening the store says why.
+		if p.Shard == shard && (hasStore || err != nil && !errors.Is(err, fs.ErrNotExist)) {
+			return p
+		}
+	}
+	return nil
+}
+
+// salvaged returns a shard's replica as the disk has it, or nil.
+func (h *Host) salvaged(shard uint32) *replica.Replica {
+	for h.sought.Notify(); h.offered.Load() == nil; {
+		if !h.Sleep(10 * time.Millisecond) {
+			return nil
+		}
+	}
+	return (*h.offered.Load())[shard]
+}

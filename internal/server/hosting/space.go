@@ -1,0 +1,96 @@
+package hosting
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file measures the node's disk. internal/server/replica/space.go has the thresholds.
+//
+// A part of the reserve is ballast: space that an empty file has set aside. The node deletes that file when the disk is
+// nearly full, so that it can start and read even if another program has taken all the rest. It waits until the free
+// space has stopped falling, or that program would take the ballast too.
+
+const (
+	ballastFile = "reserve"
+	maxBallast  = 64 << 20
+	// steadyAfter is the number of measurements in a row that must find no less space, before the ballast goes.
+	steadyAfter = 10
+)
+
+// diskWatcher belongs to the task that measures the disk.
+type diskWatcher struct {
+	*Host
+	ballast     int64
+	nextAttempt time.Duration // The ballast is not set aside again until then.
+	steady      int           // This many measurements have been made since the free space last fell.
+}
+
+// WatchDisk measures the disk once, so that the node can start on a full one, and then goes on in a task.
+func (h *Host) WatchDisk() {
+	w := &diskWatcher{Host: h}
+	w.dropBallast() // A copy of the file has set nothing aside.
+	w.measure()
+	h.Tasks.Go(func() {
+		for h.Sleep(min(h.Election/5, 20*time.Millisecond)) {
+			w.measure()
+		}
+	})
+}
+
+func (w *diskWatcher) measure() {
+	usage, _ := w.StoreFS.GetDiskUsage(w.StoreDir) // A size of 0 says that it is not known.
+	was := w.Log.Disk()
+	w.Log.NoteDisk(int64(usage.TotalBytes), int64(usage.AvailBytes), w.ballast)
+	disk := w.Log.Disk()
+	if disk.Short && !was.Short {
+		w.Logger.Error("the disk is short of space: make room, or set a retention", "free_bytes", disk.Free, "reserve_bytes", disk.Reserve)
+	} else if was.Short && !disk.Short {
+		w.Logger.Info("the disk has room again", "free_bytes", disk.Free)
+	}
+	if w.steady++; disk.Free < was.Free {
+		w.steady = 0
+	}
+	switch now := w.Runtime.Elapsed(); {
+	case w.Map().Node(w.ID) == nil: // A node that has been removed has nothing left to start or read.
+		if w.ballast > 0 {
+			w.dropBallast()
+		}
+	case w.ballast > 0 && disk.Free < disk.Reserve/4 && w.steady >= steadyAfter:
+		w.dropBallast()
+		w.measure()
+	case w.ballast == 0 && disk.Reserve > 0 && !disk.Short && now >= w.nextAttempt:
+		w.nextAttempt = now + time.Second
+		w.holdBallast(min(disk.Reserve/8, maxBallast))
+	}
+}
+
+func (w *diskWatcher) holdBallast(size int64) {
+	f, err := w.StoreFS.Create(w.StoreFS.PathJoin(w.StoreDir, ballastFile), vfs.WriteCategoryUnspecified)
+	if err == nil && errors.Join(f.Preallocate(0, size), f.Close()) == nil {
+		w.ballast = size
+	}
+}
+
+func (w *diskWatcher) dropBallast() {
+	_ = w.StoreFS.Remove(w.StoreFS.PathJoin(w.StoreDir, ballastFile)) // It may not exist.
+	w.ballast = 0
+}
+
+// DescribeSpace adds the figures of the disk to a status. Sizing the replicas is too slow for a check of health.
+func (h *Host) DescribeSpace(status *pb.NodeStatus) {
+	disk := h.Log.Disk()
+	status.Figures.DiskReserveBytes, status.Figures.ShortOfSpace = uint64(disk.Reserve), disk.Short
+	for _, s := range status.Replicas {
+		if r := h.Shards.ReplicaOf(s.Shard); r != nil && s.Shard != control.Group {
+			if s.Figures.NoRoom = s.Leader && r.Lacking() != 0; disk.Reserve > 0 {
+				s.Figures.DiskBytes = uint64(r.Size())
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// finding is what a shard can tell of a head that a client has seen.
+type finding byte
+
+const (
+	inChain finding = iota // it is, or once was, the object's
+	notInChain
+	inDoubt
+)
+
+func inChainIf(is bool) finding {
+	if is {
+		return inChain
+	}
+	return notInChain
+}
+
+// judge looks for a request's seen head. One that a retention has dropped is taken on trust within its epoch.
+// From another epoch, it may have gone with a loss, and its number been used again. Only its proof can tell.
+func (d decision) judge(request *pb.Request) (finding, error) {
+	head := proof.HeadOf(request.Seen)
+	if head.Version == 0 || head.Version >= d.Object.Head.Version {
+		return inChainIf(head.Version == 0 || head == d.Object.Head), nil
+	}
+	switch receipt, err := d.ledger.store.ByVersion(d.object, head.Version); {
+	case err != nil || receipt.Kind != 0:
+		return inChainIf(receipt.Head == head), err
+	case request.SeenEpoch == d.shard.Epoch:
+		return inChain, nil
+	case request.GetEvidence() == nil:
+		return inDoubt, nil
+	}
+	evidence, err := proof.ParseBody(request.GetEvidence().Statement)
+	if err != nil {
+		return inDoubt, err
+	}
+	return d.judgeDropped(&evidence)
+}
+
+// judgeDropped judges another epoch's proof of a head whose version has been dropped.
+// A position can't show a rollback that nobody has noticed: that is a limit of a retention, with or without a loss.
+func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
+	if next, err := d.ledger.store.ByVersion(d.object, evidence.Head.Version+1); err != nil || next.Kind != 0 {
+		return inChainIf(next.Previous == evidence.Head.Hash), err
+	}
+	switch cut := d.shard.cutOf(evidence.Epoch); {
+	case cut.GetForked():
+		return inDoubt, nil
+	case cut != nil && evidence.ComparePosition(&proof.Statement{Epoch: cut.Epoch, Shard: cut.Shard, Index: cut.Index}) <= 0:
+		return inChain, nil
+	case evidence.Kind == proof.Receipt:
+		return notInChain, nil
+	case evidence.Epoch > d.shard.Epoch:
+		return inChain, nil // a read of a rehearsed restore, perhaps: that is no ground for a halt
+	}
+	return inDoubt, nil // it was read after the cut, but may have been committed before
+}
+
+// AlarmPrefix starts every alarm. The rest names an object, and is for admins only.
+const AlarmPrefix = "it has halted, because "
+
+// diverged answers a client that has seen a head which the chain lacks, or may. Nothing is decided for it.
+// If Admit has verified its proof of that head, the shard was rolled back beyond what its anchors
+// could tell, and it halts. This is judged in the log, so a lagging replica can't raise a false alarm.
+// But a head from before the shard's epoch went with a loss that an admin has accepted.
+func (d decision) diverged(request *pb.Request, seen finding) error {
+	detail := fmt.Sprintf("a client has seen version %d of %q with hash %s, which is not in its chain of %d versions",
+		request.Seen.Version, d.object, proof.HashOf(request.Seen.Hash), d.Object.Head.Version)
+	if request.GetEvidence() == nil {
+		if d.Status, d.Detail = pb.Reply_DIVERGED, detail; seen == inDoubt {
+			d.Detail = "a client has seen, in another epoch, a version that has been dropped"
+		}
+		return nil
+	}
+	if request.SeenEpoch < d.shard.Epoch {
+		return d.lost(proof.HeadOf(request.Seen), request.SeenEpoch, seen)
+	}
+	shard := d.shard.CloneVT()
+	shard.Alarm = AlarmPrefix + detail
+	d.Status, d.Detail = pb.Reply_HALTED, shard.Alarm
+	return d.ledger.save(shard)
+}
+
+// loggedEvidence is a verified proof as it enters the log. Only its statement is judged. The rest is for an admin to inspect.
+func loggedEvidence(p *pb.Proof, s *proof.Statement) *pb.Proof {
+	return &pb.Proof{
+		Statement: s.AppendBody(nil), Leaf: p.Leaf, Leaves: p.Leaves, Path: p.Path, Root: p.Root,
+		Signature: p.Signature, Signer: p.Signer, Certificate: p.Certificate, Format: p.Format,
+	}
+}
+
+// Halt describes the logged evidence that has just halted the shard.
+func (l *Ledger) Halt(cluster pki.ClusterID, request *pb.Request, at Position) (*pb.Halt, error) {
+	exported := request.GetEvidence().CloneVT()
+	s, err := proof.ParseBody(exported.Statement)
+	if err != nil {
+		return nil, err
+	}
+	s.Object = request.Object
+	exported.Statement = s.Encode(cluster)
+	object, err := l.store.Object(request.Object)
+	if err != nil {
+		return nil, err
+	}
+	halt := &pb.Halt{Index: at.Index, TimeMs: at.TimeMillis, HeadVersion: uint64(object.Head.Version)}
+	if s.Head.Version <= object.Head.Version {
+		own, err := l.store.ByVersion(request.Object, s.Head.Version)
+		if err != nil {
+			return nil, err
+		}
+		if own.Kind != 0 {
+			halt.OwnHash = own.Head.Hash[:]
+		}
+	}
+	halt.Proof, err = exported.MarshalVT()
+	return halt, err
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// One reply has at most this many receipts, and stops adding contents at this size.
+const (
+	maxPage      = 256
+	maxPageBytes = 1 << 20
+)
+
+// History adds to a reply the receipts that a read asks for, up to the head that the read saw.
+// They never change, so this needs no place in the log.
+func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, head proof.Version, reply *pb.Reply) error {
+	first := cmp.Or(proof.Version(read.From), head)
+	if first > head || read.Limit == 0 {
+		return nil
+	}
+	page := func(first proof.Version) ([]store.Found, error) {
+		return l.store.Receipts(object, first, min(first+proof.Version(min(read.Limit, maxPage))-1, head))
+	}
+	first = max(first, 1)
+	receipts, err := page(first)
+	if err == nil && first <= head && (len(receipts) == 0 || receipts[0].Head.Version != first) {
+		if first, err = l.firstKept(object, first, head); err == nil {
+			receipts, err = page(first)
+		}
+		if len(receipts) == 0 {
+			return cmp.Or(err, ErrOvertaken)
+		}
+		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: horizonBefore(&receipts[0].Statement).Encode(cluster)})
+	}
+	for size := 0; len(receipts) > 0 && size < maxPageBytes; receipts = receipts[1:] {
+		receipt := &receipts[0]
+		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: receipt.Encode(cluster)})
+		if read.Contents {
+			sealed, err := l.sealed(cluster, receipt)
+			if err != nil {
+				return err
+			}
+			reply.Contents, size = append(reply.Contents, sealed), size+sealed.SizeVT()
+		}
+	}
+	return err
+}
+
+// ErrOvertaken means that the retention has dropped a head since it was read. Another read will find a newer one.
+var ErrOvertaken = errors.New("the horizon has overtaken a read")
+
+// firstKept returns the oldest version from first to head that has not been dropped.
+func (l *Ledger) firstKept(object string, first, head proof.Version) (_ proof.Version, err error) {
+	dropped := sort.Search(int(head-first), func(n int) bool {
+		receipt, failure := l.store.ByVersion(object, first+proof.Version(n))
+		err = cmp.Or(err, failure)
+		return receipt.Kind != 0
+	})
+	return first + proof.Version(dropped), err
+}
+
+// horizonBefore states that a receipt is its object's oldest. It takes that receipt's position.
+func horizonBefore(oldest *proof.Statement) *proof.Statement {
+	return &proof.Statement{
+		Kind: proof.Horizon, Object: oldest.Object, Head: proof.Head{Version: oldest.Head.Version - 1, Hash: oldest.Previous},
+		Shard: oldest.Shard, Epoch: oldest.Epoch, Index: oldest.Index, TimeMillis: oldest.TimeMillis,
+	}
+}
+
+func (l *Ledger) sealed(cluster pki.ClusterID, receipt *store.Found) (*pb.Sealed, error) {
+	encoded, err := l.store.Request(receipt)
+	if encoded == nil {
+		return new(pb.Sealed), err
+	}
+	request := new(pb.Request)
+	if request.UnmarshalVTUnsafe(encoded) != nil || request.GetCommit() == nil ||
+		proof.Binding(cluster, receipt.Object, request.GetCommit()) != receipt.Binding {
+		return nil, fmt.Errorf("%w: the version made by entry %d lacks its contents", store.ErrCorrupt, receipt.Index)
+	}
+	key, err := l.objectKey(receipt.Object, receipt.KeyGeneration)
+	return &pb.Sealed{Transaction: request.GetCommit(), Key: key[:]}, err
+}

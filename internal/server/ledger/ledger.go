@@ -1,0 +1,185 @@
+// Package ledger is a shard's state machine. verdict.go has the rules that decide a transaction.
+//
+// Apply is deterministic: it reads no clock and does no I/O but through its store, so every replica
+// decides alike. The costly checks that need no state are made once, before the log, by Admit.
+package ledger
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// Ledger is one replica's view of its shard. The replica's task calls Apply; any task may call the rest.
+type Ledger struct {
+	info    *pb.ShardInfo // as it was when the replica joined
+	shard   uint32        // that statements name
+	store   *store.Store
+	roots   seal.Roots
+	state   atomic.Pointer[state]
+	oldKeys [256]atomic.Pointer[oldKey] // by the generation's last byte
+}
+
+// state is never changed, only replaced.
+type state struct {
+	*pb.ShardState
+	secret, active, next *seal.MasterKey // nil before the first rotation
+}
+
+const stateName = "shard"
+
+// Open reads a shard's state from its store. An empty store gives a new shard.
+func Open(info *pb.ShardInfo, s *store.Store, roots seal.Roots) (*Ledger, error) {
+	l := &Ledger{info: info, shard: info.Id, store: s, roots: roots}
+	stored, err := s.Value(stateName)
+	if err != nil {
+		return nil, err
+	}
+	shard := firstState(info)
+	if stored != nil {
+		if shard.Reset(); shard.UnmarshalVT(stored) != nil {
+			return nil, fmt.Errorf("%w: the shard's state is malformed", store.ErrCorrupt)
+		}
+	}
+	return l, l.use(shard)
+}
+
+func (l *Ledger) save(shard *pb.ShardState) error {
+	data, err := shard.MarshalVT()
+	if err != nil {
+		return err
+	}
+	l.store.SetValue(stateName, data)
+	return l.use(shard)
+}
+
+// Position is where a request stands in the log.
+type Position struct {
+	Index      uint64
+	TimeMillis int64
+	Place      wal.Place // on this node's disk
+	Checksum   uint32    // of the request there
+}
+
+// Result is the answer to a request.
+type Result struct {
+	Status pb.Reply_Status
+	Detail string
+	// Statement is to be attested, unless its Kind is zero.
+	Statement proof.Statement
+	// Object is the object as the request left it.
+	Object store.Object
+	// Committed is set if this very request moved the head.
+	Committed bool
+	// Readmit is set if the keys rotated, or the shard split, after the request was admitted. Nothing was decided.
+	Readmit bool
+	// Shard is the shard as the request left it.
+	Shard Snapshot
+}
+
+// Apply answers a request at its position. Encoded is the request as it stands in the log, if it is there.
+// An error means that this replica can't go on; it never decides differently from its peers.
+func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result *Result) (err error) {
+	*result = Result{}
+	defer func() { result.Shard = l.Snapshot() }()
+	if loss := l.info.Loss; loss != nil {
+		if early, err := l.enter(loss, l.info.Id, l.info.First, l.info.AsMade().Last, at.Index, encoded != nil); early || err != nil {
+			result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
+			return err
+		}
+	}
+	s := l.state.Load()
+	if keyring := request.GetInstallKeys(); keyring != nil {
+		return l.rotate(s, keyring, at)
+	}
+	if call := request.GetRelease(); call != nil {
+		return l.release(s, call)
+	}
+	if call := request.GetRetain(); call != nil {
+		return l.retain(s, call, at)
+	}
+	if call := request.GetSplit(); call != nil {
+		return l.split(s, call)
+	}
+	if request.GetProbe() != nil {
+		result.Readmit = s.disowns(request)
+		result.Status, result.Detail = s.refuses(result.Readmit)
+		return nil
+	}
+	if err := l.find(s, request.Object, result); err != nil || result.Status != pb.Reply_OK {
+		return err
+	}
+	d := decision{l, s, request.Object, at, result}
+	seen, err := d.judge(request)
+	if err != nil {
+		return err
+	}
+	if seen != inChain {
+		return d.diverged(request, seen)
+	}
+	switch call := request.Call.(type) {
+	case *pb.Request_Commit:
+		return d.commit(call.Commit, encoded)
+	case *pb.Request_Resolve:
+		return d.resolve(proof.ID(call.Resolve.Id))
+	case *pb.Request_Lookup:
+		_, err = d.lookup(proof.ID(call.Lookup.Id))
+		return err
+	case *pb.Request_Open:
+		return d.open(call.Open)
+	case *pb.Request_Read:
+		d.state(proof.State, proof.ID(call.Read.Nonce))
+	}
+	return nil
+}
+
+// find starts a result with an object as it stands, or with the reason why the shard can't serve it.
+func (l *Ledger) find(s *state, object string, result *Result) (err error) {
+	if result.Object, err = l.store.Object(object); err != nil {
+		return err
+	}
+	s.fence(&result.Object.Fence)
+	result.Readmit = object != "" && !s.covers(result.Object.Locator())
+	result.Status, result.Detail = s.refuses(result.Readmit)
+	return nil
+}
+
+// refuses says why the shard can't serve a request at all.
+func (s *state) refuses(disowned bool) (pb.Reply_Status, string) {
+	switch {
+	case s.Alarm != "":
+		return pb.Reply_HALTED, s.Alarm
+	case s.Held:
+		return pb.Reply_UNAVAILABLE, heldDetail
+	case s.Keyring == nil:
+		return pb.Reply_UNAVAILABLE, "the shard has no keys yet"
+	case disowned:
+		return pb.Reply_UNAVAILABLE, "the object belongs to another shard"
+	}
+	return pb.Reply_OK, ""
+}
+
+func (s *state) owns(object string) bool { return s.covers(proof.Locate(object)) }
+
+func (s *state) covers(locator uint64) bool { return s.First <= locator && locator <= s.Last }
+
+// Hint answers a Prepare from what this replica has applied, which may be behind.
+func (l *Ledger) Hint(request *pb.Request, result *Result) (err error) {
+	s := l.state.Load()
+	result.Shard = Snapshot{l, s}
+	if err = l.find(s, request.Object, result); s.Epoch < l.info.Loss.GetEpoch() {
+		result.Status, result.Detail = pb.Reply_UNAVAILABLE, heldDetail
+	}
+	return err
+}
+
+// InMemory reports whether Hint would answer for an object without the disk.
+func (l *Ledger) InMemory(object string) bool { return l.store.InMemory(object) }
+
+// Alarm is why the shard has halted, or empty.
+func (l *Ledger) Alarm() string { return l.state.Load().Alarm }

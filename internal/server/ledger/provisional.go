@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// KeyForRewrap returns what a client needs to wrap a provisional transaction again: the key of its first wrap.
+// It returns nil if that generation has not been active here. It may read the disk.
+func (l *Ledger) KeyForRewrap(request *pb.Request) []*pb.Sealed {
+	key, err := l.objectKey(request.Object, proof.KeyGeneration(request.GetCommit().Wraps[0].Generation))
+	if err != nil {
+		return nil // The client has named the generation, so its absence is no sign of damage.
+	}
+	return []*pb.Sealed{{Key: key[:]}}
+}
+
+// skipsSecondWrap reports whether the scheduled rotation that ends a provisional transaction's first generation leads past its second.
+// A shard that has missed rotations does that, and the client could not know. Only a transaction that has been retired makes it read the disk.
+func (l *Ledger) skipsSecondWrap(s *state, t *pb.Transaction) bool {
+	first, active := proof.KeyGeneration(t.Wraps[0].Generation), s.generation()
+	if first == active {
+		return t.Wraps[1].Generation < s.Keyring.GetNext()
+	}
+	since := proof.KeyGeneration(s.Keyring.GetInTurnSince())
+	if !retired(t, active) || since == 0 || since > first {
+		return false
+	}
+	ended := l.tenureIndex(first, proof.Retirement)
+	return ended != 0 && ended == l.tenureIndex(active, proof.Activation)
+}
+
+// tenureIndex returns the entry at one end of a generation's time as the active one, or 0 if that can't be read.
+func (l *Ledger) tenureIndex(generation proof.KeyGeneration, end proof.Kind) uint64 {
+	body, err := l.store.Value(tenureName(generation, end))
+	if err != nil {
+		return 0
+	}
+	s, err := proof.ParseBody(body)
+	if err != nil {
+		return 0
+	}
+	return s.Index
+}

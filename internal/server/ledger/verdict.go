@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// decision is one request on one object, at one position of the log.
+type decision struct {
+	ledger *Ledger
+	shard  *state
+	object string
+	at     Position
+	*Result
+}
+
+// commit is the verdict table. One ID has one verdict, for ever, so the order matters: the ID's record
+// comes first, because "fenced", "key retired" and "head moved" are all true of a request that has committed.
+func (d decision) commit(t *pb.Transaction, encoded []byte) (err error) {
+	id, digest, change := proof.ID(t.Id), proof.HashOf(t.Digest), proof.HashOf(t.Change)
+	var record store.Found
+	if d.Object.MayHave(id) {
+		if record, err = d.ledger.store.ByID(d.object, id); err != nil {
+			return err
+		}
+	}
+	recorded := record.Kind != 0
+	switch {
+	case record.IsVerdict(), recorded && !record.Concerns(digest, change):
+		d.Statement = record.Statement // its verdict, or the proof that the ID is reused
+		return nil
+	case d.tooOld(id):
+		return nil
+	case recorded && t.Attempt <= record.Attempt:
+		d.Statement = record.Statement // refused again, with the highest such attempt
+		return nil
+	}
+
+	active := d.shard.generation()
+	keyRetired := retired(t, active)
+	if !keyRetired && len(seal.WrapFor(t, active).GetDataKey()) == 0 {
+		d.Readmit = true // nobody has checked the wrap for the generation that is active here
+		return nil
+	}
+
+	d.ledger.store.Supersede(&record)
+	s := d.state(proof.Closure, id)
+	s.Attempt, s.Binding, s.Digest, s.Change = t.Attempt, proof.HashOf(t.Binding), digest, change
+	switch {
+	case !d.mayWrite(t):
+		s.Reason = proof.Fenced
+	case keyRetired:
+		s.Reason = proof.KeyRetired
+	case !expects(proof.HeadOf(t.Expected), d.Object.Head):
+		s.Reason = proof.HeadMoved
+	default:
+		s.Kind, s.Fence, s.Previous = proof.Receipt, proof.WriterOf(t.Writer), d.Object.Head.Hash
+		s.Head.Version++
+		s.Head.Hash = s.Link()
+		d.Object.Head, d.Object.Fence, d.Committed = s.Head, s.Fence, true
+		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place, Checksum: d.at.Checksum})
+	}
+	if t.Attempt > 0 {
+		s.Kind = proof.Refusal
+	}
+	// The tombstone. Without it, a request that was ahead of the head or the fence would commit later.
+	return d.ledger.store.Record(s, store.Request{})
+}
+
+// mayWrite reports whether the fence is the transaction's own, or the one that its Open replaces.
+func (d decision) mayWrite(t *pb.Transaction) bool {
+	fence := d.Object.Fence
+	return fence == proof.WriterOf(t.Writer) || t.Replaces != nil && fence == proof.WriterOf(t.Replaces)
+}
+
+// retired reports whether all of a transaction's key generations are.
+func retired(t *pb.Transaction, active proof.KeyGeneration) bool {
+	return proof.KeyGeneration(t.Wraps[len(t.Wraps)-1].Generation) < active
+}
+
+func expects(expected, head proof.Head) bool {
+	return expected.Version == head.Version && (expected.Hash.IsZero() || expected.Hash == head.Hash)
+}
+
+// resolve returns an ID's verdict, and closes the ID in the same step if it has none.
+func (d decision) resolve(id proof.ID) error {
+	record, err := d.lookup(id)
+	if err != nil || d.Statement.IsVerdict() || d.Status != pb.Reply_OK {
+		return err
+	}
+	d.ledger.store.Supersede(&record)
+	s := d.state(proof.Closure, id)
+	s.Reason = proof.Resolved
+	return d.ledger.store.Record(s, store.Request{})
+}
+
+// lookup returns an ID's verdict if it has one. "Not found" is never a verdict.
+func (d decision) lookup(id proof.ID) (store.Found, error) {
+	record, err := d.ledger.store.ByID(d.object, id)
+	if record.IsVerdict() {
+		d.Statement = record.Statement
+	} else {
+		d.tooOld(id)
+	}
+	return record, err
+}
+
+// tooOld answers for an ID below the floor, whose record may have been dropped.
+func (d decision) tooOld(id proof.ID) bool {
+	if bytes.Compare(id[:], d.shard.Floor) >= 0 {
+		return false
+	}
+	d.Status, d.Detail = pb.Reply_TOO_OLD, "the ID is older than the history that the shard keeps"
+	return true
+}
+
+// open is a compare-and-swap on the fence, so a dead session's late Open can't fence its successor,
+// and repeating one changes nothing.
+func (d decision) open(o *pb.Open) (err error) {
+	if d.Object.Fence == proof.WriterOf(o.Replaces) {
+		d.Object.Fence = proof.WriterOf(o.Writer)
+		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
+	}
+	d.state(proof.State, proof.ID(o.Nonce))
+	return err
+}
+
+// state starts the result's statement, with the object as it stands.
+func (d decision) state(kind proof.Kind, id proof.ID) *proof.Statement {
+	d.Statement = proof.Statement{
+		Kind: kind, Object: d.object, ID: id, Head: d.Object.Head, Fence: d.Object.Fence,
+		KeyGeneration: d.shard.generation(), Shard: d.ledger.shard, Epoch: d.shard.Epoch,
+		Index: d.at.Index, TimeMillis: d.at.TimeMillis,
+	}
+	return &d.Statement
+}

@@ -1,0 +1,123 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// collector makes the metrics at each scrape, from the same messages that the status is made of.
+// docs/monitoring.md lists them, and a test keeps the two alike.
+type collector struct{ *Machine }
+
+// Describe announces nothing, since the series change with the machine's replicas.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	s, identity := scrape{out: metrics}, c.credentials.Identity
+	s.with("role", string(identity.Role)).with("release", Release()).gauge("info", "The machine's role and release.", 1)
+	s.flag("ready", "Whether /readyz succeeds.", c.ready() == nil)
+	s.gauge("start_time_seconds", "When the process started.", float64(c.started.Unix()))
+	s.gauge("certificate_expiry_time_seconds", "When the machine's certificate ends.", float64(c.credentials.Current().Certificate.NotAfter.Unix()))
+	if size, free := c.diskSpace(); size > 0 {
+		s.gauge("disk_size_bytes", "The size of the data directory's file system.", float64(size))
+		s.gauge("disk_free_bytes", "The space left on it.", float64(free))
+	}
+	if identity.Role == pki.Anchor {
+		s.syncs(c.Anchor.Syncs.Message())
+	} else if view := c.node.Load(); view != nil {
+		s.node(view.Status(), view.Map())
+	}
+}
+
+func (s scrape) syncs(h *pb.Histogram) {
+	s.histogram("sync_duration_seconds", "Each write and fsync of a node's log, or of an anchor's records.", h)
+}
+
+func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
+	f := status.Figures
+	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
+	s.gauge("watches", "Watches that this node holds for its clients.", float64(f.Watches))
+	s.histogram("commit_duration_seconds", "From a client's commit reaching this node to its signed answer leaving.", f.Commit)
+	s.histogram("durable_duration_seconds", "A replica's write, until it is synced and anchored.", f.Durable)
+	s.syncs(f.Sync)
+	s.gauge("disk_reserve_bytes", "The space that commits and copies leave free.", float64(f.DiskReserveBytes))
+	s.flag("disk_short", "Whether the node has less space than its reserve.", f.ShortOfSpace)
+	for _, c := range f.Closures {
+		s.with("reason", c.Name).counter("closures_total", "IDs that were closed.", c.Count)
+	}
+	s.counter("refusals_total", "Attempts that were refused, and which their client may follow with another.", f.Refusals)
+	s.counter("repeats_total", "Requests that were answered from their ID's record.", f.Repeats)
+	for _, c := range f.Failures {
+		s.with("status", c.Name).counter("failures_total", "Replies to clients that carried no statement.", c.Count)
+	}
+	s.gauge("clock_skew_seconds", "How far its clock is ahead of the cluster's time. 0 while they are within 30 seconds.", float64(status.ClockSkewMs)/1e3)
+	s.gauge("missing_root_keys", "Root keys that its next start needs, and would not find in its folder.", float64(len(status.Identity.MissingRootKeys)))
+	if first := status.Identity.ClientExpiresMs; first > 0 {
+		s.gauge("client_certificate_expiry_time_seconds", "When the first certificate of its connected clients and admins ends.", float64(first)/1e3)
+	}
+	for _, a := range status.Anchors {
+		s.with("anchor", a.Name).flag("anchor_usable", "Whether the anchor stores this node's writes.", a.Problem == "")
+	}
+	for _, r := range status.Replicas {
+		s.with("shard", fmt.Sprint(r.Shard)).replica(r)
+		if r.Shard == control.Group && r.Joined {
+			s.control(r.Figures, m)
+		}
+	}
+}
+
+func (s scrape) replica(r *pb.ReplicaStatus) {
+	f := r.Figures
+	s.flag("replica_joined", "Whether the replica is in its group. A stale one is not.", r.Joined)
+	s.flag("replica_new", "Whether a move or a split is still making it.", f.GetNew())
+	s.flag("replica_leader", "Whether it leads its group.", r.Leader)
+	s.gauge("replica_term", "Its Raft term, which rises with each election.", float64(r.Term))
+	s.gauge("replica_applied_index", "The last entry that it has applied.", float64(r.Applied))
+	if r.Shard == control.Group {
+		return
+	}
+	s.counter("commits_total", "New versions that it has answered for, as leader.", f.GetCommits())
+	s.counter("reads_total", "Reads and opened sessions that it has answered, as leader.", f.GetReads())
+	s.gauge("replica_key_generation", "Its active key generation.", float64(f.GetKeyGeneration()))
+	s.flag("replica_key_overdue", "Whether it would refuse commits, for want of news from the control group.", f.GetOverdue())
+	s.flag("replica_no_room", "Whether it leads, and refuses new commits for lack of disk space.", f.GetNoRoom())
+	s.flag("replica_halted", "Whether a client's proof has shown that its shard was rolled back.", f.GetHalted())
+	s.store(r.Store)
+}
+
+func (s scrape) store(m *pb.StoreStatus) {
+	s.gauge("replica_epoch", "Rises with each accepted loss.", float64(m.GetEpoch()))
+	s.counter("replica_scrubs_total", "Times that it has checked all of its store.", m.GetScrubs())
+	s.counter("replica_mended_total", "Versions whose contents were damaged here, and came from a peer.", m.GetMended())
+	s.gauge("replica_damaged_versions", "Versions whose contents are damaged here, and that no peer could supply.", float64(m.GetUnmended()))
+	var history, lag int64
+	if r := m.GetRetention(); r.GetHistoryMs() > 0 {
+		history, lag = r.HistoryMs, time.Now().UnixMilli()-r.ClockMs
+	}
+	s.gauge("replica_history_retention_seconds", "How long verdicts stay. 0 is for ever.", float64(history)/1e3)
+	s.gauge("replica_retention_lag_seconds", "How far the clock of that retention is behind this machine's.", float64(lag)/1e3)
+}
+
+// control gives the facts about the whole cluster. Only the control group's members do, so that their
+// number doesn't grow with nodes times shards.
+func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
+	for _, shard := range m.Shards {
+		if !shard.Unborn { // until then its parent serves for it
+			s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
+		}
+	}
+	s.gauge("key_rotation_period_seconds", "The time between scheduled rotations.", float64(m.Settings.RotateEveryMs)/1e3)
+	if f.GetKeyGeneration() > 0 {
+		s.gauge("key_generation", "The active key generation.", float64(f.KeyGeneration))
+		s.gauge("key_retired_below", "Every shard has moved past the generations below this one.", float64(f.RetiredBelow))
+		s.gauge("key_rotation_time_seconds", "When the active generation was made active.", float64(f.RotatedMs)/1e3)
+		s.gauge("keyring_revision", "Rises with each revocation, and each change of the root key.", float64(f.KeyringRevision))
+		s.gauge("keyring_installed_revision", "The newest revision that every shard has.", float64(f.InstalledRevision))
+	}
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/shard"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// handler is the node as one of its event loops sees it. It implements frontend.Handler.
+type handler struct {
+	*node
+	batch shard.Batch
+}
+
+// Handle admits a call, and passes it to the part that serves it.
+func (h *handler) Handle(c *frontend.Call) {
+	from := access.Of(c)
+	if from.Who.Role != pki.Node {
+		c.Deadline = c.Arrived + h.RouteTimeout()
+	}
+	if !from.Admit(c) {
+		return
+	}
+	switch c.Request.Call.(type) {
+	case *pb.Request_Ping:
+		h.pong(from, c)
+	case *pb.Request_NodeStatus:
+		h.Runtime.Go(func() { c.Answer(&pb.Reply{NodeStatus: h.Status()}) })
+	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap:
+		h.admin.Serve(from, c)
+	case *pb.Request_Watch:
+		h.watches.Watch(&from.Watches, c)
+	case *pb.Request_Unwatch:
+		h.watches.Unwatch(&from.Watches, c.Request.Tag)
+		c.Answer(nil)
+	default:
+		h.router.Route(c, &h.batch)
+	}
+}
+
+// Flush proposes what has been admitted.
+func (h *handler) Flush() { h.batch.Flush() }
+
+// Complete makes the reply for a result.
+func (h *handler) Complete(c *frontend.Call) bool { return h.shards.Complete(c) }
+
+// Replying counts a reply to a client.
+func (h *handler) Replying(c *frontend.Call) {
+	if c.Reply != nil && c.Deadline != 0 {
+		h.countReply(c)
+	}
+	access.Of(c).Replying(c)
+}
+
+// Broken tells the peer what it did wrong.
+func (h *handler) Broken(conn *frontend.Conn, err error) {
+	h.Logger.Warn("closing a connection", "peer", conn.Owner.(*access.Client).Who.Name, "error", err)
+	conn.Push(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}, nil)
+}
+
+// Closed forgets a connection.
+func (h *handler) Closed(conn *frontend.Conn) {
+	c := conn.Owner.(*access.Client)
+	h.watches.UnwatchAll(&c.Watches)
+	c.Release()
+}
+
+// pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
+func (n *node) pong(from *access.Client, c *frontend.Call) {
+	if c.Deadline != 0 && n.router.CutOff() {
+		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
+		return
+	}
+	reply := &pb.Reply{Detail: n.router.HoldingUp(from)}
+	if from.Untimed {
+		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
+			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)
+			return
+		}
+	}
+	c.Answer(reply)
+}
+
+// signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.
+func (n *node) signer() *pki.Credentials {
+	current := n.config.Signer.Current()
+	if current != n.knownSigner.Load() {
+		if err := n.verifier.Learn(current.Certificate.Raw); err != nil {
+			n.Stop(err)
+		}
+		n.knownSigner.Store(current)
+	}
+	return current
+}

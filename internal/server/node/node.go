@@ -1,0 +1,232 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/adminapi"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/route"
+	"github.com/ledgerlock/ledgerlock/internal/server/shard"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/server/watch"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Config is what a node runs on.
+type Config struct {
+	ID                  uint32
+	Map                 *pb.ClusterMap // as it was when the node was made
+	Credentials, Signer *pki.Credentials
+	RootKeys            seal.Roots
+
+	Runtime  host.Runtime
+	Network  transport.Network
+	Listener transport.Listener
+	LogDir   host.Dir
+	StoreFS  vfs.FS
+	StoreDir string
+	// ReadOnly says that the disk can't be written. The node then only offers it for a salvage.
+	ReadOnly bool
+	Logger   *slog.Logger
+	Monitor  Monitor // may be nil
+	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.
+	MarkLevel func(level uint32) error
+
+	// ReplicaFailed is told of each error that the node outlives by going on without a replica. It may be nil.
+	ReplicaFailed func(error)
+
+	Sizes     replica.Sizes         // zero means the defaults
+	TuneStore func(*pebble.Options) // may be nil
+
+	// These are for the event loops, as in frontend.Config. The zero values mean one loop that works anywhere.
+	NewPoller transport.NewPoller
+	Loops     int
+	Limits    frontend.Limits
+	Poison    bool
+	// PaceStep is as for host.NewPace.
+	PaceStep int
+}
+
+// What all of a node's stores may keep in memory, and open.
+const storeCache, storeFiles = 128 << 20, 192
+
+// node is the parts of a running node. They are all set before it accepts a connection, and never change.
+type node struct {
+	*nodeenv.Env
+	config Config
+
+	verifier *proof.Verifier
+	rounds   *host.Pace
+	log      *replica.Log
+	anchors  *anchor.Set
+
+	frontend *frontend.Server
+	clients  *access.Clients
+	router   *route.Router
+	shards   *shard.Set
+	hosting  *hosting.Host
+	watches  *watch.Hub
+	cluster  *cluster.Cluster
+	time     *cluster.Timekeeper
+	dating   *cluster.Dating
+	admin    *adminapi.API
+
+	mapChanged  host.Signal // This is for the task that closes the connections of revoked clients.
+	metrics     metrics
+	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
+}
+
+// Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
+func Run(ctx context.Context, c Config) error {
+	defer c.Listener.Close()
+	c.Sizes, c.Limits = cmp.Or(c.Sizes, replica.DefaultSizes), cmp.Or(c.Limits, frontend.DefaultLimits)
+	disk, logs, err := wal.Open(c.LogDir, c.Sizes.Segment)
+	if err != nil {
+		return fmt.Errorf("cannot read the log: %w", err)
+	}
+	defer disk.Close()
+	c.LogDir = beside{c.LogDir}
+	stores := store.Config{
+		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
+		Objects: c.Sizes.Objects, Elapsed: c.Runtime.Elapsed,
+	}
+	defer stores.Cache.Unref()
+	defer stores.Files.Unref()
+
+	n, err := newNode(c, disk, stores)
+	if err != nil {
+		return err
+	}
+	defer n.hosting.Close()
+	defer n.Stop(nil)
+	if !c.ReadOnly {
+		n.hosting.WatchDisk()
+	}
+	if c.Monitor != nil {
+		c.Monitor.Watch(View{n})
+	}
+	n.frontend, err = frontend.Start(n.Ctx, n.Tasks, frontend.Config{
+		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: c.Limits, Pace: n.rounds,
+		NewHandler: func() frontend.Handler { return &handler{node: n} },
+		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
+	})
+	if err != nil {
+		return err
+	}
+	n.shards.StartReaders()
+	n.Start(func() error { return n.hosting.Run(logs) })
+	n.Tasks.Go(n.MeasureLoad)
+	n.Tasks.Go(n.cluster.Gossip)
+	n.Tasks.Go(n.time.Run)
+	n.Tasks.Go(n.shards.FinishSplits)
+	n.Tasks.Go(n.router.Run)
+	n.Tasks.Go(n.shards.Retain)
+	n.Tasks.Go(n.dating.Run)
+	n.Tasks.Go(n.hosting.Scrub)
+	n.Tasks.Go(n.clients.AnnounceRotations)
+	n.Tasks.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
+	c.Listener.JudgeExpiry(n.time.Expired)
+	n.Start(func() error { return c.Listener.Serve(n.accept) })
+
+	failed := c.Runtime.NewSignal()
+	n.Tasks.Go(func() {
+		c.Runtime.NewSignal().Wait(n.Ctx, host.Forever)
+		failed.Notify()
+	})
+	if !failed.Wait(ctx, host.Forever) {
+		n.hosting.Retire()
+	}
+	n.Stop(nil)
+	_ = c.Listener.Close()
+	n.Conns.Close()
+	n.Tasks.Wait()
+	n.hosting.Wait()
+	if err := context.Cause(n.Ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// newNode makes the parts, from the bottom up.
+func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
+	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
+	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep), mapChanged: c.Runtime.NewSignal()}
+	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
+		return nil, err
+	}
+	n.log = replica.NewLog(c.Runtime, disk, n.rounds)
+	n.clients = access.New(env, c.Listener, n.rounds)
+	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
+		return n.frontend.NewCall(request, done)
+	})
+	env.Map = n.router.Map
+	n.watches = watch.NewHub(env, n.router)
+	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
+	n.dating = cluster.NewDating(n.cluster, n.time)
+	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
+	n.shards = shard.NewSet(shard.Config{
+		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
+		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+	}, c.Map)
+	n.router.Attach(c.Map, n.shards)
+	n.cluster.FollowMap(c.Map)
+	saved, err := hosting.LoadMap(c.LogDir)
+	if err != nil {
+		return nil, err
+	}
+	n.router.Learn(saved)
+	n.dismissRemoved(c.Map) // The saved map may have removed this node.
+	n.anchors = anchor.NewSet(n.Ctx, n.Tasks, anchor.SetConfig{
+		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
+		Anchors:  n.Map().AnchorsOf(c.Map.Node(c.ID)),
+		Anchored: n.log.Anchored, Superseded: n.Stop,
+	})
+	n.hosting = hosting.New(hosting.Config{
+		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile,
+		Cluster: ca.Cluster, RootKeys: c.RootKeys, FolderMap: c.Map.Version, Anchors: n.anchors, WAL: disk, Log: n.log, LogDir: c.LogDir,
+		StoreFS: c.StoreFS, StoreDir: c.StoreDir, ReadOnly: c.ReadOnly, Sizes: c.Sizes, ReplicaFailed: c.ReplicaFailed, Stores: stores,
+	})
+	n.router.OnMap(n.followMap)
+	return n, nil
+}
+
+// followMap tells the parts of each map that the node learns. Old is nil the first time.
+func (n *node) followMap(old, latest *pb.ClusterMap) {
+	n.dismissRemoved(old)
+	n.anchors.Move(latest.Anchors)
+	n.clients.AnnounceNodes(old, latest)
+	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
+	n.shards.FollowMap(latest)
+	n.clients.FollowMap(latest)
+	n.mapChanged.Notify()
+	n.cluster.FollowMap(latest)
+	if latest != n.config.Map {
+		n.hosting.FollowMap()
+	}
+}
+
+// beside is the log's directory, for files that can be fetched again. Only the log syncs it: a failed sync may lose
+// every new name in it, and reports that once. If another task got that error, the log would go on in a lost segment.
+type beside struct{ host.Dir }
+
+func (beside) SyncDir() error { return nil }

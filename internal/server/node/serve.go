@@ -1,0 +1,68 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// accept serves one connection.
+func (n *node) accept(stream transport.Stream) {
+	who := stream.Peer()
+	if who.Role != pki.Node && who.Role != pki.Client && who.Role != pki.Admin && who.Role != pki.Operator {
+		transport.Refuse(n.Ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
+		return
+	}
+	greeting := &pb.Hello{
+		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
+	}
+	conn := transport.NewConn(n.Runtime, stream, greeting)
+	c := n.clients.Add(conn, who, greeting)
+	hello, err := conn.ReceiveHello()
+	from := n.router.PeerWho(who)
+	switch {
+	case err != nil:
+	case hello.Purpose == pb.Hello_MAP && who.Role == pki.Node:
+		err = n.cluster.ServeMap(conn)
+	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
+	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
+	case hello.Purpose == pb.Hello_REQUESTS:
+		if err = c.Serve(n.frontend, stream, hello); err == nil {
+			return
+		}
+	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:
+		err = from.ReceiveRaft(conn, n.shards.ReplicaOf)
+	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(c)):
+		err = n.hosting.ServeTransfer(conn)
+	case hello.Purpose == pb.Hello_SEED && n.admin.MayCopy(c):
+		err = n.hosting.ReceiveSeed(conn)
+	default:
+		err = fmt.Errorf("%w: %s may not open a %s connection to a node", transport.ErrProtocol, who, hello.Purpose)
+	}
+	if errors.Is(err, transport.ErrProtocol) {
+		n.Logger.Warn("closing a connection", "peer", who.Name, "error", err)
+		conn.Send(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()})
+		conn.Linger(n.Ctx)
+	}
+	c.Release()
+}
+
+func (n *node) removed() bool { return n.router.Peer(n.ID) == nil }
+
+// dismissRemoved closes the connections from nodes that have been removed. If this is one of them, it closes all
+// and stops listening, so that clients and load balancers treat it as switched off.
+func (n *node) dismissRemoved(old *pb.ClusterMap) {
+	for _, was := range old.GetNodes() {
+		if n.router.Peer(was.Id) != nil {
+			continue
+		}
+		if was.Id == n.ID {
+			_ = n.config.Listener.Close()
+		}
+		n.clients.CloseIf(func(c *access.Client) bool { return was.Id == n.ID || c.Who.Role == pki.Node && c.Who.Name == was.Name })
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Status describes this node. With the next four methods it implements cluster.Local.
+func (n *node) Status() *pb.NodeStatus {
+	status := n.health()
+	status.Connections, status.Figures = uint32(n.clients.Served()), n.describeMetrics()
+	status.MapVersion, status.ClockMs = n.log.MapVersion(), n.Runtime.Now().UnixMilli()
+	status.Identity = new(pb.NodeIdentity)
+	n.clients.DescribeExpiry(status.Identity)
+	n.shards.DescribeRoots(status.Identity)
+	n.hosting.DescribeSpace(status)
+	if n.Runtime == host.Real {
+		cpu, memory := host.Usage()
+		status.CpuUs, status.MemoryBytes = cpu.Microseconds(), memory
+	}
+	return status
+}
+
+func (n *node) Usable() bool                     { return n.hosting.Usable() }
+func (n *node) AnchoredMap() uint64              { return n.log.MapVersion() }
+func (n *node) LeadsControl() bool               { return n.router.Group(control.Group).Leads() }
+func (n *node) LeadingControl() *pb.ControlState { return n.shards.LeadingControl() }
+
+// health is the part of the status that says what is wrong. It is cheap however many clients there are.
+func (n *node) health() *pb.NodeStatus {
+	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.Clock.Skew().Milliseconds()}
+	n.anchors.Describe(status)
+	if n.config.ReadOnly {
+		status.Problem = "its disk is read-only, so it only offers that for a salvage"
+	}
+	if n.removed() {
+		status.Problem = "it has been removed from the cluster, and can be switched off"
+	}
+	if waiting := n.log.Waiting(); waiting > n.Timeout() && status.Problem == "" {
+		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
+	}
+	n.hosting.DescribeReplicas(status)
+	return status
+}
+
+// metrics counts a node's replies to its own clients, so each is counted once in the cluster.
+type metrics struct {
+	commit   meter.Histogram
+	failures [32]atomic.Uint64 // These are indexed by status.
+}
+
+// countReply counts a reply to a client if it is a failure, and times it if it answers a commit.
+func (n *node) countReply(c *frontend.Call) {
+	switch status := c.Reply.Status; {
+	case status == pb.Reply_OK && c.Request.GetCommit() != nil:
+		n.metrics.commit.Observe(n.Runtime.Elapsed() - c.Arrived)
+	case status != pb.Reply_OK && uint(status) < uint(len(n.metrics.failures)):
+		n.metrics.failures[status].Add(1)
+	}
+}
+
+func (n *node) describeMetrics() *pb.NodeFigures {
+	f := &n.metrics
+	m := &pb.NodeFigures{
+		Commit: f.commit.Message(), Sync: n.log.Syncs.Message(), Durable: n.log.Durable.Message(),
+		Watches: n.watches.Held(),
+	}
+	n.shards.DescribeMetrics(m)
+	for status := pb.Reply_BUSY; int(status) < len(f.failures); status++ {
+		if name, known := pb.Reply_Status_name[int32(status)]; known {
+			m.Failures = append(m.Failures, &pb.Count{Name: strings.ToLower(name), Count: f.failures[status].Load()})
+		}
+	}
+	if n.config.Monitor != nil {
+		n.config.Monitor.Describe(m)
+	}
+	return m
+}

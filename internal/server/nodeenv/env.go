@@ -1,0 +1,79 @@
+// Package nodeenv holds what all the parts of one running node share: its ID, its clocks, its lifetime and its time-outs.
+//
+// It knows none of those parts. Package node makes the Env and stops it, and any task may use it.
+package nodeenv
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Env is one run of a node. Its fields are set before the first task starts, and never change.
+type Env struct {
+	ID      uint32
+	Runtime host.Runtime
+	Clock   *clock.Clock // This is the cluster's time, while Runtime has the machine's.
+	Logger  *slog.Logger
+	// Map returns the newest map that the node has learned.
+	Map func() *pb.ClusterMap
+	// Election is the election time-out, which sets every other wait between machines.
+	Election time.Duration
+
+	// Ctx ends when Stop is called. The node then closes Conns, and waits for Tasks.
+	Ctx   context.Context
+	Stop  context.CancelCauseFunc
+	Tasks *host.Group
+	Conns transport.Conns
+	// Dialer is the network. It allows more time for a dial after slow ones.
+	Dialer *transport.Patient
+
+	stretch atomic.Int64 // This is how much longer than usual the node waits. Only MeasureLoad writes it.
+}
+
+// New returns the environment of a node that starts from a map. The caller replaces Map if it learns newer ones.
+func New(id uint32, first *pb.ClusterMap, rt host.Runtime, network transport.Network, logger *slog.Logger) *Env {
+	e := &Env{
+		ID: id, Runtime: rt, Clock: clock.New(rt), Logger: logger, Map: func() *pb.ClusterMap { return first },
+		Election: time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
+		Tasks:    host.NewGroup(rt), Dialer: transport.NewPatient(rt, network),
+	}
+	e.Ctx, e.Stop = context.WithCancelCause(context.Background())
+	return e
+}
+
+// Start runs a task whose failure stops the node.
+func (e *Env) Start(task func() error) {
+	e.Tasks.Go(func() {
+		if err := task(); err != nil {
+			e.Stop(err)
+		}
+	})
+}
+
+// Sleep returns false if the node stops first.
+func (e *Env) Sleep(d time.Duration) bool { return host.Sleep(e.Ctx, e.Runtime, d) }
+
+// RouteTimeout is how long a call may look for its shard's leader.
+func (e *Env) RouteTimeout() time.Duration { return 7 * e.Election }
+
+// Dial connects to another machine. Release closes the connection, and so does the node's stop.
+func (e *Env) Dial(who pki.Identity, address string, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {
+	conn, err = transport.DialMachine(e.Ctx, e.Runtime, e.Dialer, address, who, purpose, 3*e.Timeout())
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, e.Conns.Add(conn, nil), nil
+}
+
+// DialNode is Dial for a node of the map.
+func (e *Env) DialNode(node *pb.NodeInfo, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {
+	return e.Dial(pki.Identity{Role: pki.Node, Name: node.Name}, node.Address, purpose)
+}

@@ -1,0 +1,214 @@
+package peer
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Handler is told what becomes of a peer's links and calls. No method runs under the peer's lock.
+type Handler interface {
+	// Connected says that a link has come up.
+	Connected()
+	// Answered returns a forwarded call with its reply.
+	Answered(*Peer, *frontend.Call, *pb.Reply)
+	// Lost returns a forwarded call whose link has ended.
+	Lost(*Peer, *frontend.Call)
+}
+
+// Peer is another node. This node dials it when it first has something to send: once for Raft's
+// messages, and once for requests, so that neither waits behind the other.
+type Peer struct {
+	*pb.NodeInfo
+	env      *nodeenv.Env
+	handler  Handler
+	verifier *proof.Verifier // This learns the certificates that come with replies.
+
+	mu        sync.Mutex
+	raft      link
+	early     []raftFrame // These were sent while raft was being dialed.
+	requests  link
+	forwarded map[uint64]*frontend.Call // These are keyed by their tags on requests.
+	tag       uint64
+	scouted   map[uint32]bool // A call for each of these shards has been recalled during this silence.
+	answered  time.Duration   // This is the last answer on either link, or 0 if there was none.
+}
+
+// New returns a peer that has not been dialed yet.
+func New(env *nodeenv.Env, info *pb.NodeInfo, handler Handler, verifier *proof.Verifier) *Peer {
+	return &Peer{NodeInfo: info, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, scouted: map[uint32]bool{}}
+}
+
+// link is one connection to a peer.
+type link struct {
+	conn    *transport.Conn // This is nil unless the link is up.
+	dialing bool            // A task is dialing, or reading from conn.
+	dialed  time.Duration   // This is when that task began.
+	notYet  time.Duration   // No dial starts until then. It is 0 until the first task has ended.
+	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
+	owed, pinged bool
+	heard        time.Duration
+}
+
+const (
+	redialPause = 20 * time.Millisecond
+	maxEarly    = 32
+	// maxRaftBacklog is where Raft's messages start to be dropped, which it allows for.
+	maxRaftBacklog = 64 << 20
+)
+
+var errSilent = errors.New("it does not answer")
+
+// connect brings a link up in the background, unless that is under way. The caller holds the lock.
+// Receive reads from the connection until it fails.
+func (p *Peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*transport.Conn) error) {
+	e := p.env
+	if l.dialing || e.Runtime.Elapsed() < l.notYet || e.Ctx.Err() != nil {
+		return
+	}
+	l.dialing, l.dialed = true, e.Runtime.Elapsed()
+	e.Runtime.Go(func() {
+		conn, release, err := e.DialNode(p.NodeInfo, purpose)
+		if err == nil {
+			p.mu.Lock()
+			l.conn = conn
+			l.expect(e.Runtime.Elapsed()) // It owes its Hello.
+			p.mu.Unlock()
+			p.handler.Connected()
+			e.Logger.Debug("link closed", "peer", p.Name, "purpose", purpose, "error", receive(conn))
+			release()
+		}
+		p.mu.Lock()
+		*l = link{notYet: e.Runtime.Elapsed() + redialPause}
+		var orphans []*frontend.Call
+		if l == &p.requests {
+			orphans = p.takeForwarded(func(*frontend.Call) bool { return true })
+		} else {
+			p.early = nil
+		}
+		p.mu.Unlock()
+		for _, c := range orphans {
+			p.handler.Lost(p, c)
+		}
+	})
+}
+
+// Close ends both links, for a node that has been removed.
+func (p *Peer) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range []*link{&p.raft, &p.requests} {
+		if l.conn != nil {
+			l.conn.Close()
+		}
+	}
+}
+
+// AnsweredWithin reports whether the peer has lately answered on either link.
+func (p *Peer) AnsweredWithin(d time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answered != 0 && p.env.Runtime.Elapsed()-p.answered < d
+}
+
+func (l *link) expect(now time.Duration) {
+	if !l.owed {
+		l.owed, l.heard = true, now
+	}
+}
+
+// CheckSilence closes a link whose peer is paused or cut off, or whose connection died without a word.
+// It also takes back calls that wait for a silent peer, as recall says.
+func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*frontend.Call, silent bool) {
+	e := p.env
+	now := e.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range []*link{&p.raft, &p.requests} {
+		switch silence := now - l.heard; {
+		case l.conn == nil || !l.owed:
+		case silence > e.Timeout()/2 && !l.pinged:
+			// The time-out runs from the ping, so that this node's own pause doesn't count against the peer.
+			if l.pinged, l.heard = true, now; l == &p.raft {
+				l.conn.SendParts()
+			} else {
+				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+			}
+		case l.pinged && silence > 3*e.Timeout():
+			l.conn.CloseWith(errSilent)
+		}
+	}
+	return p.recall(now, abandon)
+}
+
+// SendRaft takes over a group's message, and sends it if it can. It never waits.
+func (p *Peer) SendRaft(group uint32, m *raftpb.Message) {
+	f, err := newRaftFrame(group, m)
+	if err != nil {
+		p.env.Stop(err)
+		return
+	}
+	p.mu.Lock()
+	conn := p.raft.conn
+	if conn == nil {
+		if p.connect(&p.raft, raftPurpose(p.env.Map()), p.watchRaft); len(p.early) < maxEarly {
+			p.early = append(p.early, f)
+		}
+	} else {
+		p.raft.expect(p.env.Runtime.Elapsed())
+	}
+	p.mu.Unlock()
+	if conn != nil && conn.Backlog() < maxRaftBacklog {
+		conn.SendParts(f.parts...)
+	}
+}
+
+// watchRaft reads the answers to pings, which is all that comes back on this connection.
+func (p *Peer) watchRaft(conn *transport.Conn) error {
+	p.mu.Lock()
+	for _, f := range p.early {
+		conn.SendParts(f.parts...)
+	}
+	p.early = nil
+	p.mu.Unlock()
+	_, err := conn.ReceiveHello()
+	for ; err == nil; err = conn.Receive(new(raftFrame), 0) {
+		p.mu.Lock()
+		p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
+		p.mu.Unlock()
+	}
+	return err
+}
+
+// ReceiveRaft passes the peer's messages to their replicas. None is ever created for a message.
+func (p *Peer) ReceiveRaft(conn *transport.Conn, replicaOf func(group uint32) *replica.Replica) error {
+	for {
+		var f raftFrame
+		if err := conn.Receive(&f, transport.MaxFrame); err != nil {
+			return err
+		}
+		if f.message == nil {
+			conn.SendParts(f.parts...)
+		} else if r := replicaOf(f.group); r != nil {
+			r.Step(p.Id, f.message)
+		}
+	}
+}
+
+// raftPurpose is what this node opens its Raft connections with. A node of level 0 refuses LEVELED_RAFT,
+// so it gets no entry that it would apply differently.
+func raftPurpose(m *pb.ClusterMap) pb.Hello_Purpose {
+	if m.LevelInUse() > 0 {
+		return pb.Hello_LEVELED_RAFT
+	}
+	return pb.Hello_RAFT
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// A replica of a shard that was split from another has no log before the entry of the split. Until its store has
+// reached that entry it is unborn: it is in no group and is no source, whatever it has promised. It gets there as
+// a stale replica repairs itself, from a peer that is born, or from the parent, whose offer is the log of that one entry.
+
+// birthRounds is how often a replica asks one of its parent's before it looks at the other sources again.
+const birthRounds = 16
+
+var errUnborn = errors.New("the split has not happened yet")
+
+func (r *Replica) unborn() bool { return !r.born.Load() }
+
+// noteBirth looks whether a store that has just been opened, or has taken rows, is born.
+func (r *Replica) noteBirth() error {
+	if r.promise.Parent == 0 {
+		r.born.Store(true)
+		return nil
+	}
+	members, err := r.membersInStore()
+	r.born.Store(members != nil)
+	return err
+}
+
+// inherit copies the replica's range from the parent's replica on a node: while the parent still serves it,
+// until little is left, and then the rest, once the parent has given it up.
+func (r *Replica) inherit(ctx context.Context, node uint32) error {
+	shard := r.Shard()
+	if shard.Version == 0 {
+		return sourceError{errors.New("this node's map lacks the shard")}
+	}
+	heir := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
+	ready := false
+	for range birthRounds {
+		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: heir, Ready: ready, Unhurried: !ready}); err != nil || !r.unborn() {
+			return err
+		}
+		if ready = r.copied < smallRound; ready {
+			r.ready = true
+			r.Ready(r.id)
+		}
+	}
+	return sourceError{errUnborn}
+}
+
+func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
+	s := r.store.Load()
+	request.Promise, request.Applied, r.copied = r.promise, s.Stored().Index, 0
+	request.PastDamage = r.pastDamage
+	source, err := r.ask(ctx, node, request)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	switch log := source.first.Offer; {
+	case log == nil:
+		return sourceError{transport.ErrProtocol}
+	case !keeps(log, r.promise):
+		return unfit(log)
+	case log.StoreIndex > request.Applied:
+		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.unborn() {
+			r.adopt(log, nil)
+		}
+	}
+	return err
+}
+
+// parents lists the nodes to inherit from. A child is made on its parent's nodes.
+func (r *Replica) parents() (nodes []uint32) {
+	if !r.unborn() || r.newcomer() {
+		return nil
+	}
+	for _, m := range r.promise.Members {
+		if m.Replica == r.id {
+			nodes = slices.Insert(nodes, 0, m.Node)
+		} else {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// finish completes an import. With a bequest come the child's founders, which is what makes a store born.
+func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
+	at := store.Point{Index: log.StoreIndex, Term: log.StoreTerm}
+	if log.Bequest {
+		founders, err := r.founders().MarshalVT()
+		if err = cmp.Or(err, rows.Add([]*pb.Transfer_Row{store.ValueRow(at, membersName, founders)})); err != nil {
+			return err
+		}
+	}
+	if err := rows.Finish(at); err != nil {
+		return err
+	}
+	return r.noteBirth()
+}
+
+// prepare does what a request for a transfer needs done before the cut.
+func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) error {
+	if r.unborn() {
+		return errUnborn
+	}
+	if heir := request.Heir; heir == nil {
+		// A group in an older term would never make a log that the asker may adopt.
+		r.put(event{promisedTerm: request.Promise.GetTerm()})
+	} else if request.Ready {
+		r.poll(ctx, func() bool { return r.store.Load().HasBequest(heir.Id) })
+	}
+	if request.Unhurried || request.Heir != nil || request.Progress != nil || r.unstoredAfter(request.Applied) >= smallRound {
+		r.flush(ctx)
+	}
+	return nil
+}
+
+// offerToHeir describes a cut as a committed log with no entries.
+func offerToHeir(cut *store.Cut) *pb.Offer {
+	return &pb.Offer{
+		Term: cut.Term, Commit: cut.Index, LastIndex: cut.Index, LastTerm: cut.Term, StoreIndex: cut.Index, StoreTerm: cut.Term,
+		Bequest: cut.Bequest != nil,
+	}
+}
+
+// hasten campaigns in a group that has never had a leader, since its range waits. The founders take turns.
+func (m *member) hasten() {
+	if !m.newborn {
+		return
+	}
+	status := m.raft.BasicStatus()
+	m.age++
+	if m.newborn = status.Lead == 0 && m.age < electionTicks; m.newborn && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
+		m.age > 2*slices.Index(m.members.Voters, m.id) {
+		_ = m.raft.Campaign() // only a pre-vote
+	}
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// checkpointEvery bounds how long an entry keeps its segment of the log, and so the work of a restart.
+const checkpointEvery = 20 * time.Second
+
+// maxStartsHeld is the number of a node's starts whose segments a replica holds before it makes a checkpoint at once.
+// A node that keeps restarting might otherwise never run long enough for one.
+const maxStartsHeld = 4
+
+// collectEvery is how often a store with a retention looks for what has become due, in election time-outs.
+const collectEvery = 3
+
+// A leader keeps up to so many times its usual log, for so many election time-outs after it has outrun a follower.
+// The first few times don't count, since a long copy is usually followed by shorter ones.
+const maxKeeps, outrunFor, usualRounds = 4, 100, 3
+
+type checkpointer struct {
+	unstored      int           // the weight of the entries applied since the last checkpoint began
+	limit         int           // the weight at which the next begins,
+	deadline      time.Duration // or the time
+	taken         int64         // what the log had taken of the disk when the first of those entries was applied
+	overdue       bool          // the next begins as soon as there is anything to write
+	compacted     int           // unstored, when the log was last compacted
+	checkpointing bool          // or collecting, which takes turns with it
+	nextCollect   time.Duration // when the next step of collection is due
+	contents      time.Duration // the contents retention, as last seen
+	outrun        int           // how often a follower has lately been found behind the log's start,
+	outrunAt      time.Duration // and when last
+}
+
+// checkpoint is the outcome of one, or of a step of collection.
+type checkpoint struct {
+	err  error
+	took time.Duration
+}
+
+// checkpointIfDue moves what has been applied into the store, in the background, and then compacts the log.
+// Between checkpoints it collects, so that neither a backlog nor an idle shard waits for them.
+func (m *member) checkpointIfDue() {
+	now := m.Runtime.Elapsed()
+	if m.unstored == 0 || m.limit == 0 {
+		// At random, so that a node's replicas, and a shard's, take turns.
+		m.limit = m.Sizes.Checkpoint/2 + int(host.Random()%uint64(m.Sizes.Checkpoint/2+1))
+		m.deadline, m.taken = now+host.Jitter(checkpointEvery), m.Log.wal.Taken()
+	}
+	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
+		m.compact()
+	}
+	switch {
+	case m.checkpointing:
+	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
+		m.unstored, m.limit, m.overdue = 0, 0, false
+		m.advise(m.state)
+		write := m.state.Checkpoint()
+		m.inBackground(write)
+	case now >= m.nextCollect:
+		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
+		if contents := m.state.Retention().Contents; contents != m.contents {
+			m.contents, m.overdue = contents, m.overdue || m.unstored > 0
+		}
+		if m.nextCollect = m.elections(collectEvery); m.advise(m.state) && m.fitsCheckpoint(0) {
+			m.inBackground(m.state.Collect)
+		}
+	}
+}
+
+// checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
+func (m *member) checkpointDue(now time.Duration) bool {
+	return m.unstored > 0 && (m.unstored >= min(m.limit, m.Sizes.Checkpoint) || now >= m.deadline || m.overdue ||
+		m.Log.wal.Taken()-m.taken > m.Log.Disk().Batch())
+}
+
+func (m *member) inBackground(write func() error) {
+	m.checkpointing = true
+	m.Runtime.Go(func() {
+		began := m.Runtime.Elapsed()
+		err := m.tidy(write)
+		m.inbox.Put(event{checkpointed: &checkpoint{err, m.Runtime.Elapsed() - began}})
+	})
+}
+
+// tidy writes a checkpoint or takes a step of collection, and then deletes the segments that this has freed.
+func (r *Replica) tidy(write func() error) error {
+	// A sweep that meets damaged contents stops there until they are mended. That is no reason to give up the store.
+	if err := write(); err != nil && !r.mendable(err) {
+		return err
+	}
+	r.Log.wal.Stored(r.shard, r.store.Load().Stored().Index)
+	return r.Log.wal.Collect()
+}
+
+func (m *member) checkpointed(c *checkpoint) error {
+	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
+	if m.state.Collecting() { // a backlog gets half of the time, and leaves the disk to commits for the rest
+		m.nextCollect = m.Runtime.Elapsed() + c.took
+	}
+	m.compact()
+	return c.err
+}
+
+func (m *member) compact() {
+	m.compacted = m.unstored
+	m.tail.compact(min(m.state.Stored().Index, m.slowestInStep()), m.keep())
+}
+
+// noteOutrun notes that a follower must copy a store.
+func (m *member) noteOutrun() {
+	m.outrun, m.outrunAt = m.outrun+1, m.Runtime.Elapsed()
+}
+
+// keep is how much of the log stays in memory. A follower that is behind again as soon as it has copied
+// a store would never rejoin, so for a while it gets more.
+func (m *member) keep() int {
+	if m.Runtime.Elapsed()-m.outrunAt > outrunFor*m.ElectionTimeout {
+		m.outrun = 0
+	}
+	return m.Sizes.Keep * min(max(m.outrun-usualRounds, 1), maxKeeps)
+}
+
+// swamped reports whether entries are being applied much faster than the store takes them.
+// The member then takes no more for a while, which bounds its memory.
+func (m *member) swamped() bool { return m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint }

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+)
+
+// A damaged store is put aside, with all the segments that it may point into, and an empty one takes
+// its place. That makes the replica stale, so it repairs itself. The damaged one may still be the best
+// copy that there is, so it is deleted only once the replica has rejoined, and put back if no peer can help.
+
+// damagePatience is how many election time-outs a replica lives with damage that no peer could mend.
+const damagePatience = 200
+
+type damage struct {
+	holding    bool          // all segments are pinned, since they may hold what the store lacks
+	opens      bool          // the store that is aside is worth putting back
+	pastDamage bool          // no source can send all contents, so the repair takes placeholders for the rest
+	unreadable string        // why the store of a replica that is being salvaged does not open
+	quietUntil time.Duration // readers' reports are ignored until then
+}
+
+// Damaged reports damage that a reader found in the store. Checksums have kept it out of every answer.
+func (r *Replica) Damaged(err error) {
+	if !r.mendable(err) {
+		r.put(event{damaged: err})
+	}
+}
+
+// openStore opens the store. One that was aside when the node stopped comes first, unless it has been replaced.
+func (r *Replica) openStore() error {
+	asides, err := store.Asides(r.Store)
+	if err == nil {
+		err = r.orReplace(r.openInPlace())
+	}
+	if err != nil || len(asides) == 0 {
+		return err
+	}
+	r.holdSegments()
+	if r.store.Load().Stored().Index == 0 {
+		return r.putBack()
+	}
+	return nil
+}
+
+// holdSegments keeps all of the node's log until the replica has rejoined.
+func (r *Replica) holdSegments() {
+	r.Store.Log.PinAll()
+	r.holding = true
+}
+
+func (r *Replica) openInPlace() error {
+	s, err := store.Open(r.Store)
+	if err != nil {
+		return fmt.Errorf("cannot open %s: %w", r.Store.Dir, err)
+	}
+	r.store.Store(s)
+	r.Log.wal.Stored(r.shard, s.Stored().Index)
+	r.suspect(s)
+	return r.noteBirth()
+}
+
+// orReplace deals with the error of opening the store, if that is damage.
+func (r *Replica) orReplace(err error) error {
+	if errors.Is(err, store.ErrCorrupt) {
+		return r.putAside(err, false)
+	}
+	return err
+}
+
+func (r *Replica) putAside(cause error, opens bool) error {
+	if opens && r.opens && r.store.Load().Stored().Index == 0 { // The replacement is damaged too, and holds nothing yet.
+		return r.putBack()
+	}
+	r.Logger.Error("putting a damaged store aside", "error", cause)
+	r.Close()
+	if err := store.PutAside(r.Store); err != nil {
+		return err
+	}
+	r.holding, r.opens = true, opens
+	return r.openInPlace()
+}
+
+// putBack replaces a store that holds no entry.
+func (r *Replica) putBack() error {
+	r.Logger.Warn("going back to a damaged store, since nothing has replaced it")
+	r.Close()
+	if err := store.PutBack(r.Store); err != nil {
+		return err
+	}
+	r.opens, r.quietUntil = false, r.Runtime.Elapsed()+damagePatience*r.ElectionTimeout
+	return r.orReplace(r.openInPlace())
+}
+
+// dropAside deletes the damaged store, once another has taken its place.
+func (r *Replica) dropAside() error {
+	if !r.holding {
+		return nil
+	}
+	r.holding, r.opens = false, false
+	return r.store.Load().DropAside(r.Store)
+}

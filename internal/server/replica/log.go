@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Log is the anchored log that a node's replicas share.
+//
+// A write is durable only after the fsync, and then a majority of anchors has stored its promise.
+// The order matters: an anchor that is ahead of an honest disk can't be told from a rollback.
+// One fsync and one record cover every replica that is waiting, and a record is anchored while
+// the next fsync runs, or waits for its round.
+type Log struct {
+	Space
+	rt    host.Runtime
+	wal   *wal.Log
+	pace  *host.Pace
+	queue *host.Mailbox[*write]
+	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
+	oldest atomic.Int64
+	// mapVersion is that of the newest record that a majority of anchors holds.
+	mapVersion atomic.Uint64
+	// Syncs times the fsyncs, and Durable each write until it is anchored too.
+	Syncs, Durable meter.Histogram
+
+	mu          sync.Mutex
+	outstanding []*write // in order
+	anchored    uint64   // the counter of the newest record that a majority holds
+}
+
+type write struct {
+	wal.Record
+	roster    *pb.Record // if set, there is nothing to write, and the node's replicas change
+	done      func(*write)
+	responses []*raftpb.Message // what Raft may say once it is durable; the replica's own
+	submitted time.Duration
+	counter   uint64 // of the record that holds its promise; 0 before the fsync
+}
+
+// NewLog wraps a write-ahead log.
+func NewLog(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
+	return &Log{pace: pace, rt: rt, wal: w, queue: host.NewMailbox[*write](rt)}
+}
+
+// submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
+func (l *Log) submit(w *write) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w.submitted = l.rt.Elapsed()
+	l.outstanding = append(l.outstanding, w)
+	l.noteOldest()
+	l.queue.Put(w)
+}
+
+// noRoomPause is how long the log waits before it asks a full disk for a segment again.
+const noRoomPause = 20 * time.Millisecond
+
+// Run writes until ctx ends or a write fails, starting from the record with which the node joined its anchors.
+func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
+	incarnation, promises, mapVersion := joined.Version.Incarnation, joined.Promises, joined.MapVersion
+	l.mapVersion.Store(mapVersion)
+	var records []*wal.Record
+	for fsync := uint64(1); l.queue.Wait(ctx, host.Forever) && ctx.Err() == nil; fsync++ {
+		writes := l.queue.Take()
+		if len(writes) == 0 {
+			continue
+		}
+		started := l.rt.Elapsed()
+		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
+		promises, records = slices.Clone(promises), records[:0]
+		for _, w := range writes {
+			if w.roster != nil {
+				promises, mapVersion = pb.CarryOver(promises, w.roster.Promises), w.roster.MapVersion
+				continue
+			}
+			w.Promise.Stamp = stamp
+			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
+			records = append(records, &w.Record)
+		}
+		if err := l.write(ctx, incarnation, records); err != nil {
+			return fmt.Errorf("cannot write the log: %w", err)
+		}
+		counter := anchors.Store(mapVersion, promises)
+
+		l.mu.Lock()
+		for _, w := range writes {
+			w.counter = counter
+		}
+		l.release()
+		l.mu.Unlock()
+		took := l.rt.Elapsed() - started
+		l.Syncs.Observe(took)
+		if rest := l.pace.Round() - took; rest > 0 {
+			host.Sleep(ctx, l.rt, rest)
+		}
+		clear(records)
+	}
+	return nil
+}
+
+// write waits while the disk has no room for a segment. To the replicas that is a stall, so their peers take over meanwhile.
+func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record) error {
+	for {
+		if err := l.wal.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
+			return err
+		}
+	}
+}
+
+// Anchored notes that a majority of anchors holds the record with this counter.
+func (l *Log) Anchored(counter uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.anchored = counter
+	l.release()
+}
+
+func (l *Log) release() {
+	n, now := 0, l.rt.Elapsed()
+	for _, w := range l.outstanding {
+		if w.counter == 0 || w.counter > l.anchored {
+			break
+		}
+		l.Durable.Observe(now - w.submitted)
+		w.done(w)
+		n++
+	}
+	l.outstanding = slices.Delete(l.outstanding, 0, n)
+	l.noteOldest()
+}
+
+func (l *Log) noteOldest() {
+	if len(l.outstanding) == 0 {
+		l.oldest.Store(0)
+	} else {
+		l.oldest.Store(int64(l.outstanding[0].submitted) + 1)
+	}
+}
+
+// Waiting is how long the oldest write has waited for the disk or the anchors.
+func (l *Log) Waiting() time.Duration {
+	if oldest := l.oldest.Load(); oldest != 0 {
+		return l.rt.Elapsed() - time.Duration(oldest-1)
+	}
+	return 0
+}

@@ -1,0 +1,327 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	electionTicks, heartbeatTicks = 10, 2
+	maxHeld                       = 256
+	// maxInFlight bounds the bytes sent to a follower and not acknowledged. One that returns gets this much
+	// at once, and the leader's callers wait meanwhile.
+	maxInFlight = 4 * maxEntry
+)
+
+// event is one thing for a member to do. One field is set.
+type event struct {
+	message      *raftpb.Message
+	anchored     *write
+	checkpointed *checkpoint
+	promisedTerm uint64
+	damaged      error
+	retire       bool
+	flush        bool // a peer waits for a checkpoint
+}
+
+// member is a replica while it takes part in Raft. All of it belongs to the replica's task.
+type member struct {
+	*Replica
+	raft    *raft.RawNode
+	machine Machine
+	state   *store.Store
+	Sizes   Sizes
+
+	writes []*write          // submitted, and not yet anchored
+	held   []*raftpb.Message // made in a term, or after a vote, that is not yet anchored
+	// stalled is set while the node's oldest write has waited an election time-out. The member then
+	// doesn't tick, so it neither leads nor campaigns, and healthy replicas take over.
+	stalled     bool
+	probing     bool // an append without entries may be needed to find where a follower's log ends
+	appliedTerm uint64
+	heard       map[uint64]time.Duration // from each peer, last
+	behind      behindError              // set when the member must leave to catch up
+
+	proposer
+	checkpointer
+	handover
+	membership
+	peerSpace
+	throttle
+}
+
+// participate takes part in Raft until ctx ends or there is a reason to leave.
+func (r *Replica) participate(ctx context.Context) (err error) {
+	m := &member{Replica: r, state: r.store.Load(), Sizes: r.Share(), heard: map[uint64]time.Duration{}}
+	if m.machine, err = r.Machine(m.state); err != nil {
+		return err
+	}
+	if m.members, err = r.membersInStore(); err != nil {
+		return err
+	}
+	m.members, m.newborn = cmp.Or(m.members, r.founders()), r.Shard().Unborn
+	r.tail.members = &raftpb.ConfState{Voters: m.members.Voters, Learners: m.members.Learners}
+	r.applied.Store(m.state.Stored().Index)
+	m.raft, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: &r.tail, Applied: r.applied.Load(), Logger: raftLogger{r.Logger},
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxEntry, MaxCommittedSizePerReady: 4 * maxEntry, MaxInflightMsgs: 512, MaxInflightBytes: maxInFlight,
+	})
+	if err != nil {
+		return err
+	}
+	m.overdue = r.Store.Log.StartsHeld() > maxStartsHeld
+	r.setProblem("")
+	if m.preferred() == r.id && m.votes(r.id) {
+		_ = m.raft.Campaign() // only a pre-vote, which can't disturb a leader
+	}
+	return m.leave(ctx, m.run(ctx))
+}
+
+func (m *member) run(ctx context.Context) (err error) {
+	for nextTick := m.Runtime.Elapsed() + m.Timeout()/electionTicks; err == nil && ctx.Err() == nil; {
+		for _, e := range m.inbox.Take() {
+			err = cmp.Or(err, m.handle(e))
+		}
+		if now := m.Runtime.Elapsed(); now >= nextTick {
+			nextTick = now + m.Timeout()/electionTicks
+			m.tick()
+		}
+		if err != nil || m.behind.leader != 0 {
+			return err
+		}
+		if m.resting = false; !m.throttled() {
+			m.propose()
+		}
+		m.advanceHandover()
+		if m.raft.HasReady() {
+			err = m.process(m.raft.Ready().Messages)
+			continue
+		}
+		m.inbox.Wait(ctx, m.idleTime(nextTick))
+	}
+	return err
+}
+
+// leave goes out of the group, with nothing left in flight.
+func (m *member) leave(ctx context.Context, cause error) error {
+	m.setProblem(fmt.Sprint("stale: ", cmp.Or(cause, error(behindError{}))))
+	m.setLeader(0)
+	for {
+		for _, e := range m.inbox.Take() {
+			e.message, e.flush = nil, false
+			cause = cmp.Or(cause, m.handle(e))
+		}
+		m.dropCalls()
+		if m.checkpointing { // even if ctx has ended, since the replica's files may be deleted next
+			m.inbox.Wait(context.Background(), host.Forever)
+		} else if len(m.writes) > 0 && ctx.Err() == nil {
+			m.inbox.Wait(ctx, host.Forever)
+		} else {
+			break
+		}
+	}
+	if err := cmp.Or(ctx.Err(), cause); err != nil {
+		return err
+	}
+	return cmp.Or(m.state.Checkpoint()(), error(m.behind))
+}
+
+func (m *member) handle(e event) error {
+	switch {
+	case e.message != nil:
+		m.step(e.message)
+	case e.anchored != nil:
+		m.noteAnchored(e.anchored)
+		m.writes = slices.Delete(m.writes, 0, 1)
+		m.deliver(e.anchored.responses)
+		m.release()
+	case e.checkpointed != nil:
+		return m.checkpointed(e.checkpointed)
+	case e.promisedTerm > m.raft.BasicStatus().GetTerm():
+		// Any answer from a later term makes Raft move to it, and a follower does nothing else with this one.
+		_ = m.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &m.id, To: &m.id, Term: &e.promisedTerm, Reject: new(true)})
+	case e.flush:
+		m.deadline = 0
+		m.checkpointIfDue()
+	case e.retire:
+		m.retiring = true
+	case e.damaged != nil && m.Runtime.Elapsed() >= m.quietUntil:
+		return e.damaged
+	}
+	return nil
+}
+
+func (m *member) step(message *raftpb.Message) {
+	m.heard[message.GetFrom()] = m.Runtime.Elapsed()
+	m.probing = m.probing || message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
+	m.hearSpace(message)
+	if len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
+		return // the leader will send them again
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		// Raft must never restore one, since it has no data. It only answers one that the log has passed.
+		status := m.raft.BasicStatus()
+		if message.GetTerm() >= status.GetTerm() && message.GetSnapshot().GetMetadata().GetIndex() > status.GetCommit() {
+			m.behind.leader = pb.NodeOf(message.GetFrom())
+			return
+		}
+	}
+	if message.GetType() == raftpb.MsgHeartbeat {
+		// Raft takes this commit index on trust, since the leader has heard that this replica holds that much.
+		// But it may have heard that from a clone. Only a log that ends in the leader's term is sure to be its prefix.
+		_, last := m.tail.end()
+		if message.Commit = new(min(message.GetCommit(), last.Index)); last.Term != message.GetTerm() {
+			message.Commit = nil
+		}
+	}
+	_ = m.raft.Step(message) // it refuses only messages that no peer should send
+}
+
+func (m *member) tick() {
+	if m.stalled = m.Log.Waiting() > m.Timeout(); !m.stalled {
+		m.raft.Tick()
+		m.balance()
+		m.reconcile()
+		m.hasten()
+	}
+	m.Sizes = m.Share()
+	m.noteLeader()
+	m.noteShortage()
+	m.reviewFollowers()
+	m.checkpointIfDue()
+}
+
+// process does what Raft asks. Applying comes last, so that it holds up no write or message.
+func (m *member) process(messages []*raftpb.Message) error {
+	var apply *raftpb.Message
+	for _, message := range messages {
+		switch {
+		case message.GetTo() == raft.LocalAppendThread:
+			m.persist(message)
+		case message.GetTo() == raft.LocalApplyThread:
+			apply = message
+		case message.GetType() == raftpb.MsgPreVote:
+			m.send(message)
+		case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !m.probing:
+			// It only tells of the commit index, which can wait for the next entry or heartbeat.
+		default:
+			m.held = append(m.held, message)
+		}
+	}
+	m.probing = false
+	m.release()
+	for _, e := range apply.GetEntries() {
+		if err := m.applyAny(e); err != nil {
+			return err
+		}
+	}
+	m.deliver(apply.GetResponses())
+	m.noteLeader()
+	m.checkpointIfDue()
+	return nil
+}
+
+// persist starts a write. Its responses are the votes and acknowledgements, the leader's own included,
+// and none of them counts before the write, and every one before it, is anchored.
+func (m *member) persist(message *raftpb.Message) {
+	before := m.tail.state
+	state := before
+	if message.Term != nil {
+		state = hardState{message.GetTerm(), message.GetVote(), message.GetCommit()}
+	}
+	m.tail.append(state, message.Entries)
+	m.noteEntries(message.Entries)
+	switch {
+	case len(message.Entries) > 0 || state.term != before.term || state.vote != before.vote:
+		w := &write{
+			Record:    wal.Record{Kind: wal.Append, Promise: m.currentPromise(), Entries: message.Entries},
+			responses: message.Responses, done: func(w *write) { m.inbox.Put(event{anchored: w}) },
+		}
+		m.writes = append(m.writes, w)
+		m.Log.submit(w)
+	case len(m.writes) > 0:
+		last := m.writes[len(m.writes)-1]
+		last.responses = append(last.responses, message.Responses...)
+		if len(last.responses) > maxHeld { // a long stall; the leader will ask again
+			last.responses = slices.DeleteFunc(last.responses, func(r *raftpb.Message) bool { return r.GetTo() != m.id })
+		}
+	default:
+		m.deliver(message.Responses)
+	}
+}
+
+func (m *member) deliver(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == m.id {
+			_ = m.raft.Step(response)
+		} else {
+			m.send(response)
+		}
+	}
+}
+
+// release sends what is held, if the current term and vote are anchored.
+func (m *member) release() {
+	if len(m.held) == 0 {
+		return
+	}
+	sent := max(len(m.held)-maxHeld, 0) // or dropped, which Raft allows for
+	if state := m.tail.state; state.term == m.promise.Term && state.vote == m.promise.Vote {
+		for _, message := range m.held {
+			m.send(message)
+		}
+		sent = len(m.held)
+	}
+	m.held = slices.Delete(m.held, 0, sent)
+}
+
+func (m *member) send(message *raftpb.Message) {
+	m.tellSpace(message)
+	m.Send(pb.NodeOf(message.GetTo()), message)
+	if message.GetType() == raftpb.MsgSnap {
+		m.noteOutrun()
+		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // ask again when the follower is back
+	}
+}
+
+// noteLeader publishes the leader. A new one serves once it has applied all that came before its term.
+func (m *member) noteLeader() {
+	status := m.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	switch {
+	case !leads && !m.votes(m.id) && m.Runtime.Elapsed()-m.heard[status.Lead] > m.Timeout():
+		m.setLeader(0) // it never campaigns, so Raft would name the last leader for ever
+	case !leads && !m.stalled:
+		m.setLeader(pb.NodeOf(status.Lead))
+	case m.stalled, m.appliedTerm != status.GetTerm():
+		m.setLeader(0)
+	default:
+		m.setLeader(pb.NodeOf(m.id))
+		m.term = status.GetTerm()
+		return
+	}
+	m.term = 0
+	m.dropCalls()
+}
+
+func (m *member) setLeader(node uint32) {
+	if m.leader.Load() != node {
+		m.ledAt.Store(int64(m.Runtime.Elapsed()))
+		m.leader.Store(node)
+		m.Logger.Debug("leader changed", "leader_node", node)
+		m.Changed()
+	}
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// The map says which members a group should have, and the group's log which it has. The leader walks from the
+// one to the other, a step at a time: add a learner, let it vote once it keeps up, drop the voter that it replaces.
+//
+// The members are applied state like any other. They are in the store, so a repair takes them in one cut with the
+// snapshot, the log and its commit index, and no replica campaigns among members that are two changes old.
+type membership struct {
+	members  *pb.Members // as of the last entry applied
+	changing uint64      // the term in which this member has proposed a change that is not yet applied, or 0
+	nextToGo bool        // this member leads, and is all that is left to drop
+	newborn  bool        // its group was split from another, and has had no leader
+	age      int         // in ticks, while it is newborn
+}
+
+const membersName = "members"
+
+// membersInStore returns nil if the group has never changed them. Another shard's came with a copy of its store.
+func (r *Replica) membersInStore() (*pb.Members, error) {
+	data, err := r.store.Load().Value(membersName)
+	members := new(pb.Members)
+	if err == nil && members.UnmarshalVT(data) != nil {
+		err = fmt.Errorf("%w: the group's members are malformed", store.ErrCorrupt)
+	}
+	if len(members.Voters) == 0 || members.Shard != r.shard {
+		return nil, err
+	}
+	return members, err
+}
+
+func (r *Replica) founders() *pb.Members {
+	members := &pb.Members{Shard: r.shard}
+	for _, m := range r.promise.Members {
+		members.Voters = append(members.Voters, m.Replica)
+	}
+	return members
+}
+
+func (m *member) votes(replica uint64) bool { return slices.Contains(m.members.Voters, replica) }
+
+// stays reports whether the map wants a replica.
+func (m *member) stays(replica uint64) bool {
+	member := m.Shard().MemberOn(pb.NodeOf(replica))
+	return member.GetReplica() == replica && !member.Leaving
+}
+
+// applyAny applies an entry of either type.
+func (m *member) applyAny(e *raftpb.Entry) error {
+	if e.GetType() == raftpb.EntryNormal {
+		return m.apply(e)
+	}
+	change, members := new(raftpb.ConfChange), new(pb.Members)
+	if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
+		return fmt.Errorf("entry %d is malformed", e.GetIndex())
+	}
+	if err := m.apply(&raftpb.Entry{Index: e.Index, Term: e.Term}); err != nil {
+		return err
+	}
+	m.state.SetValue(membersName, change.Context)
+	m.raft.ApplyConfChange(change)
+	m.members, m.changing = members, 0
+	m.Logger.Debug("members changed", "index", e.GetIndex(), "voters", members.Voters, "learners", members.Learners)
+	return nil
+}
+
+// reconcile runs on each tick. A leader whose map is older than the one that the log has followed does nothing.
+func (m *member) reconcile() {
+	shard := m.Shard()
+	if m.nextToGo = false; m.term == 0 || m.changing == m.term || shard.Settled() || shard.Version < m.members.Version {
+		return
+	}
+	kind, replica, reached := m.nextStep(shard)
+	switch {
+	case reached && m.members.Version == shard.Version && m.members.Reached:
+		m.Settled(shard.Version)
+	case reached:
+		// One more entry, which changes nobody. It tells the followers that the last change is committed
+		// before a replica is deleted, and keeps any later leader from following an older map.
+		m.proposeChange(raftpb.ConfChangeUpdateNode, m.id, shard.Version)
+	case replica == m.id:
+		m.nextToGo = true
+	case replica != 0:
+		m.proposeChange(kind, replica, shard.Version)
+	}
+}
+
+// nextStep returns a change that can be made now, if there is one, or that none is needed.
+func (m *member) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, replica uint64, reached bool) {
+	for _, id := range m.members.Learners {
+		if !m.stays(id) {
+			return raftpb.ConfChangeRemoveNode, id, false
+		}
+	}
+	waiting := false
+	for _, wanted := range shard.Members {
+		switch id := wanted.Replica; {
+		case wanted.Leaving || m.votes(id):
+		case !slices.Contains(m.members.Learners, id):
+			return raftpb.ConfChangeAddLearnerNode, id, false
+		case m.keepsUp(id):
+			return raftpb.ConfChangeAddNode, id, false
+		default:
+			waiting = true
+		}
+	}
+	reached = !waiting
+	for _, id := range m.members.Voters {
+		if !m.stays(id) {
+			if reached = false; !waiting && (replica == 0 || replica == m.id) && m.canDoWithout(id) {
+				replica = id
+			}
+		}
+	}
+	return raftpb.ConfChangeRemoveNode, replica, reached
+}
+
+// canDoWithout reports whether most of the other voters keep up.
+func (m *member) canDoWithout(voter uint64) bool {
+	fit := 0
+	for _, id := range m.members.Voters {
+		if id != voter && (id == m.id || m.keepsUp(id)) {
+			fit++
+		}
+	}
+	return fit > (len(m.members.Voters)-1)/2
+}
+
+// proposeChange proposes one step, together with the members after it.
+func (m *member) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
+	next := m.members.CloneVT()
+	if next.Version, next.Reached = version, kind == raftpb.ConfChangeUpdateNode; !next.Reached {
+		is := func(id uint64) bool { return id == replica }
+		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, is), slices.DeleteFunc(next.Learners, is)
+	}
+	if kind == raftpb.ConfChangeAddNode {
+		next.Voters = append(next.Voters, replica)
+	}
+	if kind == raftpb.ConfChangeAddLearnerNode {
+		next.Learners = append(next.Learners, replica)
+	}
+	encoded, err := next.MarshalVT()
+	if err == nil && m.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &replica, Context: encoded}) == nil {
+		m.changing = m.term
+	}
+}

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// If every replica's log is damaged, each in another place, none keeps its promise, though every entry has a good copy.
+// A stale replica then gathers all entries that are left, and puts its promised log together again.
+//
+// That is safe by Raft's log matching: an index and a term name one entry, and all the entries before it. So the
+// splice starts at the promised entry, and steps back only to an entry that is known to be the one before.
+
+const (
+	spliceAgainAfter = 4 // election time-outs
+	// spliceRest is how many times as long as an attempt took the replica waits for the next, besides.
+	spliceRest = 10
+)
+
+// pieces are entries of any logs of one group.
+type pieces map[store.Point]*pb.Transfer_Entry
+
+func (ps pieces) add(list []*pb.Transfer_Entry) {
+	for _, e := range list {
+		if at := (store.Point{Index: e.Index, Term: e.Term}); ps[at] == nil || e.PreviousTerm != 0 {
+			ps[at] = e
+		}
+	}
+}
+
+// splice returns the entries that lead from a store to the last entry of a promise. If it fails,
+// missing is the highest index that it could not get past.
+func (ps pieces) splice(stored store.Point, p *pb.Promise) (entries []*raftpb.Entry, missing uint64, ok bool) {
+	at := store.Point{Index: p.LastIndex, Term: p.LastTerm}
+	for at.Index > stored.Index && ps[at] != nil {
+		e := ps[at]
+		entries = append(entries, fromTransfer(e))
+		switch at.Index--; {
+		case e.PreviousTerm != 0:
+			at.Term = e.PreviousTerm
+		case at.Index == stored.Index && p.Commit >= stored.Index: // Both have the committed entry there.
+			at = stored
+		default: // If there is one of the same term, its leader made the two in a row.
+		}
+	}
+	slices.Reverse(entries)
+	return entries, at.Index, at == stored
+}
+
+// appendRun appends, as pieces, those entries of an unbroken run that are after an index.
+func appendRun(list []*pb.Transfer_Entry, after, previousTerm uint64, run []*raftpb.Entry) []*pb.Transfer_Entry {
+	for _, e := range run {
+		if e.GetIndex() > after {
+			list = append(list, toTransfer(e))
+			list[len(list)-1].PreviousTerm = previousTerm
+		}
+		previousTerm = e.GetTerm()
+	}
+	return list
+}
+
+// ownPieces lists the entries after an index that follow a state of the replica's store, or that its disk has left.
+func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Entry {
+	_, entries, _ := r.tail.after(stored)
+	list := appendRun(nil, after, stored.Term, entries)
+	for _, fragment := range r.Log.wal.Fragments(r.shard) {
+		list = appendRun(list, after, fragment.PreviousTerm, fragment.Entries)
+	}
+	return list
+}
+
+// pieceTogether returns the latest log after a state of a store that the replica's own disk still has all of,
+// if that is not the tail. Like the log of a disk that was rolled back, it is one that the replica once had.
+func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry, bool) {
+	_, _, intact := r.tail.after(stored)
+	own := pieces{}
+	own.add(r.ownPieces(stored, stored.Index))
+	for _, fragment := range slices.Backward(r.Log.wal.Fragments(r.shard)) {
+		p := fragment.Promise
+		if p.Replica != r.id || intact && p.Stamp.Compare(r.diskStamp) <= 0 {
+			break
+		}
+		if entries, _, ok := own.splice(stored, p); ok {
+			return hardState{p.Term, p.Vote, p.Commit}, entries, true
+		}
+	}
+	return hardState{}, nil, false
+}
+
+// repairFromPieces reports whether the replica has put its promised log together, and adopted it.
+func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
+	if r.promise.Stamp == nil || r.unborn() || r.opens { // A store that is aside comes back first.
+		return false, nil
+	}
+	stored, all := r.store.Load().Stored(), pieces{}
+	all.add(r.ownPieces(stored, stored.Index))
+	var stores, asides []storeSource
+	for _, m := range r.Shard().Members {
+		if m.Replica == r.id {
+			continue
+		}
+		if index, answers := r.fetchPieces(ctx, m.Node, stored.Index, all); answers {
+			stores, asides = append(stores, storeSource{m.Node, 0, index}), append(asides, storeSource{m.Node, 1, math.MaxUint64})
+		}
+	}
+	// What no log has may be in a peer's store, or even in one that it has put aside since some table is missing.
+	entries, missing, ok := all.splice(stored, r.promise)
+	for _, source := range append(stores, asides...) {
+		if ok || source.index < missing || source.index <= stored.Index {
+			continue
+		}
+		if err := r.copyStore(ctx, source); err != nil && !errors.As(err, new(sourceError)) {
+			return false, err
+		}
+		stored = r.store.Load().Stored()
+		entries, missing, ok = all.splice(stored, r.promise)
+	}
+	if ok {
+		r.adopt(&pb.Offer{LastIndex: r.promise.LastIndex, LastTerm: r.promise.LastTerm}, entries)
+		r.Logger.Info("adopted a log that was put together from damaged ones", "promised_index", r.promise.LastIndex)
+	}
+	return ok, nil
+}
+
+// fetchPieces adds all that a peer sends of its entries after an index, and returns where its store ends.
+func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64, answers bool) {
+	// No log keeps this promise, so a peer of the first release sends its offer alone.
+	unkept := &pb.Promise{Shard: r.shard, LastIndex: math.MaxUint64, LastTerm: math.MaxUint64}
+	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkept, Applied: after, Pieces: true})
+	if err != nil {
+		return 0, false
+	}
+	defer source.close()
+	for frame := new(pb.Transfer); source.next(frame) == nil && !frame.End; frame = new(pb.Transfer) {
+		into.add(frame.Pieces)
+	}
+	return source.first.Offer.GetStoreIndex(), true
+}
+
+// servePieces answers fetchPieces.
+func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
+	if r.unborn() {
+		return errUnborn
+	}
+	stored := r.store.Load().Stored()
+	log, _ := r.tail.offer(stored, request)
+	if err := send(&pb.Transfer{Offer: log}); err != nil {
+		return err
+	}
+	for list := r.ownPieces(stored, request.Applied); len(list) > 0; {
+		n := 0
+		for size := 0; n < len(list) && size < transferFrame; n++ {
+			size += list[n].SizeVT()
+		}
+		if err := send(&pb.Transfer{Pieces: list[:n]}); err != nil {
+			return err
+		}
+		list = list[n:]
+	}
+	return sendLast(conn, &pb.Transfer{End: true})
+}
+
+// storeSource is a peer's store, or one that it may have put aside.
+type storeSource struct {
+	node, aside uint32
+	index       uint64 // beyond which it holds nothing
+}
+
+// copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.
+func (r *Replica) copyStore(ctx context.Context, from storeSource) error {
+	s := r.store.Load()
+	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.aside, PastDamage: true}
+	source, err := r.ask(ctx, from.node, request)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	if source.first.Offer.GetStoreIndex() <= request.Applied {
+		return sourceError{store.ErrBehind}
+	}
+	_, err = r.receive(ctx, s.Import(), source.first.Offer, fmt.Sprint("node ", from.node), source.next)
+	return err
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A replica that rejoins deletes its damaged store, and the segments that only that one needed. If its source has
+// sent a placeholder, those may hold the last copy of the contents, so they are searched first.
+
+// ownDisk is what one transfer has opened and read for that. It belongs to the replica's task.
+type ownDisk struct {
+	searching bool
+	asides    []*store.Store
+	extents   []extent
+	// logged has the requests of the segment that was read last, by the index of their entry, as rows without keys.
+	logged   map[uint64][]*pb.Transfer_Row
+	loggedIn wal.SegmentID
+}
+
+// extent is the range of the shard's entries in one segment.
+type extent struct {
+	segment     wal.SegmentID
+	first, last uint64
+}
+
+// recoverLost replaces the placeholders among some rows with what the replica's own disk has, and has the rest mended later.
+func (r *Replica) recoverLost(rows []*pb.Transfer_Row) error {
+	for _, row := range rows {
+		chunk, lost := store.Lost(row)
+		if !lost {
+			continue
+		}
+		found, err := r.searchOwnDisk(row, chunk)
+		if err != nil {
+			return fmt.Errorf("cannot search the disk for lost contents: %w", err)
+		}
+		if !found {
+			r.toMend(unmended{chunk: chunk, imported: true})
+		}
+	}
+	return nil
+}
+
+func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error) {
+	if !r.holding {
+		return false, nil
+	}
+	if !r.searching {
+		if err := r.openOwnDisk(); err != nil {
+			return false, err
+		}
+	}
+	for _, aside := range r.asides {
+		rows, err := aside.Contents(chunk)
+		if store.Replace(lost, rows) {
+			return true, nil
+		}
+		if err != nil && !store.IsDamage(err) {
+			return false, err
+		}
+	}
+	for _, e := range r.extents {
+		if chunk.Index() < e.first || e.last < chunk.Index() {
+			continue
+		}
+		if err := r.readRequests(e.segment); err != nil {
+			return false, err
+		}
+		if store.Replace(lost, r.logged[chunk.Index()]) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r *Replica) openOwnDisk() error {
+	r.searching = true
+	asides, err := store.Asides(r.Store)
+	if err != nil {
+		return err
+	}
+	for _, c := range asides {
+		s, err := store.OpenReadOnly(c)
+		if err == nil {
+			r.asides = append(r.asides, s)
+			continue
+		}
+		r.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)
+		if err := store.KeepAside(c); err != nil {
+			return err
+		}
+	}
+	for _, segment := range r.Log.wal.Segments() {
+		var indexes []uint64
+		err := r.Log.wal.Search(r.shard, segment, func(record *wal.Record) {
+			for _, e := range record.Entries {
+				indexes = append(indexes, e.GetIndex())
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if len(indexes) > 0 {
+			r.extents = append(r.extents, extent{segment, slices.Min(indexes), slices.Max(indexes)})
+		}
+	}
+	return nil
+}
+
+func (r *Replica) readRequests(segment wal.SegmentID) error {
+	if r.logged != nil && r.loggedIn == segment {
+		return nil
+	}
+	r.logged, r.loggedIn = map[uint64][]*pb.Transfer_Row{}, segment
+	return r.Log.wal.Search(r.shard, segment, func(record *wal.Record) {
+		for _, e := range record.Entries {
+			requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
+			for _, request := range requests {
+				r.logged[e.GetIndex()] = append(r.logged[e.GetIndex()], &pb.Transfer_Row{Value: request.Data})
+			}
+		}
+	})
+}
+
+func (r *Replica) closeOwnDisk() {
+	for _, s := range r.asides {
+		_ = s.Close() // It was only read.
+	}
+	r.ownDisk = ownDisk{}
+}

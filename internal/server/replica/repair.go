@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// keeps reports whether adopting a log keeps a promise. Either the log has all that the promised
+// one could have helped to commit, or it is from a leader that Raft has already made sure of.
+// A higher last term alone is not enough: that may be a leader deposed before the promised term.
+func keeps(log *pb.Offer, p *pb.Promise) bool {
+	holdsLastEntry := log.TermAtPromise != 0 && log.TermAtPromise == p.LastTerm
+	committedAsFar := log.Commit >= p.LastIndex
+	fromLaterLeader := log.LastTerm > p.LastTerm && log.LastTerm >= p.Term
+	return holdsLastEntry || committedAsFar || fromLaterLeader
+}
+
+// adopt replaces the replica's log with one that keeps its promise, and that follows its store.
+func (r *Replica) adopt(log *pb.Offer, entries []*raftpb.Entry) {
+	p := r.promise
+	state := hardState{p.Term, p.Vote, min(max(p.Commit, log.Commit), log.LastIndex)}
+	if log.Term > p.Term {
+		state.term, state.vote = log.Term, 0
+	}
+	r.tail.reset(state, r.store.Load().Stored(), entries)
+}
+
+// behindError is how a follower leaves its group when the leader no longer has the entries that it
+// needs. It catches up as a stale replica repairs itself, but asks that leader first.
+type behindError struct{ leader uint32 }
+
+func (behindError) Error() string { return "behind the start of the leader's log" }
+
+// sourceError is a source's failure, or its unfitness. Another may do.
+type sourceError struct{ error }
+
+const repairPause = 200 * time.Millisecond
+
+// repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
+// a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
+func (r *Replica) repair(ctx context.Context, leader uint32) error {
+	if r.promise.Stamp == nil && (r.newcomer() || r.unborn()) {
+		r.setProblem("new: looking for a peer to copy")
+	} else if leader == 0 {
+		r.setProblem("stale: its disk is behind its anchored promise")
+	}
+	r.importing, r.pastDamage = nil, false
+	defer r.unkept.Store(nil)
+	for nextSplice := time.Duration(0); ; {
+		if adopted, err := r.repairFromSeed(ctx); adopted || err != nil {
+			return err
+		}
+		var missing []string
+		metDamage := false
+		before := r.importing.Progress()
+		peers := r.sources(leader)
+		for i, node := range append(peers, r.parents()...) {
+			var err error
+			switch {
+			case i >= len(peers):
+				err = r.inherit(ctx, node)
+			case node == pb.NodeOf(r.id) && metDamage && !r.pastDamage: // Its own log would leave it as far behind.
+				continue
+			case node == pb.NodeOf(r.id):
+				err = r.repairFromSelf()
+			default:
+				err = r.copyFrom(ctx, node)
+			}
+			if err == nil && r.unborn() {
+				err = sourceError{errUnborn}
+			}
+			if !errors.As(err, new(sourceError)) {
+				if err == nil {
+					r.Logger.Info("adopted a log", "from_node", node, "promised_index", r.promise.LastIndex)
+				}
+				return err
+			}
+			metDamage = metDamage || errors.Is(err, sourceError{errSourceDamaged})
+			missing = append(missing, fmt.Sprintf("node %d: %v", node, err))
+		}
+		if r.importing.Progress() != before {
+			continue // a peer that broke off may have what follows
+		}
+		if r.pastDamage = metDamage && !r.pastDamage; r.pastDamage {
+			continue // Contents that no source has must not keep it from all the rest.
+		}
+		if began := r.Runtime.Elapsed(); began >= nextSplice {
+			if adopted, err := r.repairFromPieces(ctx); adopted || err != nil {
+				return err
+			}
+			nextSplice = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
+		}
+		r.importing = nil
+		r.unkept.Store(r.promise)
+		problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
+			r.promise.LastIndex, r.promise.LastTerm, strings.Join(missing, "; "))
+		if r.promise.Stamp == nil {
+			r.setProblem(fmt.Sprintf("new: it finds no peer to copy yet (%s)", strings.Join(missing, "; ")))
+		} else if r.setProblem(problem) {
+			r.Logger.Warn("cannot repair yet", "problem", problem)
+		}
+		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
+			return ctx.Err()
+		}
+		if r.opens && r.store.Load().Stored().Index == 0 {
+			if err := r.putBack(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// sources lists the nodes to ask for a log, in order. A follower that is behind names its leader.
+func (r *Replica) sources(leader uint32) (nodes []uint32) {
+	self := pb.NodeOf(r.id)
+	if leader != 0 {
+		nodes = append(nodes, leader)
+	}
+	for _, m := range slices.Backward(r.Shard().Members) { // the preferred leader has enough to do
+		if m.Node != self && m.Node != leader {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	switch {
+	case r.newcomer(), r.unborn():
+		return nodes
+	case leader != 0: // its own log keeps its promise, but leaves it as far behind
+		return append(nodes, self)
+	}
+	return append([]uint32{self}, nodes...)
+}
+
+func unfit(log *pb.Offer) error {
+	return sourceError{fmt.Errorf("its log ends at entry %d of term %d", log.LastIndex, log.LastTerm)}
+}
+
+func (r *Replica) repairFromSelf() error {
+	stored := r.store.Load().Stored()
+	log, entries := r.tail.offer(stored, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
+	if !keeps(log, r.promise) {
+		return unfit(log)
+	}
+	r.adopt(log, entries)
+	return nil
+}
+
+// offer describes the log as a state of its store, and the entries that follow that.
+// Entries that don't follow it are left out; the store alone is still a committed prefix.
+func (t *tail) offer(stored store.Point, request *pb.TransferRequest) (*pb.Offer, []*raftpb.Entry) {
+	state, entries, intact := t.after(stored)
+	last := lastOf(stored, entries)
+	log := &pb.Offer{
+		Term: max(state.term, last.Term), Commit: stored.Index,
+		LastIndex: last.Index, LastTerm: last.Term, StoreIndex: stored.Index, StoreTerm: stored.Term,
+	}
+	if intact {
+		log.Commit = max(log.Commit, state.commit)
+	}
+	log.TermAtPromise, _ = termAt(stored, entries, request.Promise.GetLastIndex())
+	log.TermAtApplied, _ = termAt(stored, entries, request.Applied)
+	return log, entries
+}

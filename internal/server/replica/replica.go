@@ -1,0 +1,283 @@
+// Package replica drives one member of a Raft group, on a disk that may be rolled back.
+//
+// Raft is safe only if a disk keeps what it acknowledged. So each replica's promises are made durable
+// elsewhere, below Raft (log.go), and a replica whose disk is behind them stays out of Raft until it
+// has adopted a log that keeps them (repair.go). Raft itself is unmodified (member.go).
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Sizes trade memory and restart time for fewer writes. They are in bytes, for a whole node.
+type Sizes struct {
+	Segment    int // of a file of the log
+	Checkpoint int // of entries that gather in memory before the stores take them
+	Keep       int // of the latest entries, which stay in memory in any case, for slow followers
+	// Objects is not in bytes. It is how many each store keeps in memory, and 0 means the store's default.
+	Objects int
+}
+
+// DefaultSizes suit a server.
+var DefaultSizes = Sizes{Segment: 32 << 20, Checkpoint: 192 << 20, Keep: 96 << 20}
+
+// Config is what a replica runs on.
+type Config struct {
+	Runtime host.Runtime
+	Logger  *slog.Logger
+	Log     *Log
+	Store   store.Config
+	// Share is this replica's part of the node's sizes, which falls as the node gains replicas.
+	Share func() Sizes
+	// Shard is the group as the newest map has it.
+	Shard func() *pb.ShardInfo
+	// Settled is called, again and again, while this replica leads a group that is as a version of the shard asks.
+	Settled func(version uint64)
+	// Ready is called, again and again, while this replica of an unborn shard has nearly all that its parent has for it.
+	Ready func(replica uint64)
+	// ElectionTimeout is the shortest silence after which a follower campaigns.
+	ElectionTimeout time.Duration
+	// Timeout is ElectionTimeout, or more while the node is overloaded. Raft ticks by it.
+	Timeout func() time.Duration
+	// Machine opens the state machine, each time that the replica joins its group.
+	Machine func(*store.Store) (Machine, error)
+	// Drop takes back a call that this replica won't answer. Its request may still take effect.
+	Drop func(Call)
+	// Send passes a message to a node, or drops it. It never waits.
+	Send func(node uint32, m *raftpb.Message)
+	// Dial connects to a node for a transfer. The caller calls release.
+	Dial func(node uint32) (conn *transport.Conn, release func(), err error)
+	// Seeds is where a part of a backup may be put, and Ours says whether one is from this cluster.
+	Seeds host.Dir
+	Ours  func(*pb.Part) (cluster, life bool)
+	// LacksDate reports whether the node's map is too old to say which life of the cluster this is.
+	LacksDate func() bool
+	// NewerRetention returns a contents retention that the map has and the log has not brought yet, or nil.
+	NewerRetention func() *time.Duration
+	// Changed is called when Leader changes.
+	Changed func()
+}
+
+// Replica is one member of a group.
+type Replica struct {
+	Config
+	shard uint32
+	id    uint64
+	tail  tail
+	store atomic.Pointer[store.Store]
+	// promise is the last that was anchored, and diskStamp the stamp that the disk had at the start.
+	promise   *pb.Promise
+	diskStamp *pb.Stamp
+	fresh     bool // the disk had an unbroken log that keeps that promise
+	reopened  bool // it has failed since the start, so neither says anything about its disk now
+	damage
+	ownDisk
+	scrubber
+	shortage
+	importing *store.Import              // what peers have sent so far, in this repair; may be nil
+	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
+	copied    int                        // bytes, in the last transfer
+	places    map[uint64]wal.Place       // where the node's log holds the entries that are not applied yet
+	born      atomic.Bool
+
+	inbox   *host.Mailbox[event]
+	calls   *host.Mailbox[Call] // to be proposed; nobody waits on it
+	hungry  atomic.Bool         // the member could propose, so a new call must wake it
+	backlog atomic.Int64        // bytes of calls that wait to be proposed
+	leader  atomic.Uint32       // a node, or 0
+	ledAt   atomic.Int64        // when that last changed
+	applied atomic.Uint64
+
+	door    sync.RWMutex
+	joined  bool // nothing enters the inbox from outside unless it is set
+	problem string
+	copying *uint64 // bytes so far, if that is the problem
+}
+
+// Open opens a replica's store. Disk is what the node's log holds for it, or nil.
+func Open(c Config, anchored *pb.Promise, disk *wal.Record) (*Replica, error) {
+	r := newReplica(c, anchored)
+	if err := r.openStore(); err != nil {
+		return nil, err
+	}
+	r.loadLog(disk)
+	if !r.fresh && anchored.Stamp != nil {
+		r.holdSegments()
+	}
+	return r, nil
+}
+
+func newReplica(c Config, anchored *pb.Promise) *Replica {
+	return &Replica{
+		Config: c, shard: anchored.Shard, id: anchored.Replica, promise: anchored,
+		inbox: host.NewMailbox[event](c.Runtime), calls: host.NewMailbox[Call](c.Runtime),
+		problem: "starting", places: map[uint64]wal.Place{},
+	}
+}
+
+// loadLog takes what the node's log holds for a replica whose store is open.
+func (r *Replica) loadLog(disk *wal.Record) {
+	if disk != nil && disk.Promise.Replica == r.id {
+		r.diskStamp = disk.Promise.Stamp
+		r.tail.load(disk, r.store.Load().Stored())
+		r.notePlaces(disk)
+	}
+	stored := r.store.Load().Stored()
+	_, _, intact := r.tail.after(stored)
+	if r.fresh = intact && r.diskStamp.Compare(r.promise.Stamp) >= 0; r.fresh {
+		return
+	}
+	if state, entries, ok := r.pieceTogether(stored); ok {
+		r.tail.reset(state, stored, entries)
+	}
+}
+
+// Close closes the store, after Run has returned.
+func (r *Replica) Close() {
+	if s := r.store.Load(); s != nil {
+		_ = s.Close() // it has nothing left to write
+	}
+}
+
+// Run keeps the replica in its group until ctx ends. An error means that the node must stop.
+func (r *Replica) Run(ctx context.Context) error {
+	fresh := r.fresh && !r.newcomer() && !r.unborn()
+	if !r.reopened && r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
+		r.Logger.Warn("its disk is behind its anchored promise, as after a restore, a wipe or damage", "promised_index", r.promise.LastIndex)
+	}
+	var behind behindError
+	if !r.awaitLoss(ctx) {
+		return nil
+	}
+	for {
+		err := r.enter(ctx, fresh, behind.leader)
+		if err == nil {
+			err = r.participate(ctx)
+		}
+		fresh, behind = false, behindError{}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.As(err, &behind):
+		case errors.Is(err, store.ErrCorrupt):
+			if err := r.putAside(err, true); err != nil {
+				return err
+			}
+		default:
+			return fmt.Errorf("shard %d: %w", r.shard, err)
+		}
+	}
+}
+
+// enter repairs the replica unless it is fresh. Either way it then restamps the disk, and anchors that.
+// Until then the anchors keep the old promise, so a half-finished repair is still stale.
+func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
+	w := &write{Record: wal.Record{Kind: wal.Append}}
+	if !fresh {
+		if err := r.repair(ctx, source); err != nil {
+			return err
+		}
+		w.Kind, w.Entries = wal.Reset, r.tail.entries
+	}
+	r.setProblem("waiting for its disk and anchors")
+	stored := r.store.Load().Stored().Index
+	state, _ := r.tail.end()
+	state.commit = max(state.commit, stored)
+	r.tail.append(state, nil)
+
+	anchored := r.Runtime.NewSignal()
+	w.Promise, w.done = r.currentPromise(), func(*write) { anchored.Notify() }
+	r.Log.submit(w)
+	if !anchored.Wait(ctx, host.Forever) {
+		return ctx.Err()
+	}
+	r.noteAnchored(w)
+	maps.DeleteFunc(r.places, func(index uint64, _ wal.Place) bool { return index <= stored })
+	r.Log.wal.Stored(r.shard, stored)
+	r.Log.wal.ForgetFragments(r.shard)
+	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect())
+}
+
+func (r *Replica) noteAnchored(w *write) {
+	r.promise = w.Promise
+	r.notePlaces(&w.Record)
+}
+
+func (r *Replica) notePlaces(written *wal.Record) {
+	for i, e := range written.Entries {
+		r.places[e.GetIndex()] = written.Places[i]
+	}
+}
+
+func (r *Replica) currentPromise() *pb.Promise {
+	state, last := r.tail.end()
+	return &pb.Promise{
+		Shard: r.shard, Replica: r.id, Members: r.promise.Members, Parent: r.promise.Parent,
+		Term: state.term, Vote: state.vote, Commit: state.commit, LastIndex: last.Index, LastTerm: last.Term,
+	}
+}
+
+// setProblem says why the replica is out of its group. An empty one lets it in.
+func (r *Replica) setProblem(problem string) (changed bool) { return r.setCondition(problem, nil) }
+
+func (r *Replica) setCondition(problem string, copying *uint64) (changed bool) {
+	r.door.Lock()
+	defer r.door.Unlock()
+	changed = r.problem != problem
+	r.problem, r.joined, r.copying = problem, problem == "", copying
+	return changed
+}
+
+func (r *Replica) put(e event) bool {
+	r.door.RLock()
+	defer r.door.RUnlock()
+	if r.joined {
+		r.inbox.Put(e)
+	}
+	return r.joined
+}
+
+// Step takes a message from the replica on another node. One that is out of its group hears nothing.
+func (r *Replica) Step(from uint32, m *raftpb.Message) {
+	if m.GetTo() == r.id && pb.NodeOf(m.GetFrom()) == from {
+		r.put(event{message: m})
+	}
+}
+
+// Retire makes the replica hand over its leadership, and seek no other.
+func (r *Replica) Retire() { r.put(event{retire: true}) }
+
+// Leader is the node that leads the group, or 0 if none is known. It is this node only while it can serve.
+func (r *Replica) Leader() uint32 { return r.leader.Load() }
+
+// Tenure is how long Leader has been the same.
+func (r *Replica) Tenure() time.Duration { return r.Runtime.Elapsed() - time.Duration(r.ledAt.Load()) }
+
+// Status describes the replica.
+func (r *Replica) Status() *pb.ReplicaStatus {
+	state, last := r.tail.end()
+	r.door.RLock()
+	defer r.door.RUnlock()
+	return &pb.ReplicaStatus{
+		Shard: r.shard, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
+		Term: state.term, Applied: r.applied.Load(), Last: last.Index, CopiedBytes: r.copying,
+	}
+}
+
+// Discard is Close for a replica that is being deleted.
+func (r *Replica) Discard() { r.store.Load().Discard() }

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A node's replicas are those that the newest map in its anchored record gives it. Maps form one history, in which
+// a replica that has gone never returns. So an older map, as from a restored disk, can't revive or recreate one.
+
+// Reshape makes the node's replicas those of a newer map, given their first promises, and waits until that is anchored.
+// Any replica that goes must have stopped, and none that is new may start before.
+func (l *Log) Reshape(ctx context.Context, mapVersion uint64, first []*pb.Promise) bool {
+	anchored := l.rt.NewSignal()
+	l.submit(&write{roster: &pb.Record{MapVersion: mapVersion, Promises: first}, done: func(*write) {
+		l.mapVersion.Store(mapVersion)
+		anchored.Notify()
+	}})
+	return anchored.Wait(ctx, host.Forever)
+}
+
+// MapVersion is the newest map that the node has anchored, or 0 before it has joined its anchors.
+func (l *Log) MapVersion() uint64 { return l.mapVersion.Load() }

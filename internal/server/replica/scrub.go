@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Damage that no caller is waiting on is dealt with here, in a task of the node's. Contents are
+// mended in place, with those of any peer that has them. Other damage takes a new store (damage.go), but that
+// waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
+
+const (
+	maxUnmended = 1 << 15 // chunks; the next scrub finds the rest
+	// mendStep is the most chunks that a replica mends in one election time-out.
+	mendStep = 128
+	// These are in election time-outs.
+	mendAgainAfter, servingPatience  = 10, 10
+	firstScrubAfter, scrubAgainAfter = 10, 12000
+	// scrubStep is what a node reads in one election time-out.
+	scrubStep = 1 << 20
+)
+
+type scrubber struct {
+	scrubbing     sync.Mutex
+	unmended      []unmended
+	found         error         // damage that takes a new store,
+	foundIn       *store.Store  // in this one
+	notBefore     time.Duration // when to act on that
+	nextScrub     time.Duration // 0 at first
+	nextComplaint time.Duration // when a failed read is next logged
+	counts        struct{ scrubs, mended uint64 }
+}
+
+type unmended struct {
+	chunk    store.Chunk
+	count    int
+	retry    time.Duration
+	imported bool // it came as a placeholder
+}
+
+func (r *Replica) elections(n int) time.Duration {
+	return r.Runtime.Elapsed() + time.Duration(n)*r.ElectionTimeout
+}
+
+// mendable takes on damage that can be mended in place.
+func (r *Replica) mendable(err error) bool {
+	damage, ok := errors.AsType[*store.ContentsError](err)
+	if ok {
+		r.toMend(unmended{chunk: damage.Chunk})
+	}
+	return ok
+}
+
+// toMend puts a chunk first in line, since a caller may be waiting for it.
+func (r *Replica) toMend(u unmended) {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if i := slices.IndexFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
+		u.count = r.unmended[i].count
+		r.unmended = slices.Delete(r.unmended, i, i+1)
+	}
+	r.unmended = slices.Insert(r.unmended[:min(len(r.unmended), maxUnmended-1)], 0, u)
+}
+
+// suspect looks, in a store that has just been opened, for the damage that should not wait for a scrub.
+func (r *Replica) suspect(s *store.Store) {
+	damaged, err := s.Suspect()
+	r.note(s, err, false)
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	r.unmended = nil
+	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
+		r.unmended = append(r.unmended, unmended{chunk: chunk})
+	}
+}
+
+// note takes the outcome of a read that was for a scrub or a peer.
+func (r *Replica) note(s *store.Store, err error, forPeer bool) {
+	if s != r.store.Load() {
+		return
+	}
+	damaged := errors.Is(err, store.ErrCorrupt) && !r.mendable(err)
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	switch {
+	case damaged && r.foundIn != s:
+		r.Logger.Error("found a damaged store", "error", err)
+	case failedToRead(err) && r.Runtime.Elapsed() >= r.nextComplaint:
+		r.Logger.Error("cannot read the store, and will try again", "error", err)
+		r.nextComplaint = r.elections(mendAgainAfter)
+	}
+	if forPeer || damaged && r.foundIn != s {
+		// At random, since replicas that give up their stores together have nothing to copy.
+		r.notBefore = max(r.notBefore, r.elections(servingPatience+int(host.Random()%(4*servingPatience))))
+	}
+	if damaged {
+		r.found, r.foundIn = err, s
+	}
+}
+
+// failedToRead reports whether an error is the machine's, such as a lack of file descriptors, and says nothing of the store.
+func failedToRead(err error) bool {
+	return err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrClosed) && !errors.Is(err, store.ErrSpent)
+}
+
+// Scrub reads a little more of the store, and reports whether that was due.
+func (r *Replica) Scrub() bool {
+	if r.nextScrub == 0 {
+		r.nextScrub = r.elections(firstScrubAfter)
+	}
+	if r.Runtime.Elapsed() < r.nextScrub {
+		return false
+	}
+	s := r.store.Load()
+	step, err := s.Scrub(scrubStep)
+	r.note(s, err, false)
+	for _, chunk := range step.Damaged {
+		r.toMend(unmended{chunk: chunk})
+	}
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if step.Finished {
+		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
+		if r.found != nil { // in case this store is put back
+			r.nextScrub = r.elections(damagePatience)
+		}
+	}
+	return true
+}
+
+// Mend deals with the damage that has been found.
+func (r *Replica) Mend(ctx context.Context) {
+	now, s := r.Runtime.Elapsed(), r.store.Load()
+	r.scrubbing.Lock()
+	due := slices.DeleteFunc(slices.Clone(r.unmended), func(u unmended) bool { return now < u.retry })
+	if r.foundIn != s {
+		r.found, r.foundIn = nil, nil
+	}
+	found, early := r.found, now < r.notBefore
+	r.scrubbing.Unlock()
+	if found != nil && !early {
+		r.put(event{damaged: found})
+	}
+	peers := slices.DeleteFunc(slices.Clone(r.Shard().Members), func(m *pb.Member) bool { return m.Replica == r.id })
+	var allMended, newlyLeft int
+	for _, u := range due[:min(len(due), mendStep)] {
+		mended, left, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		if r.note(s, err, false); err != nil { // What was known still holds.
+			left = u.count
+		}
+		allMended, newlyLeft = allMended+mended, newlyLeft+max(left-u.count, 0)
+		r.scrubbing.Lock()
+		r.counts.mended += uint64(mended)
+		r.unmended = slices.DeleteFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk })
+		// A store that is still being copied may not have written a placeholder yet.
+		if left > 0 || err != nil || u.imported && !s.Holds(u.chunk) {
+			u.count, u.retry = left, r.elections(mendAgainAfter)
+			r.unmended = append(r.unmended, u)
+		}
+		r.scrubbing.Unlock()
+	}
+	if allMended > 0 || newlyLeft > 0 {
+		r.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
+	}
+}
+
+// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
+func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, err error) {
+	mended, left, err = s.Mend(chunk, nil)
+	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
+		rows, failure := r.fetchContents(ctx, (*peers)[i].Node, chunk)
+		if failure != nil {
+			*peers, i = slices.Delete(*peers, i, i+1), i-1
+			continue
+		}
+		var more int
+		more, left, err = s.Mend(chunk, rows)
+		mended += more
+	}
+	return mended, left, err
+}
+
+func (r *Replica) fetchContents(ctx context.Context, node uint32, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
+	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Chunk: uint64(chunk)})
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	return source.first.Rows, nil
+}
+
+// serveContents answers fetchContents.
+func (r *Replica) serveContents(ctx context.Context, conn *transport.Conn, chunk store.Chunk) error {
+	s := r.store.Load()
+	if !s.Holds(chunk) {
+		r.flush(ctx)
+	}
+	return r.sendContents(conn, s, chunk)
+}
+
+func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store.Chunk) error {
+	rows, err := s.Contents(chunk)
+	r.note(s, err, true)
+	return sendLast(conn, &pb.Transfer{Rows: rows})
+}
+
+// DescribeStore adds the scrub's figures.
+func (r *Replica) DescribeStore(status *pb.StoreStatus) {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	status.Scrubs, status.Mended = r.counts.scrubs, r.counts.mended
+	for _, u := range r.unmended {
+		status.Unmended += uint64(u.count)
+	}
+}

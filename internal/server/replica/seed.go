@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A seed is a shard's file from a backup, put beside the node's log. It is a committed prefix, so a stale replica
+// may always take its rows, and then copies only the rest from a peer. But it is adopted only on the same terms
+// as any log: if it keeps the promise. So restoring a backup rolls nothing back.
+
+var errForeignSeed = errors.New("it is from another cluster or shard")
+
+// repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
+func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
+	if r.opens { // the store that is aside comes back only to an empty place
+		return false, nil
+	}
+	file, part, err := backup.OpenPart(r.Seeds, backup.SeedName(r.shard))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err == nil {
+		r.planting = true
+		err = r.plant(ctx, file, part)
+		r.planting = false
+		_ = file.Close() // it was only read
+	} else {
+		err = sourceError{err}
+	}
+	if errors.As(err, new(sourceError)) {
+		r.Logger.Warn("a backup does not complete the repair", "reason", err, "store_index", r.store.Load().Stored().Index)
+		return false, r.dropSeed()
+	}
+	if err == nil {
+		r.Logger.Info("adopted a backup", "last_index", part.Log.LastIndex)
+	}
+	return err == nil, err
+}
+
+func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part) error {
+	loss, log := r.Shard().Loss, part.Log
+	inherited := loss != nil && part.Shard.Id == loss.Shard && part.FirstEpoch == loss.FirstEpoch && log.LastIndex == loss.Index
+	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {
+		return sourceError{errForeignSeed}
+	}
+	r.unkept.Store(nil)
+	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", file.Read)
+	if err != nil {
+		return err
+	}
+	log.LastTerm = lastOf(r.store.Load().Stored(), entries).Term
+	if log.Term = log.LastTerm; !keeps(log, r.promise) {
+		return unfit(log)
+	}
+	for i, e := range entries {
+		if inherited && e.GetType() != raftpb.EntryNormal { // the old shard's members are not this one's
+			entries[i] = &raftpb.Entry{Index: e.Index, Term: e.Term}
+		}
+	}
+	r.adopt(log, entries)
+	return nil
+}
+
+func (r *Replica) dropSeed() error {
+	if err := r.Seeds.Remove(backup.SeedName(r.shard)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// awaitLoss waits while the node's map is too old to have a shard that was neither there from the start nor split off.
+// Only the map says where in its log the new epoch starts, so without it the replica would decide differently from its peers.
+// It also waits for the date of a restored cluster, without which it would take that cluster's own seed for another's.
+func (r *Replica) awaitLoss(ctx context.Context) bool {
+	for s := r.Shard(); s.Id != 0 && s.Last == 0 && s.Version == 0 && s.Parent == 0 || s.Id != 0 && r.LacksDate(); s = r.Shard() {
+		if r.setProblem("waiting for a map that has its shard"); !host.Sleep(ctx, r.Runtime, r.ElectionTimeout/4) {
+			return false
+		}
+	}
+	return true
+}

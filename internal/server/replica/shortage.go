@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file is what a replica does as its node's disk fills (space.go). None of it changes how an entry is applied.
+//
+// Heartbeats and their answers carry one more bit, in a field that Raft ignores in them, as the first release does.
+// In an answer it says that the follower is short of space. In a heartbeat it says that the leader refuses new commits.
+
+const noRoomHint = 1
+
+// shortage is what a replica keeps for a time of too little space. Other tasks read only lacking.
+type shortage struct {
+	lacking  atomic.Uint32 // a node for whose sake this leader refuses commits, or 0
+	ready    bool          // it is a split's child, and has told its parent that it may give up the range
+	planting bool          // it is copying from a seed
+}
+
+// peerSpace is what a member has heard of its peers' disks.
+type peerSpace struct {
+	short         map[uint64]bool // by follower, since this member began to lead
+	leaderRefuses bool
+}
+
+// Lacking returns a node whose lack of space makes this leader refuse new commits, or 0 if it takes them.
+func (r *Replica) Lacking() uint32 {
+	if r.Log.Disk().Short {
+		return pb.NodeOf(r.id)
+	}
+	return r.lacking.Load()
+}
+
+// Size estimates what the replica takes on its node's disk, in bytes.
+func (r *Replica) Size() int64 { return r.store.Load().Size() + int64(r.unstoredAfter(0)) }
+
+// tellSpace adds the bit to a message that is about to be sent.
+func (m *member) tellSpace(message *raftpb.Message) {
+	if t := message.GetType(); t == raftpb.MsgHeartbeatResp && m.Log.Disk().Short || t == raftpb.MsgHeartbeat && m.Lacking() != 0 {
+		message.RejectHint = new(uint64(noRoomHint))
+	}
+}
+
+// hearSpace takes the bit from a message that has arrived.
+func (m *member) hearSpace(message *raftpb.Message) {
+	switch noRoom := message.GetRejectHint() == noRoomHint; message.GetType() {
+	case raftpb.MsgHeartbeat:
+		m.leaderRefuses = noRoom
+	case raftpb.MsgHeartbeatResp:
+		if m.short == nil {
+			m.short = map[uint64]bool{}
+		}
+		m.short[message.GetFrom()] = noRoom
+	default:
+	}
+}
+
+// noteShortage runs on each tick. A leader takes new commits while it has room, and most of the voters do.
+func (m *member) noteShortage() {
+	var lacking uint32
+	if m.term == 0 {
+		clear(m.short)
+	} else if m.Log.Disk().Short {
+		lacking = pb.NodeOf(m.id)
+	} else {
+		roomy := 0
+		for _, id := range m.members.Voters {
+			if m.short[id] {
+				lacking = pb.NodeOf(id)
+			} else if id == m.id || m.Runtime.Elapsed()-m.heard[id] < m.Timeout() {
+				roomy++
+			}
+		}
+		if 2*roomy > len(m.members.Voters) {
+			lacking = 0
+		}
+	}
+	if m.lacking.Swap(lacking) == 0 && lacking != 0 {
+		m.dropCalls() // they are admitted again, which turns away the commits among them
+	}
+}
+
+// hasRoom reports whether a follower has said that it is not short of space.
+func (m *member) hasRoom(follower uint64) bool {
+	short, heard := m.short[follower]
+	return heard && !short
+}
+
+// maxProposals bounds the entries that are proposed and not applied, so that those under way when a shortage begins fit in the reserve.
+func (m *member) maxProposals() int {
+	return int(min(maxUncommitted+max(m.Log.Disk().spare(), 0)/(16*maxEntry), maxUnapplied))
+}
+
+// declines reports whether a follower must leave out a message's entries for lack of space. The leader sends them again.
+// With its disk exhausted it follows only a leader that takes no new commits, and only if it has little to catch up.
+func (m *member) declines(message *raftpb.Message) bool {
+	disk := m.Log.Disk()
+	if !disk.exhausted() || m.shard == 0 { // the control group writes next to nothing
+		return false
+	}
+	_, last := m.tail.end()
+	return !m.leaderRefuses || message.GetCommit() > last.Index+closeEnough
+}
+
+// fitsCheckpoint reports whether the disk has room for a write of the store. One that failed would stop the node.
+func (r *Replica) fitsCheckpoint(size int) bool {
+	disk := r.Log.Disk()
+	return disk.Free > int64(size)+disk.Reserve/256
+}
+
+// advise tells the store how to collect, and reports whether it has a retention.
+func (r *Replica) advise(s *store.Store) bool {
+	disk := r.Log.Disk()
+	advice := store.Advice{Scarce: disk.Free < 2*maxReserve, Urgent: disk.spare() < disk.Reserve}
+	// A segment goes only when all its shards have swept it. With the last of the space they take turns, oldest segment first.
+	if !disk.exhausted() || r.Store.Log.HoldsOldest() {
+		advice.Room = max(int64(r.Share().Checkpoint), min(disk.Batch(), 2*maxEntry))
+	}
+	if disk.Short {
+		advice.Contents = r.NewerRetention()
+	}
+	s.Advise(advice)
+	return advice.Contents != nil || s.Retention() != (store.Retention{})
+}
+
+// fitsRows reports whether a copy may take in one more frame. A short one may use the reserve, as after a restart.
+func (r *Replica) fitsRows(log *pb.Offer, size int) bool {
+	disk := r.Log.Disk()
+	switch needed := !r.newcomer() && !r.unborn() || r.ready || log.Bequest || r.Shard().Loss != nil; {
+	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
+		return true
+	case needed:
+		return !disk.exhausted()
+	}
+	return disk.FitsCopy(int64(size))
+}
+
+// awaitRoom holds a copy back until the disk has room for a frame, and collects meanwhile.
+// The source may have given up by then, and the copy goes on from there with the next.
+//
+// No retention reaches what an unfinished copy holds, while the sources may have shrunk since it began. So after a long wait
+// it gives back its space and starts again. A seed never shrinks, and only waits.
+func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, began time.Duration) error {
+	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.spare() < unwrittenRows {
+		if err := rows.Flush(); err != nil {
+			return err
+		}
+	}
+	size := 0
+	if len(frame.Rows)+len(frame.Entries) > 0 {
+		size = frame.SizeVT()
+	}
+	giveUp := r.elections(roomPatience) + roomRest*(r.Runtime.Elapsed()-began)
+	for !r.fitsRows(log, size) {
+		if r.Runtime.Elapsed() > giveUp && r.copied > 0 && !r.planting && r.fitsCheckpoint(0) {
+			r.importing = nil
+			return cmp.Or(rows.Abandon(), error(sourceError{errNoRoom}))
+		}
+		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
+			r.Logger.Warn("a copy waits for disk space")
+		}
+		pause := r.ElectionTimeout
+		// A sweep would let go of segments that a replica with a damaged disk still holds.
+		if s := r.store.Load(); !r.holding && r.advise(s) && r.fitsCheckpoint(0) {
+			if err := r.tidy(s.Collect); err != nil {
+				return err
+			}
+			if s.Collecting() {
+				pause = time.Millisecond
+			}
+		}
+		if !host.Sleep(ctx, r.Runtime, pause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+var errNoRoom = errors.New("this node has no disk space for its copy")
+
+const (
+	// unwrittenRows is more than a node's copies usually hold in memory, in bytes.
+	unwrittenRows = 512 << 20
+	// A copy waits for room for so many election time-outs, and so many times as long as it has taken.
+	roomPatience, roomRest = 20, 10
+)

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+)
+
+// tail is the end of a replica's log, in memory. It is Raft's Storage, so Raft never reads the disk.
+// In a replica that has joined, it starts at or before the store's last checkpoint.
+// The replica's task changes it; a transfer may read it at any time.
+type tail struct {
+	mu      sync.Mutex
+	state   hardState
+	members *raftpb.ConfState // as of the store's entry when the replica joined
+	base    store.Point       // the entry before the first
+	entries []*raftpb.Entry   // an element is never overwritten, so slices of it can be handed out
+}
+
+type hardState struct{ term, vote, commit uint64 }
+
+func pointOf(e *raftpb.Entry) store.Point { return store.Point{Index: e.GetIndex(), Term: e.GetTerm()} }
+
+// load takes what the disk holds, whether or not it fits the store.
+func (t *tail) load(disk *wal.Record, stored store.Point) {
+	p, entries := disk.Promise, disk.Entries
+	base := store.Point{Index: p.LastIndex, Term: p.LastTerm}
+	switch {
+	case len(entries) == 0:
+	case entries[0].GetIndex() == stored.Index+1:
+		base = stored
+	default: // the term of the entry before the first is not known
+		base, entries = pointOf(entries[0]), entries[1:]
+	}
+	t.reset(hardState{p.Term, p.Vote, p.Commit}, base, entries)
+}
+
+func (t *tail) reset(state hardState, base store.Point, entries []*raftpb.Entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state, t.base, t.entries = state, base, slices.Clip(entries)
+}
+
+// append records what Raft asks to be written.
+func (t *tail) append(state hardState, entries []*raftpb.Entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.state = state; len(entries) == 0 {
+		return
+	}
+	if keep := int(entries[0].GetIndex() - t.base.Index - 1); keep < len(t.entries) {
+		t.entries = slices.Clip(t.entries[:keep])
+	}
+	t.entries = append(t.entries, entries...)
+}
+
+// compact forgets the entries up to an index, except for those in about the last keep bytes of the log, for slow followers.
+func (t *tail) compact(through uint64, keep int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := len(t.entries)
+	for ; n > 0 && keep > 0; n-- {
+		keep -= weight(t.entries[n-1])
+	}
+	if n = min(n, int(max(through, t.base.Index)-t.base.Index)); n > 0 {
+		t.base, t.entries = pointOf(t.entries[n-1]), slices.Clone(t.entries[n:])
+	}
+}
+
+// weight is about the memory that an entry takes.
+func weight(e *raftpb.Entry) int { return len(e.Data) + 256 }
+
+// outweighs reports whether the entries after one index, through another, weigh more than a limit, or have left the log.
+// It is for the replica's task.
+func (t *tail) outweighs(after, through uint64, limit int) bool {
+	if after < t.base.Index {
+		return true
+	}
+	for i := through; i > after && limit >= 0; i-- {
+		limit -= weight(t.entries[i-t.base.Index-1])
+	}
+	return limit < 0
+}
+
+// after returns the state, and the entries that follow one. It fails if the log doesn't hold that one.
+func (t *tail) after(p store.Point) (hardState, []*raftpb.Entry, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if term, err := termAt(t.base, t.entries, p.Index); err != nil || term != p.Term {
+		return t.state, nil, false
+	}
+	return t.state, slices.Clip(t.entries[p.Index-t.base.Index:]), true
+}
+
+func termAt(base store.Point, entries []*raftpb.Entry, index uint64) (uint64, error) {
+	switch {
+	case index < base.Index:
+		return 0, raft.ErrCompacted
+	case index == base.Index:
+		return base.Term, nil
+	case index > base.Index+uint64(len(entries)):
+		return 0, raft.ErrUnavailable
+	}
+	return entries[index-base.Index-1].GetTerm(), nil
+}
+
+func lastOf(base store.Point, entries []*raftpb.Entry) store.Point {
+	if len(entries) == 0 {
+		return base
+	}
+	return pointOf(entries[len(entries)-1])
+}
+
+func (t *tail) end() (hardState, store.Point) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.state, lastOf(t.base, t.entries)
+}
+
+// The rest is raft.Storage. Only the replica's task calls it, so it reads without the lock.
+
+func (t *tail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(t.state.term), Vote: new(t.state.vote), Commit: new(t.state.commit)}, t.members, nil
+}
+
+func (t *tail) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= t.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	entries := t.entries[lo-t.base.Index-1 : hi-t.base.Index-1]
+	return slices.Clip(entries[:fitting(entries, maxSize)]), nil
+}
+
+// fitting counts the first entries that fit in a size, and at least one.
+func fitting(entries []*raftpb.Entry, size uint64) int {
+	var used uint64
+	for i, e := range entries {
+		if used += uint64(weight(e)); used > size && i > 0 {
+			return i
+		}
+	}
+	return len(entries)
+}
+
+func (t *tail) Term(index uint64) (uint64, error) { return termAt(t.base, t.entries, index) }
+func (t *tail) FirstIndex() (uint64, error)       { return t.base.Index + 1, nil }
+func (t *tail) LastIndex() (uint64, error)        { return lastOf(t.base, t.entries).Index, nil }
+
+// Snapshot has no data. It only tells a follower that it must ask for a transfer.
+func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
+	if t.base.Index == 0 { // Raft panics on an empty one. It asks only if a follower claims more than this whole log.
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(t.base.Index), Term: new(t.base.Term), ConfState: t.members,
+	}}, nil
+}

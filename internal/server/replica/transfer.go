@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+const (
+	transferFrame = 1 << 20
+	// A transfer ends if it makes no progress for this many election time-outs. The asker gives up soon
+	// while it waits for an offer, since another peer may have one, and later once there is work to lose.
+	offerPatience, askerPatience, sourcePatience = 3, 10, 40
+)
+
+// Serve sends a peer one cut of this replica's store and log, less what the peer's store has.
+// It works whether or not this replica has joined.
+func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
+	progress, stop := r.watch(ctx, conn)
+	defer stop()
+	send := func(frame *pb.Transfer) error {
+		progress(sourcePatience)
+		if conn.Send(frame); request.Unhurried {
+			r.pace(ctx, frame)
+		}
+		return conn.Drain(ctx, 2*transferFrame)
+	}
+	switch {
+	case request.Aside != 0:
+		progress(sourcePatience)
+		return r.serveAside(conn, request, send)
+	case request.Chunk != 0:
+		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
+	case request.Pieces:
+		return r.servePieces(conn, request, send)
+	}
+	if err := r.prepare(ctx, request); err != nil {
+		return err
+	}
+	return r.serveCut(conn, request, r.store.Load(), &r.tail, send)
+}
+
+// serveCut sends a store, and the entries of a log that follow it.
+func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
+	leading := r.Leader() == pb.NodeOf(r.id) && request.Aside == 0
+	snapshot, err := s.Cut(request.Applied, request.Heir)
+	if r.note(s, err, false); err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	snapshot.Skip(request.Progress)
+	snapshot.PastDamage = request.PastDamage
+	log, entries := t.offer(snapshot.Point, request)
+	if request.Heir != nil {
+		log, entries = offerToHeir(snapshot), nil
+	}
+	log.Leading, log.Unkept = leading, r.unkept.Load()
+	if log.Aside = request.Aside; request.Aside == 0 {
+		log.Unreadable = r.unreadable
+	}
+	err = send(&pb.Transfer{Offer: log})
+	if keeps(log, request.Promise) {
+		for err == nil && !snapshot.Done() {
+			rows, failure := snapshot.Next(transferFrame)
+			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}
+			if r.note(s, failure, true); failure != nil {
+				return errors.Join(failure, sendLast(conn, frame))
+			}
+			err = send(frame)
+		}
+		entries = entries[min(max(request.Applied, log.StoreIndex)-log.StoreIndex, uint64(len(entries))):]
+		for err == nil && len(entries) > 0 {
+			var frame pb.Transfer
+			for _, e := range entries[:fitting(entries, transferFrame)] {
+				frame.Entries = append(frame.Entries, toTransfer(e))
+			}
+			entries, err = entries[len(frame.Entries):], send(&frame)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return sendLast(conn, &pb.Transfer{End: true})
+}
+
+func toTransfer(e *raftpb.Entry) *pb.Transfer_Entry {
+	return &pb.Transfer_Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: e.Data}
+}
+
+func fromTransfer(e *pb.Transfer_Entry) *raftpb.Entry {
+	return &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data}
+}
+
+func sendLast(conn *transport.Conn, frame *pb.Transfer) error {
+	conn.Send(frame)
+	_ = conn.Receive(new(pb.TransferRequest), 0) // the asker closes once it has read everything
+	return nil
+}
+
+// answer is that of a peer that has begun to answer.
+type answer struct {
+	first *pb.Transfer
+	next  func(transport.Incoming) error
+	close func()
+}
+
+// ask sends a peer a request, and reads the first frame of the answer.
+func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequest) (answer, error) {
+	conn, release, err := r.Dial(node)
+	if err != nil {
+		return answer{}, sourceError{err}
+	}
+	progress, stop := r.watch(ctx, conn)
+	s := answer{first: new(pb.Transfer), close: func() { stop(); release() }, next: func(frame transport.Incoming) error {
+		progress(askerPatience)
+		defer progress(sourcePatience) // this replica's own disk may be slow
+		return conn.Receive(frame, transport.MaxFrame)
+	}}
+	conn.Send(request)
+	if _, err = conn.ReceiveHello(); err == nil {
+		err = conn.Receive(s.first, transport.MaxFrame)
+	}
+	if err != nil {
+		s.close()
+		return answer{}, sourceError{err}
+	}
+	return s, nil
+}
+
+// repairFrom adopts a peer's log, if that keeps the promise. It goes on from where earlier peers broke off.
+func (r *Replica) repairFrom(ctx context.Context, node uint32) error {
+	s := r.store.Load()
+	if r.importing == nil {
+		r.importing = s.Import()
+	}
+	stored := s.Stored()
+	source, err := r.ask(ctx, node, &pb.TransferRequest{
+		Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer(), Progress: r.importing.Progress(), PastDamage: r.pastDamage,
+	})
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	log := source.first.Offer
+	if log == nil {
+		return sourceError{transport.ErrProtocol}
+	}
+	if !keeps(log, r.promise) || log.StoreIndex <= stored.Index && log.TermAtApplied != stored.Term {
+		return unfit(log)
+	}
+	entries, err := r.receive(ctx, r.importing, log, fmt.Sprint("node ", node), source.next)
+	if err == nil {
+		r.adopt(log, entries)
+	}
+	return err
+}
+
+var errSourceDamaged = errors.New("its store is damaged")
+
+// receive reads the frames after an offer. It brings the store up to the source's, and returns the entries after that.
+func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer, from string, next func(transport.Incoming) error) (entries []*raftpb.Entry, err error) {
+	stored := r.store.Load().Stored().Index
+	rows.Restart()
+	defer r.closeOwnDisk()
+	r.copied = 0
+	began := r.Runtime.Elapsed()
+	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
+		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
+		frame.Reset()
+		if err := next(frame); err != nil {
+			return nil, sourceError{err}
+		}
+		if err := r.recoverLost(frame.Rows); err != nil {
+			return nil, err
+		}
+		if err := r.awaitRoom(ctx, rows, log, frame, began); err != nil {
+			return nil, err
+		}
+		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {
+			return nil, sourceError{err}
+		} else if err != nil {
+			return nil, err
+		}
+		if rows.Took(frame.Progress, log.StoreIndex); frame.Damaged {
+			return nil, sourceError{errSourceDamaged}
+		}
+		for _, e := range frame.Entries {
+			if e.Index > stored {
+				entries = append(entries, fromTransfer(e))
+			}
+		}
+	}
+	if max(log.StoreIndex, stored)+uint64(len(entries)) != log.LastIndex {
+		return nil, unfit(log)
+	}
+	if log.StoreIndex > stored {
+		if err = r.finish(rows, log); errors.Is(err, store.ErrBehind) {
+			return nil, sourceError{err}
+		}
+	}
+	r.Logger.Debug("copied", "from", from, "bytes", r.copied, "entries", len(entries))
+	r.importing = nil
+	return entries, err
+}
+
+// watch closes a connection unless progress is called again within the patience that it last gave.
+func (r *Replica) watch(ctx context.Context, conn *transport.Conn) (progress func(patience int), stop func()) {
+	extend, stop := transport.Watch(ctx, r.Runtime, conn, r.ElectionTimeout)
+	progress = func(patience int) { extend(time.Duration(patience) * r.ElectionTimeout) }
+	progress(offerPatience)
+	return progress, stop
+}

@@ -1,0 +1,68 @@
+package route
+
+import (
+	"cmp"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/peer"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// forward passes a call to a peer, unless its link is down or silent.
+func (r *Router) forward(p *peer.Peer, c *frontend.Call) bool {
+	weight := int64(c.Weight())
+	r.routed.Add(weight) // This comes first, since the answer may be back before Forward is.
+	sent := p.Forward(c, access.ForAdmin(c))
+	if !sent {
+		r.routed.Add(-weight)
+	}
+	return sent
+}
+
+// recall parks the calls that wait for a silent peer, once their group has another leader. They stay counted as routed.
+func (r *Router) recall() {
+	cutOff := r.CutOff()
+	for _, p := range r.layout.Load().peers {
+		calls, silent := p.CheckSilence(func(c *frontend.Call) bool {
+			g := r.groupOf(c)
+			return cutOff || cmp.Or(g.local.Leader(), g.served.Load(), p.Id) != p.Id
+		})
+		if silent {
+			r.parked.Put(calls...)
+		}
+	}
+}
+
+// reroute parks a forwarded call that the peer did not serve.
+func (r *Router) reroute(p *peer.Peer, c *frontend.Call, named uint32) {
+	r.routed.Add(-int64(c.Weight()))
+	r.groupOf(c).missed(p.Id, named)
+	r.Park(c)
+}
+
+// forwarding is the router as its peers see it. It implements peer.Handler.
+type forwarding struct{ *Router }
+
+func (r forwarding) Connected() { r.Wake() }
+
+func (r forwarding) Lost(p *peer.Peer, c *frontend.Call) { r.reroute(p, c, 0) }
+
+func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
+	g := r.groupOf(c)
+	if reply.Status == pb.Reply_NOT_LEADER {
+		if c.Request.Object != "" { // Otherwise the call named the shard, born or not.
+			r.noteBorn(reply.Route.GetShard())
+		}
+		g.named.Store(reply.Route.GetNode())
+		r.reroute(p, c, reply.Route.GetNode())
+		return
+	}
+	r.routed.Add(-int64(c.Weight()))
+	g.guess.Store(p.Id)
+	g.served.Store(p.Id)
+	info := g.Info()
+	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: p.Address}, nil
+	access.HideAlarm(c, reply)
+	c.Answer(reply)
+}

@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// maxQueued bounds the calls that wait to be proposed in one group, in bytes.
+func (s *Set) maxQueued() int { return max(s.Budget/16, 1) }
+
+// submit admits a call on the node that leads its group.
+func (g *Shard) submit(c *frontend.Call, b *Batch) {
+	r := g.replica.Load()
+	switch {
+	case c.Request.Object != "" && !g.set.Time.KnowsTime():
+		c.Unavailable(cluster.UnknownTime)
+	case r == nil: // It has just been deleted.
+		g.set.Router.Park(c)
+	case g.revocationsStale(c): // The map is on its way, and seldom more than a moment behind.
+		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
+	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load()):
+		c.Unavailable(cluster.EpochPending)
+	case c.Request.GetPrepare() != nil:
+		g.prepare(c)
+	case c.Request.GetList() != nil:
+		g.list(c)
+	case c.Request.GetFollow() != nil && g.Id != control.Group:
+		g.watchers.Serve(c, c.Request.GetFollow())
+	case g.splitNotReady(c.Request.GetSplit()):
+		c.Answer(new(pb.Reply))
+	case g.shouldDelayRotation(c.Request.GetInstallKeys(), r):
+		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
+	case !c.Fits(r.Backlog(), g.set.maxQueued()):
+		c.Busy("the shard is overloaded")
+	case c.Request.GetCommit() != nil && g.overdue():
+		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
+	default:
+		switch logged, err := g.admit(c.Request, r, &b.scratch); {
+		case errors.Is(err, ledger.ErrRewrap):
+			g.prepare(c)
+		case errors.Is(err, ledger.ErrAhead):
+			c.Busy(err.Error())
+		case errors.As(err, new(noRoomError)):
+			c.Unavailable("%v", err)
+		case err != nil:
+			c.Fail(pb.Reply_INVALID, "%v", err)
+		default:
+			size := logged.SizeVT()
+			c.Entry = slices.Grow(c.Entry[:0], size)[:size]
+			_, _ = logged.MarshalToSizedBufferVT(c.Entry) // It has room, so it can't fail.
+			c.Checksum = store.Checksum(c.Entry)
+			b.add(g, c)
+		}
+	}
+}
+
+func (g *Shard) admit(request *pb.Request, r *replica.Replica, scratch *ledger.Scratch) (*pb.Request, error) {
+	if g.Id != control.Group {
+		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
+			return g.admitWithoutRoom(request, lacking)
+		}
+		return g.ledger.Load().AdmitWith(scratch, request, &g.set.gate)
+	}
+	if control.Changes(request.GetControl()) {
+		return &pb.Request{Call: request.Call}, nil
+	}
+	return nil, nil
+}
+
+// shouldDelayRotation reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its
+// last generation. The control group rotates on while a shard is down or slow, so its keys could close them all.
+// An emergency is meant to, and never waits.
+func (g *Shard) shouldDelayRotation(keyring *pb.Keyring, r *replica.Replica) bool {
+	if keyring == nil || g.Id == control.Group || g.overdue() {
+		return false
+	}
+	s, active := g.set, uint64(g.ledger.Load().Generation())
+	justRotated := s.Runtime.Elapsed()-time.Duration(g.rotated.Load()) < min(2*s.Election, s.period()/2)
+	recent, emergency := r.Tenure() < 2*s.Election || justRotated, keyring.InTurnSince > active
+	return recent && !emergency && active > 0 && keyring.Active > active
+}
+
+func (s *Set) period() time.Duration {
+	return time.Duration(s.Map().Settings.RotateEveryMs) * time.Millisecond
+}
+
+// overdue reports whether the shard has missed several rotations. It reads no wall clock.
+func (g *Shard) overdue() bool {
+	return g.set.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*g.set.period()+time.Minute
+}
+
+// prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
+func (g *Shard) prepare(c *frontend.Call) {
+	l, rewrap := g.ledger.Load(), c.Request.GetCommit() != nil
+	answer := func() {
+		if err := l.Hint(c.Request, &c.Result); err != nil {
+			g.ReadFailed(c, err)
+		} else if c.Result.Readmit {
+			g.set.Router.Park(c)
+		} else {
+			if g.set.replyTo(c); rewrap && c.Reply.Status == pb.Reply_OK {
+				c.Reply.Contents = l.KeyForRewrap(c.Request)
+			}
+			c.Answer(c.Reply)
+		}
+	}
+	if !rewrap && l.InMemory(c.Request.Object) {
+		answer()
+	} else {
+		g.set.reads.add(c, answer)
+	}
+}
+
+// ReadFailed handles an error of the store outside the replica's task.
+func (g *Shard) ReadFailed(c *frontend.Call, err error) {
+	if errors.Is(err, store.ErrCorrupt) {
+		if r := g.replica.Load(); r != nil {
+			r.Damaged(err)
+		}
+	} else if !errors.Is(err, store.ErrClosed) && !errors.Is(err, ledger.ErrOvertaken) {
+		g.set.Logger.Error("cannot read the store", "shard", g.Id, "error", err)
+	}
+	g.set.Router.Park(c)
+}
+
+// revocationsStale reports whether a client's call was checked against a map from before the shard's last revocation.
+func (g *Shard) revocationsStale(c *frontend.Call) bool {
+	l := g.ledger.Load()
+	return c.Request.Checked != 0 && l != nil && c.Request.Checked <= l.Revocations()
+}
+
+// noRoomError is why a shard turns a new commit away, with no verdict.
+type noRoomError struct {
+	shard uint32
+	node  string
+}
+
+func (e noRoomError) Error() string {
+	return fmt.Sprintf("shard %d takes no new commits until there is room: %s is short of disk space", e.shard, e.node)
+}
+
+// admitWithoutRoom admits only a commit whose ID has its answer already.
+func (g *Shard) admitWithoutRoom(request *pb.Request, lacking uint32) (*pb.Request, error) {
+	logged, err := g.ledger.Load().AdmitRepeat(request, &g.set.gate)
+	if errors.Is(err, ledger.ErrNotARepeat) {
+		err = noRoomError{g.Id, g.set.Map().Node(lacking).GetName()}
+	}
+	return logged, err
+}

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// list answers a List on the node that leads its shard.
+func (g *Shard) list(c *frontend.Call) {
+	s, l := g.set, g.ledger.Load()
+	if s.reads.lists.Add(1) > access.MaxLists {
+		s.reads.lists.Add(-1)
+		c.Busy("too many listings are under way")
+		return
+	}
+	g.Confirm(func(confirmed *pb.Reply) {
+		s.Tasks.Go(func() {
+			defer s.reads.lists.Add(-1)
+			switch {
+			case confirmed.Status == pb.Reply_NOT_LEADER:
+				g.set.Router.Park(c)
+			case confirmed.Status != pb.Reply_OK:
+				c.Answer(confirmed)
+			case c.Conn.Overdrawn():
+				c.Busy("the connection has too many replies to read")
+			default:
+				g.answerList(c, l)
+			}
+		})
+	})
+}
+
+func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
+	switch listing, err := l.List(c.Request.GetList()); {
+	case err != nil:
+		g.ReadFailed(c, err)
+	case !g.LeadsWith(l):
+		g.set.Router.Park(c)
+	case listing == nil:
+		c.Unavailable("shard %d no longer owns those objects", g.Id)
+	default:
+		c.Answer(&pb.Reply{Listing: listing})
+	}
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// machine applies a group's committed entries, and answers the calls that waited for them.
+// No answer to a logged request or a read is made anywhere else, so nothing speculative can leak.
+type machine struct {
+	*Shard
+	store  *store.Store
+	ledger *ledger.Ledger // This is nil in the control group.
+
+	// These are reused from one request to the next.
+	decoder pb.RequestDecoder
+	result  ledger.Result
+	answers []*frontend.Call
+	touched int
+}
+
+func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
+	m := &machine{Shard: g, store: s}
+	if g.Id == control.Group {
+		state, err := control.Load(s)
+		g.control.Store(state)
+		g.set.Router.Learn(state.Map)
+		return m, cmp.Or(err, m.noteRoots(0))
+	}
+	var err error
+	if m.ledger, err = ledger.Open(g.Info(), s, g.set.RootKeys); err != nil {
+		return nil, err
+	}
+	g.retained.Store(int64(g.set.Runtime.Elapsed()))
+	g.ledger.Store(m.ledger)
+	g.keyed.Store(int64(g.set.Runtime.Elapsed()))
+	return m, m.noteRoots(0)
+}
+
+// Apply implements replica.Machine.
+func (m *machine) Apply(e *replica.Entry) (err error) {
+	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
+	requests, calls := e.Requests, e.Calls
+	m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
+	m.store.Warm(requests)
+	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
+		m.touched += len(c.(*frontend.Call).Entry)
+	}
+	for err == nil && (len(requests) > 0 || len(calls) > 0) {
+		var c *frontend.Call
+		if len(calls) > 0 {
+			c = calls[0].(*frontend.Call)
+		}
+		if c != nil && len(c.Entry) == 0 {
+			err = m.apply(c.Request, nil, at, c)
+		} else {
+			err = m.applyLogged(requests[0], at, c)
+			requests = requests[1:]
+		}
+		if c != nil && err == nil {
+			calls = calls[1:]
+		}
+	}
+	for _, c := range calls {
+		m.set.Router.Park(c.(*frontend.Call))
+	}
+	frontend.Decided(m.answers)
+	clear(m.answers)
+	m.answers = m.answers[:0]
+	return err
+}
+
+func (m *machine) applyLogged(logged store.Request, at ledger.Position, c *frontend.Call) error {
+	request, err := m.decoder.Decode(logged.Data)
+	if err != nil {
+		return fmt.Errorf("entry %d is malformed: %w", at.Index, err)
+	}
+	at.Place, at.Checksum = logged.Place, logged.Checksum
+	return m.apply(request, logged.Data, at, c)
+}
+
+// apply applies one request, and answers its call unless that is nil.
+func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position, c *frontend.Call) error {
+	s := m.set
+	if m.ledger == nil {
+		state, err := control.Apply(m.store, request.GetControl(), at.TimeMillis)
+		if err != nil {
+			return err
+		}
+		m.control.Store(state)
+		if err := m.noteRoots(at.Index); err != nil {
+			return err
+		}
+		s.Router.Learn(state.Map)
+		s.scheduler.Wake.Notify()
+		if c != nil {
+			c.Answer(&pb.Reply{Control: state})
+		}
+		return nil
+	}
+	if request.GetRetain() != nil {
+		m.retained.Store(int64(s.Runtime.Elapsed()))
+	}
+	before, mayHalt := m.ledger.Generation(), request.GetEvidence() != nil && m.ledger.Alarm() == ""
+	if err := m.ledger.Apply(request, encoded, at, &m.result); err != nil {
+		return err
+	}
+	if mayHalt && m.ledger.Alarm() != "" {
+		m.saveHalt(request, at)
+	}
+	if m.result.Committed {
+		m.watchers.Committed(request.Object)
+	}
+	if request.GetInstallKeys() != nil {
+		if err := m.noteRoots(at.Index); err != nil {
+			return err
+		}
+		now := int64(s.Runtime.Elapsed())
+		if m.keyed.Store(now); before != 0 && m.ledger.Generation() != before {
+			m.rotated.Store(now)
+		}
+		if m.ledger.Generation() != before {
+			s.NoteRotation(uint64(m.ledger.Generation()), at.TimeMillis)
+		}
+	}
+	switch {
+	case c == nil:
+	case m.result.Readmit:
+		s.Router.Park(c)
+		s.Router.Wake()
+	case request.GetInstallKeys() != nil:
+		c.Result = m.result
+		s.replyTo(c)
+		_, c.Reply.LastOwned = m.ledger.Range()
+		noteRevision(m.ledger, c.Reply)
+		c.Attest()
+	default:
+		m.decided(&m.result, at.Index)
+		c.Result, m.answers = m.result, append(m.answers, c)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+const readerTasks = 8
+
+// maxReads bounds the number of calls that wait for the disk.
+func (s *Set) maxReads() int64 { return int64(max(s.Budget/8192, 1)) }
+
+// readers do the work of calls that need the disk, so that no replica or event loop waits for that.
+type readers struct {
+	set     *Set
+	queues  [readerTasks]*host.Mailbox[func()]
+	next    atomic.Uint64
+	waiting atomic.Int64
+	recent  recentHeads
+	lists   atomic.Int64 // This many are under way, each in a task of its own.
+}
+
+// StartReaders starts the tasks that read the disk. It must come before the first call.
+func (s *Set) StartReaders() {
+	r := &s.reads
+	r.set = s
+	for i := range r.queues {
+		queue := host.NewMailbox[func()](s.Runtime)
+		r.queues[i] = queue
+		s.Tasks.Go(func() {
+			for queue.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
+				for _, read := range queue.Take() {
+					read()
+					r.waiting.Add(-1)
+				}
+			}
+		})
+	}
+}
+
+// add takes a call over. Read has to answer it.
+func (r *readers) add(c *frontend.Call, read func()) {
+	if r.waiting.Load() >= r.set.maxReads() {
+		c.Busy("too many reads are waiting for the disk")
+		return
+	}
+	r.waiting.Add(1)
+	r.queues[r.next.Add(1)%readerTasks].Put(read)
+}
+
+// addHistory is for a read that has its fresh statement, and still needs history up to that head.
+// It takes the call over, unless it can complete it at once.
+func (r *readers) addHistory(c *frontend.Call) (complete bool) {
+	if asksForHead(c.Request.GetRead()) && r.recent.complete(c) {
+		return true
+	}
+	r.add(c, func() { r.readHistory(c) })
+	return false
+}
+
+func (r *readers) readHistory(c *frontend.Call) {
+	s, request, l := r.set, c.Request, c.Result.Shard.Ledger
+	if c.Conn.Overdrawn() {
+		c.Busy("the connection has too many replies to read")
+	} else if err := l.History(s.Cluster, request.Object, request.GetRead(), c.Result.Object.Head.Version, c.Reply); err != nil {
+		s.Get(c.Shard).ReadFailed(c, err)
+	} else if err := l.Rotations(s.Cluster, request, c.Reply); err != nil {
+		s.Get(c.Shard).ReadFailed(c, err)
+	} else {
+		if asksForHead(request.GetRead()) {
+			r.recent.note(c)
+		}
+		c.Attest()
+	}
+}

@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Complete makes the reply for a call's result, and returns false if it has taken the call over instead.
+// A read of history that is not in memory goes to the disk's readers first.
+func (s *Set) Complete(c *frontend.Call) bool {
+	s.replyTo(c)
+	return c.Reply.Status != pb.Reply_OK || c.Request.GetRead().GetLimit() == 0 || s.reads.addHistory(c)
+}
+
+// replyTo makes the reply for a call's result, with its statement still to be signed.
+func (s *Set) replyTo(c *frontend.Call) {
+	request, result := c.Request, &c.Result
+	served := request.Object != "" && result.Status == pb.Reply_OK
+	reply := c.NewReply()
+	reply.Status, reply.Detail, reply.KeyGeneration = result.Status, result.Detail, uint64(result.Shard.Generation())
+	access.HideAlarm(c, reply)
+	lacksKeys := request.KeyGeneration != reply.KeyGeneration
+	if result.Status == pb.Reply_TOO_OLD || lacksKeys {
+		reply.EarliestMs = result.Shard.Earliest()
+	}
+	if !served {
+		return
+	}
+	if result.Statement.Kind != 0 {
+		c.AddStatement(s.Cluster)
+	}
+	if !result.Committed {
+		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
+	}
+	if lacksKeys {
+		reply.Keys = result.Shard.Keys(request.Object, s.Clock.Now())
+		reply.Keys.PeriodMs = s.Map().Settings.RotateEveryMs
+	}
+}

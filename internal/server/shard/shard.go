@@ -1,0 +1,200 @@
+// Package shard takes a call through the shard that this node leads, in four steps:
+//
+//  1. It is admitted, by the task that routed it (admit.go).
+//  2. It is proposed, together with the others of that task's round (batch.go).
+//  3. It is decided once its entry is committed, by the replica's task (machine.go).
+//  4. Its reply is made on its event loop (reply.go), or by a reader if that needs the disk (readers.go, recent.go, list.go).
+//
+// A leader also makes calls of its own, for retention (retain.go) and splits (split.go). The control group is
+// a Shard too, with another state machine.
+//
+// A node has one Set, and one Shard for each group that it has heard of. A Batch belongs to one task, and a machine
+// to its replica's. What others read of a machine, it publishes in the Shard's atomics.
+package shard
+
+import (
+	"context"
+	"iter"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/route"
+	"github.com/ledgerlock/ledgerlock/internal/server/watch"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// Config is what a node's shards run on.
+type Config struct {
+	*nodeenv.Env
+	Router *route.Router
+	Time   *cluster.Timekeeper
+	Dating *cluster.Dating
+	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
+	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
+	NoteRotation func(generation uint64, atMillis int64)
+
+	// Budget is the bytes that the node may hold for its clients. Each queue is bounded by a share of it.
+	Budget int
+
+	Cluster  pki.ClusterID
+	Verifier *proof.Verifier
+	RootKeys seal.Roots
+	Log      *replica.Log
+	LogDir   host.Dir   // This keeps the evidence of a halt.
+	Rounds   *host.Pace // This is told how many requests are applied.
+}
+
+// Set is what all the shards of a node share. It implements route.Replicas.
+type Set struct {
+	Config
+	gate      ledger.Gate
+	scheduler control.Scheduler
+	reads     readers
+	metrics   metrics
+	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
+}
+
+// NewSet returns the shards of a node that was made with a map. They come into being as the router learns of them.
+func NewSet(c Config, first *pb.ClusterMap) *Set {
+	s := &Set{Config: c}
+	s.gate = ledger.Gate{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
+	s.scheduler = control.Scheduler{
+		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
+	}
+	return s
+}
+
+// Get returns the shard with an ID, or nil.
+func (s *Set) Get(id uint32) *Shard {
+	if g := s.Router.Group(id); g != nil {
+		return Of(g)
+	}
+	return nil
+}
+
+// All yields the shards of the newest map, in its order.
+func (s *Set) All() iter.Seq[*Shard] {
+	return func(yield func(*Shard) bool) {
+		for _, g := range s.Router.Groups() {
+			if !yield(Of(g)) {
+				return
+			}
+		}
+	}
+}
+
+// ReplicaOf returns this node's replica of a shard, or nil.
+func (s *Set) ReplicaOf(id uint32) *replica.Replica {
+	if g := s.Get(id); g != nil {
+		return g.Replica()
+	}
+	return nil
+}
+
+// LeadingControl returns the control group's state if this node leads it.
+func (s *Set) LeadingControl() *pb.ControlState {
+	if g := s.Get(control.Group); g.Leads() {
+		return g.control.Load()
+	}
+	return nil
+}
+
+// ScheduleKeys makes and installs keys whenever this node leads the control group, until ctx ends.
+func (s *Set) ScheduleKeys(ctx context.Context) { s.scheduler.Run(ctx) }
+
+// Shard is this node's part in a shard, or in the control group. All but its Group is idle while the node has no replica of it.
+type Shard struct {
+	*route.Group
+	set     *Set
+	replica atomic.Pointer[replica.Replica] // This is nil unless the node has a replica.
+
+	// Only the replica's machine writes these. They keep their last values after it has gone.
+	ledger   atomic.Pointer[ledger.Ledger]   // This is nil in the control group.
+	control  atomic.Pointer[pb.ControlState] // This is nil in any other.
+	roots    atomic.Pointer[rootsNeeded]
+	keyed    atomic.Int64 // This is when the shard last heard from the control group.
+	rotated  atomic.Int64 // This is when it last went from one key generation to another.
+	retained atomic.Int64 // This is when the shard's clock last moved, or later.
+	metrics  shardMetrics
+
+	reporting atomic.Bool // This is set while a report to the control group is under way.
+	watchers  *watch.Registry
+	readiness readiness
+}
+
+// NewLocal implements route.Replicas.
+func (s *Set) NewLocal(group *route.Group) route.Local {
+	g := &Shard{Group: group, set: s}
+	g.watchers = watch.NewRegistry(s.Env, g)
+	return g
+}
+
+// Of returns the shard of one of the router's groups.
+func Of(g *route.Group) *Shard { return g.Local().(*Shard) }
+
+// Configure fills in the part of a replica's configuration that connects it to this shard.
+func (g *Shard) Configure(c replica.Config) replica.Config {
+	router := g.set.Router
+	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
+	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
+	c.Drop = func(call replica.Call) { router.Park(call.(*frontend.Call)) }
+	return c
+}
+
+// SetReplica says which replica the node has. It may be nil.
+func (g *Shard) SetReplica(r *replica.Replica) { g.replica.Store(r) }
+
+// Replica returns the node's replica, or nil.
+func (g *Shard) Replica() *replica.Replica { return g.replica.Load() }
+
+// Ledger implements watch.Shard.
+func (g *Shard) Ledger() *ledger.Ledger { return g.ledger.Load() }
+
+// Leader implements route.Local.
+func (g *Shard) Leader() uint32 {
+	if r := g.replica.Load(); r != nil {
+		return r.Leader()
+	}
+	return 0
+}
+
+// SplitChild implements route.Local.
+func (g *Shard) SplitChild() uint32 {
+	if l := g.ledger.Load(); l != nil {
+		return l.Heir()
+	}
+	return 0
+}
+
+// Confirm has this node's own replica commit a new entry. If the reply is OK, it has applied all that was committed before.
+func (g *Shard) Confirm(done func(*pb.Reply)) {
+	g.set.Router.AskLocal(&pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, done)
+}
+
+// LeadsWith reports whether this node leads the shard, and its replica has been in it ever since it opened that ledger.
+// One that has left may have lost what it had applied, or have skipped entries.
+func (g *Shard) LeadsWith(l *ledger.Ledger) bool { return g.Leads() && g.ledger.Load() == l }
+
+func (g *Shard) send(to uint32, m *raftpb.Message) {
+	if p := g.set.Router.Peer(to); p != nil {
+		p.SendRaft(g.Id, m)
+	}
+}
+
+// reportSettled tells the control group that this one's log has the members that a version of the shard asks for.
+func (g *Shard) reportSettled(version uint64) {
+	if !g.reporting.Swap(true) {
+		g.set.ChangeMap(&pb.MapChange{Settle: &pb.MapChange_Settle{Shard: g.Id, Version: version}}, func(*pb.Reply) { g.reporting.Store(false) })
+	}
+}

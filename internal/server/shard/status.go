@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// metrics counts the rarer decisions of all shards. Each is counted once in the cluster, by the leader that answers it.
+type metrics struct {
+	closures          [proof.Resolved + 1]atomic.Uint64 // These are indexed by reason.
+	refusals, repeats atomic.Uint64
+}
+
+// DescribeMetrics adds those counts to a node's figures.
+func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
+	m.Refusals, m.Repeats = s.metrics.refusals.Load(), s.metrics.repeats.Load()
+	for reason := proof.Fenced; int(reason) < len(s.metrics.closures); reason++ {
+		m.Closures = append(m.Closures, &pb.Count{Name: reason.String(), Count: s.metrics.closures[reason].Load()})
+	}
+}
+
+// shardMetrics are the frequent counts, which only the replica's task adds to.
+type shardMetrics struct{ commits, reads atomic.Uint64 }
+
+// decided counts the result of a call at an index of the log.
+func (g *Shard) decided(result *ledger.Result, index uint64) {
+	switch s, f := &result.Statement, &g.set.metrics; {
+	case result.Committed:
+		g.metrics.commits.Add(1)
+	case s.Kind == 0:
+	case s.Kind == proof.State:
+		g.metrics.reads.Add(1)
+	case s.Kind == proof.Receipt || s.Index != index:
+		f.repeats.Add(1)
+	case s.Kind == proof.Refusal:
+		f.refusals.Add(1)
+	default:
+		f.closures[s.Reason].Add(1)
+	}
+}
+
+// Describe returns the status of the node's replica, or nil if it has none and the map gives it none.
+// Absent is the problem of one that the map gives it, but that has not started.
+func (g *Shard) Describe(absent string) *pb.ReplicaStatus {
+	if r := g.replica.Load(); r != nil {
+		status := r.Status()
+		status.Figures, status.Store = g.describeMetrics(), g.describeStore()
+		return status
+	}
+	if !g.Hosted() {
+		return nil
+	}
+	return &pb.ReplicaStatus{Shard: g.Id, Problem: absent, Figures: &pb.ReplicaFigures{New: g.isNew()}}
+}
+
+func (g *Shard) describeMetrics() *pb.ReplicaFigures {
+	m := &pb.ReplicaFigures{Commits: g.metrics.commits.Load(), Reads: g.metrics.reads.Load(), New: g.isNew()}
+	if l := g.ledger.Load(); l != nil {
+		m.KeyGeneration, m.Overdue, m.Halted = uint64(l.Generation()), g.overdue(), l.Alarm() != ""
+	} else if state := g.control.Load(); state != nil {
+		m.KeyGeneration, m.RetiredBelow, m.RotatedMs = state.Keyring.GetActive(), state.RetiredBelow, state.RotatedMs
+		m.KeyringRevision, m.InstalledRevision = state.Keyring.GetRevision(), state.InstalledRevision
+	}
+	return m
+}
+
+// isNew reports whether a move or a split is still making this node's replica.
+func (g *Shard) isNew() bool {
+	info := g.Info()
+	return info.Unborn || slices.ContainsFunc(info.Members, func(m *pb.Member) bool { return m.Node == g.set.ID && m.Joining })
+}
+
+func (g *Shard) describeStore() *pb.StoreStatus {
+	status := new(pb.StoreStatus)
+	if l := g.ledger.Load(); l != nil {
+		l.Describe(status)
+		g.describeHalt(l, status)
+	}
+	if r := g.replica.Load(); r != nil {
+		r.DescribeStore(status)
+	}
+	return status
+}

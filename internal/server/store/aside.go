@@ -1,0 +1,107 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+)
+
+// A damaged store moves to a directory beside its own, whose name has asideSuffix. If its replacement is
+// damaged too, that gets the same name and a number. Either may be the last copy of something, so only
+// DropAside deletes them.
+
+const asideSuffix = ".damaged"
+
+func (c Config) aside() string { return c.Dir + asideSuffix }
+
+// Asides returns the places of the stores that have been put aside. The first is the one that PutBack takes.
+func Asides(c Config) (asides []Config, err error) {
+	parent := c.FS.PathDir(c.Dir)
+	names, err := c.FS.List(parent)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, c.FS.PathBase(c.aside())) {
+			aside := c
+			aside.Dir = c.FS.PathJoin(parent, name)
+			asides = append(asides, aside)
+		}
+	}
+	return asides, err
+}
+
+// PutAside moves a closed, damaged store out of the way, so that Open makes an empty one.
+// All segments stay, since it may point into any.
+func PutAside(c Config) error {
+	c.Log.PinAll()
+	return moveToNew(c, c.FS.PathBase(c.aside()))
+}
+
+// moveToNew renames a store within its parent directory. If the name is taken, it adds a number.
+func moveToNew(c Config, name string) error {
+	parent := c.FS.PathDir(c.Dir)
+	taken, err := c.FS.List(parent)
+	if err != nil {
+		return err
+	}
+	to := name
+	for n := 2; slices.Contains(taken, to); n++ {
+		to = fmt.Sprint(name, "-", n)
+	}
+	return move(c, c.Dir, c.FS.PathJoin(parent, to))
+}
+
+// PutBack undoes the first PutAside. The store in its place must be closed, and hold no entry.
+func PutBack(c Config) error {
+	asides, err := Asides(c)
+	if err != nil || len(asides) == 0 {
+		return err
+	}
+	if err := c.FS.RemoveAll(c.Dir); err != nil {
+		return err
+	}
+	return move(c, asides[0].Dir, c.Dir)
+}
+
+func move(c Config, from, to string) error {
+	if err := c.FS.Rename(from, to); err != nil {
+		return err
+	}
+	parent, err := c.FS.OpenDir(c.FS.PathDir(c.Dir))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+// KeepAside renames one of the Asides, so that only an operator deletes it.
+func KeepAside(aside Config) error {
+	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), asideSuffix)
+	return moveToNew(aside, stem+".unreadable")
+}
+
+// DropAside deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
+// One that was put back has replaced nothing, since it is damaged itself. No checkpoint may be under way.
+func (s *Store) DropAside(c Config) error {
+	asides, err := Asides(c)
+	if len(asides) > 0 && asides[0].Dir != c.aside() {
+		return err
+	}
+	for _, aside := range asides {
+		err = errors.Join(err, c.FS.RemoveAll(aside.Dir))
+	}
+	if err != nil {
+		return err
+	}
+	c.Log.UnpinAllBut(func(segment wal.SegmentID) bool {
+		_, pinned := slices.BinarySearchFunc(s.pins, segment, func(p pin, id wal.SegmentID) int { return p.segment.Compare(id) })
+		return pinned
+	})
+	return nil
+}

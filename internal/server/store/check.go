@@ -1,0 +1,140 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Census is what the rows of a whole store hold.
+type Census struct {
+	Objects, Receipts, Closures int
+	Lost                        int               // versions whose contents could not be read
+	NewestMillis                int64             // the date of the last record
+	Values                      map[string][]byte // the state machine's
+}
+
+// Rows returns the rows of a Snapshot since 0, one at a time, and then io.EOF.
+type Rows func() (*pb.Transfer_Row, error)
+
+type chainEnd struct {
+	position
+	head        proof.Head
+	hasContents bool
+}
+
+// Check makes sure that rows make a whole store: each chain is linked from the horizon to its object's head, each
+// head has its contents or a placeholder, and all contents are those of their receipts. It reads the same rows twice, side by side.
+func Check(rows, again Rows, matches func(receipt *proof.Statement, request []byte) bool) (Census, error) {
+	c := checker{Census: Census{Values: map[string][]byte{}}, ends: map[string]*chainEnd{}, again: again, matches: matches}
+	var horizon position
+	c.contents, c.err = again()
+	for c.err == nil || errors.Is(c.err, io.EOF) {
+		row, err := rows()
+		switch {
+		case errors.Is(err, io.EOF):
+			return c.Census, c.finish(horizon)
+		case err != nil:
+		case len(row.Key) == 0, !changes(row.Key) && len(row.Key) != len(position(0).key(0)):
+			err = ErrBadRow
+		case row.Key[0] == recordsRow:
+			err = eachRecord(row.Key, row.Value, c.record)
+		case row.Key[0] == objectRow:
+			err = c.object(string(row.Key[1:]), row.Value)
+		case string(row.Key) == string(namedKey(valueRow, retentionName)):
+			var r Retention
+			r, err = parseRetention(row.Value)
+			horizon = firstOf(r.Horizon)
+		case row.Key[0] == valueRow:
+			NoteValue(c.Values, row)
+		}
+		if err != nil {
+			return c.Census, err
+		}
+	}
+	return c.Census, c.err
+}
+
+// NoteValue adds a row to the state machine's values, if it is one.
+func NoteValue(values map[string][]byte, row *pb.Transfer_Row) {
+	if len(row.Key) > 0 && row.Key[0] == valueRow {
+		values[string(row.Key[1:])] = bytes.Clone(namedValue(row.Value))
+	}
+}
+
+type checker struct {
+	Census
+	ends     map[string]*chainEnd
+	lastGap  position // of the last receipt that lacks the one before it
+	again    Rows
+	contents *pb.Transfer_Row // the next of those; all others follow them
+	chunk    position
+	requests map[position][]byte // of that chunk
+	matches  func(*proof.Statement, []byte) bool
+	err      error
+}
+
+// request returns a receipt's, or nil. The contents of one chunk come in any order.
+func (c *checker) request(at position) []byte {
+	if at.chunk() != c.chunk {
+		c.chunk, c.requests = at.chunk(), map[position][]byte{}
+	}
+	for c.err == nil && len(c.contents.Key) == len(at.key(0)) && c.contents.Key[0] == contentsRow && positionIn(c.contents.Key).chunk() <= c.chunk {
+		c.requests[positionIn(c.contents.Key)] = c.contents.Value
+		c.contents, c.err = c.again()
+	}
+	return c.requests[at]
+}
+
+func (c *checker) record(r *Found) {
+	if c.NewestMillis = r.TimeMillis; r.Kind == proof.Closure {
+		c.Closures++
+	}
+	if r.Kind != proof.Receipt {
+		return
+	}
+	end, request := c.ends[r.Object], c.request(r.position)
+	if end == nil {
+		end = new(chainEnd)
+		c.ends[r.Object] = end
+	}
+	switch {
+	case request != nil && !isPlaceholder(request) && !c.matches(&r.Statement, request):
+		c.err = fmt.Errorf("the contents of version %d of %q are not those of its receipt", r.Head.Version, r.Object)
+	case r.previous != end.position:
+		c.lastGap = r.position
+	case r.Previous != end.head.Hash || r.Head.Version != end.head.Version+1:
+		c.err = fmt.Errorf("the chain of %q breaks at version %d", r.Object, r.Head.Version)
+	}
+	if c.Receipts++; isPlaceholder(request) {
+		c.Lost++
+	}
+	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
+}
+
+func (c *checker) object(name string, row []byte) error {
+	o, err := parseObject(name, namedValue(row))
+	if err != nil || o.Head.Version == 0 {
+		return err
+	}
+	end := c.ends[name]
+	if end == nil || end.head != o.Head || end.position != o.headAt || !end.hasContents {
+		return fmt.Errorf("the head of %q lacks its receipt or its contents", name)
+	}
+	c.Objects++
+	return nil
+}
+
+func (c *checker) finish(horizon position) error {
+	if c.lastGap != 0 && c.lastGap >= horizon {
+		return fmt.Errorf("a receipt of entry %d lacks the one before it", c.lastGap.index())
+	}
+	if c.Objects != len(c.ends) {
+		return fmt.Errorf("%d objects have receipts, and only %d a head", len(c.ends), c.Objects)
+	}
+	return nil
+}

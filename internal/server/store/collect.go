@@ -1,0 +1,315 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Collection drops three things, in steps between checkpoints and never on the path of a commit:
+//   - A refusal, once its ID has a later record. No request can hit it.
+//   - With a contents retention, replaced contents (sweep.go).
+//   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
+//     last receipt before the horizon stays: it is the head, or was replaced less than a retention ago.
+//
+// A dropped record leaves a hole in its row, so that the others keep their positions.
+
+// Retention says what may be dropped. The zero value keeps all.
+type Retention struct {
+	Contents time.Duration
+	// Floor is at most the shard's, so no ID below it can commit, with or without its record.
+	Floor   proof.ID
+	Horizon uint64 // an index
+}
+
+const (
+	retentionName = "retention"
+	// recordsPerStep bounds the work of one step in collecting history.
+	recordsPerStep = 1 << 18
+)
+
+// Advice is what a store's node knows that bears on collection. The zero value suits a disk with plenty of space.
+type Advice struct {
+	// Scarce makes a step copy at most Room bytes.
+	Scarce bool
+	Room   int64
+	// Urgent makes a step give back the space of what it drops, at once.
+	Urgent bool
+	// Contents, unless it is nil, is a newer contents retention than the store's own. It lets a replica
+	// make space when it has none for the entries that would bring it that retention.
+	Contents *time.Duration
+}
+
+type collection struct {
+	retention  Retention
+	advice     Advice
+	collecting atomic.Bool
+	littered   bool                   // dropped rows wait for reclaim; guarded by tidying
+	superseded []supersession         // oldest first
+	tidying    sync.Mutex             // held by whoever drops or mends rows; taken before the store's
+	scrubbed   atomic.Pointer[[]byte] // the key at which the scrub goes on; nil until it has begun
+}
+
+type supersession struct{ refusal, by position }
+
+// Retain sets the retention, as a change of the current entry. Nothing is dropped until that entry is durable.
+func (s *Store) Retain(r Retention) {
+	s.SetValue(retentionName, append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retention = r
+}
+
+// Retention returns what Retain last set.
+func (s *Store) Retention() Retention {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.retention
+}
+
+func (s *Store) horizon() position { return firstOf(s.Retention().Horizon) }
+
+// storedRetention is that of the last checkpoint.
+func storedRetention(p *pebble.DB) (r Retention, err error) {
+	row, err := get(p, namedKey(valueRow, retentionName))
+	if row == nil {
+		return r, err
+	}
+	return parseRetention(row)
+}
+
+func parseRetention(row []byte) (r Retention, err error) {
+	in := wal.NewCursor(namedValue(row))
+	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {
+		return Retention{}, corrupt("its retention is malformed")
+	}
+	r.Floor = proof.ID(in.Rest())
+	return r, nil
+}
+
+func (s *Store) loadCollection(p *pebble.DB) (err error) {
+	s.superseded = nil
+	s.retention, err = storedRetention(p)
+	return err
+}
+
+// Supersede says that the next record has the ID of an earlier refusal, which may be none.
+func (s *Store) Supersede(refusal *Found) {
+	if refusal.Kind != proof.Refusal {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // as most are, so they are never written
+		t.holes = append(t.holes, refusal.position)
+	} else {
+		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
+	}
+}
+
+// Advise gives the following steps of collection what they should know about their node.
+func (s *Store) Advise(a Advice) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advice = a
+}
+
+// Collecting reports whether the last step of collection dropped anything, in which case more may be due.
+func (s *Store) Collecting() bool { return s.collecting.Load() }
+
+// Collect takes one bounded step in dropping what the store, as of its last checkpoint, no longer needs.
+// Each checkpoint ends with one. It must not run while a checkpoint is being written.
+func (s *Store) Collect() error {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	s.mu.Lock()
+	advice := s.advice
+	s.mu.Unlock()
+	var r Retention
+	var swept, dropped bool
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		r, err = storedRetention(p)
+		return err
+	})
+	if advice.Contents != nil {
+		r.Contents = *advice.Contents
+	}
+	if err == nil {
+		err = s.dropSuperseded()
+	}
+	if err == nil && r != (Retention{}) {
+		swept, err = s.sweep(r, advice)
+	}
+	s.unpinReleased()
+	if err == nil && r.Horizon > 0 {
+		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+			err := dropHistory(p, b, r)
+			dropped = !b.Empty()
+			return err
+		})
+		s.littered = s.littered || dropped && advice.Urgent
+	}
+	s.collecting.Store(err == nil && (swept || dropped))
+	if err == nil && s.littered && (advice.Urgent || !swept && !dropped) {
+		s.littered = false
+		err = s.db.use(func(p *pebble.DB) error { return s.reclaim(p, r) })
+	}
+	return err
+}
+
+// reclaim has Pebble give back the space of dropped rows. By itself it does that only as more rows are written,
+// which may be never on a shard that is idle, or that refuses commits for lack of that very space.
+func (s *Store) reclaim(p *pebble.DB, r Retention) error {
+	if s.db.options.DisableAutomaticCompactions {
+		return nil
+	}
+	swept, sweptErr := getPosition(p, sweptRow)
+	collected, err := getPosition(p, collectedRow)
+	err = errors.Join(err, sweptErr)
+	ends := [][]byte{swept.key(contentsRow)}
+	if collected > 0 {
+		ends = append(ends, collected.key(recordsRow), firstSlotAt(r.Floor).prefix())
+	}
+	for _, end := range ends {
+		if err == nil {
+			err = p.Compact(context.Background(), end[:1], end, true)
+		}
+	}
+	return err
+}
+
+// dropSuperseded need not be durable: a refusal that a crash brings back is only waste.
+func (s *Store) dropSuperseded() error {
+	var dead []position
+	s.mu.Lock()
+	for len(dead) < len(s.superseded) && s.superseded[len(dead)].by.index() <= s.stored.Index {
+		dead = append(dead, s.superseded[len(dead)].refusal)
+	}
+	s.superseded = slices.Delete(s.superseded, 0, len(dead))
+	s.mu.Unlock()
+	if len(dead) == 0 {
+		return nil
+	}
+	slices.Sort(dead)
+	return s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+		for len(dead) > 0 {
+			key := dead[0].chunk().key(recordsRow)
+			row, err := get(p, key)
+			if err != nil {
+				return err
+			}
+			if row, dead = punch(key, row, dead); row != nil {
+				_ = b.Set(key, row, nil)
+			}
+		}
+		return nil
+	})
+}
+
+// punch makes holes in a row of records, at the first of some rising positions, and returns those beyond it.
+func punch(key, row []byte, holes []position) (punched []byte, rest []position) {
+	n, _ := slices.BinarySearch(holes, positionIn(key)+chunkRecords)
+	if n > 0 {
+		row, _ = withHoles(key, row, func(at position) bool { return !slices.Contains(holes[:n], at) })
+	}
+	return row, holes[n:]
+}
+
+// withHoles returns a row of records without those that don't stay, and how many are left.
+func withHoles(key, row []byte, stays func(position) bool) (punched []byte, left int) {
+	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
+		back, body := in.Number(), in.Sized()
+		if len(body) > 0 && stays(at) {
+			left++
+		} else {
+			back, body = 0, nil
+		}
+		punched = wal.AppendSized(binary.AppendUvarint(punched, back), body)
+	}
+	return punched, left
+}
+
+// dropHistory takes one step toward the horizon. It stays behind the sweep of contents, which reads the records.
+// It also reads again what earlier steps have left, about a receipt for each object, and drops what has since been replaced.
+func dropHistory(p *pebble.DB, b *pebble.Batch, r Retention) error {
+	from, err := getPosition(p, collectedRow)
+	swept, sweptErr := getPosition(p, sweptRow)
+	to := min(swept, firstOf(r.Horizon))
+	if err = errors.Join(err, sweptErr); err != nil || to <= from {
+		return err
+	}
+	stays, to, err := survivors(p, b, r.Floor, from, to)
+	if err != nil {
+		return err
+	}
+	setPosition(b, collectedRow, to)
+	_ = b.DeleteRange([]byte{idRow}, firstSlotAt(r.Floor).prefix(), nil)
+	_ = b.DeleteRange(from.key(recordsRow), to.key(recordsRow), nil)
+	return scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
+		punched, left := withHoles(key, row, func(at position) bool { return stays[at] })
+		switch old := positionIn(key) < from; {
+		case left == 0 && old:
+			return b.Delete(key, nil)
+		case left > 0 && (!old || !bytes.Equal(punched, row)):
+			return b.Set(key, punched, nil)
+		}
+		return nil
+	})
+}
+
+// survivors returns the records that stay, before a position that it may bring nearer. It drops the other receipts' milestones.
+func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position) (stays map[position]bool, end position, err error) {
+	type receipt struct {
+		position
+		version proof.Version
+	}
+	stays, last, old, fresh := map[position]bool{}, map[string]receipt{}, 0, 0
+	err = scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
+		if fresh >= max(recordsPerStep, old) { // so that reading the old ones again is at most half of the work
+			to = positionIn(key)
+			return errStop
+		}
+		return eachRecord(key, row, func(r *Found) {
+			if r.position >= from {
+				fresh++
+			} else {
+				old++
+			}
+			if r.ID.Compare(floor) >= 0 {
+				stays[r.position] = true
+			}
+			if r.Kind != proof.Receipt {
+				return
+			}
+			replaced := last[r.Object]
+			last[r.Object] = receipt{r.position, r.Head.Version}
+			if replaced.version != 0 && replaced.version%milestoneEvery == 0 {
+				_ = b.Delete(replaced.appendTo(versionPrefix(proof.Locate(r.Object), replaced.version)), nil)
+			}
+			if replaced.version != 0 && replaced.position != r.previous {
+				// A peer had dropped the next receipt before it sent the rest, so the sweep never saw these contents replaced.
+				_ = b.Delete(replaced.key(contentsRow), nil)
+			}
+		})
+	})
+	for _, r := range last {
+		stays[r.position] = true
+	}
+	return stays, to, err
+}
+
+// firstSlotAt is the first slot that may hold an ID, or any above it.
+func firstSlotAt(id proof.ID) slot {
+	s, _ := seed{}.slotOf(id, 0)
+	return s &^ 0xff
+}

@@ -1,0 +1,301 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+)
+
+// ErrCorrupt means that the store's files are damaged, and the replica must get its state from a peer.
+var ErrCorrupt = errors.New("the state store is damaged")
+
+// ErrClosed is the answer of a store that has been closed.
+var ErrClosed = errors.New("the state store is closed")
+
+var errFormat = errors.New("unknown format")
+
+func corrupt(what string) error { return fmt.Errorf("%w: %s", ErrCorrupt, what) }
+
+// classify tells damage from trouble with the machine, such as a full disk, which is no reason to give up a store.
+func classify(err error) error {
+	var errno syscall.Errno
+	if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrClosed) || errors.Is(err, errFormat) ||
+		errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// IsDamage reports whether a read failed on damaged files, or on a bad sector.
+func IsDamage(err error) bool {
+	return errors.Is(classify(err), ErrCorrupt) || errors.Is(err, syscall.EIO)
+}
+
+// Config says where a store lives.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Cache   *pebble.Cache
+	Files   *pebble.FileCache
+	Tune    func(*pebble.Options) // may be nil
+	Logger  *slog.Logger
+	Log     *wal.Pins
+	Bulk    int                  // bytes of records above which a checkpoint gives them a file of their own
+	Objects int                  // the most that stay in memory; 0 means the default
+	Elapsed func() time.Duration // the monotonic clock
+}
+
+// db is Pebble without a log of its own: what is written is durable once flush returns.
+type db struct {
+	mu     sync.RWMutex // held for reading by every use of pebble
+	pebble *pebble.DB   // nil once closed
+
+	options *pebble.Options
+	dir     string
+
+	snapshots sync.Map // the open ones, as keys
+
+	unreadable []byte // the key after which the scrub's last step met an I/O error, or nil
+
+	// These belong to whoever writes:
+	unflushed int             // bytes written since the last flush began
+	flushing  <-chan struct{} // closed when that one is done; nil before the first
+
+	failOnce sync.Once
+	failed   chan struct{} // closed after a flush or a compaction has failed,
+	failure  error         // for this reason
+}
+
+func openDB(c Config) (*db, error) {
+	d := &db{failed: make(chan struct{})}
+	options := &pebble.Options{
+		FS: bufferedFS{c.FS}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.fail,
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // whoever was reading gets the error
+		},
+		// Pebble must never make a write wait: on a full disk it would wait for ever. write does the waiting.
+		L0StopWritesThreshold: math.MaxInt32, MemTableStopWritesThreshold: 1 << 20,
+		MemTableSize: 16 << 20,
+		// A compaction rewrites all heads. This has it wait for four checkpoints in place of two.
+		L0CompactionThreshold: 8,
+		// It also rewrites all milestones in the level below, so that level is kept small.
+		LBaseMaxBytes: 8 << 20,
+	}
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, []byte{lastInFile(start[0]) + 1}, nil
+	}
+	// Dropped contents keep their space until their deletions reach the last level, so the levels above it are kept small.
+	options.Experimental.LevelMultiplier = 100
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if c.Tune != nil {
+		c.Tune(options)
+	}
+	// Only from these statistics does Pebble know that a few small deletions would free much space.
+	options.DisableTableStats = options.DisableAutomaticCompactions
+	options.EnsureDefaults()
+	d.options, d.dir = options, c.Dir
+	var err error
+	if d.pebble, err = pebble.Open(c.Dir, options); err == nil && !options.ReadOnly {
+		if err = checkSequence(d.pebble); err != nil {
+			_ = d.close()
+		}
+	}
+	return d, classify(err)
+}
+
+// checkSequence finds a manifest that has lost its last record, which Pebble takes for a torn write.
+// It then keeps its tables but numbers new rows from the start, and the old ones would come back over them.
+func checkSequence(p *pebble.DB) error {
+	probe := p.NewBatch() // it has no rows, and only learns the next number
+	defer probe.Close()
+	if err := errors.Join(probe.LogData(nil, nil), probe.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	levels, err := p.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return corrupt("its manifest is cut short")
+		}
+	}
+	return err
+}
+
+func (d *db) fail(err error) {
+	d.failOnce.Do(func() {
+		d.failure = classify(err)
+		close(d.failed)
+	})
+}
+
+// use runs f unless the store is closed.
+func (d *db) use(f func(*pebble.DB) error) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.pebble == nil {
+		return ErrClosed
+	}
+	return classify(f(d.pebble))
+}
+
+// write applies a batch, atomically. If durable, it returns once that and all earlier ones are.
+func (d *db) write(sizeHint int, durable bool, fill func(*pebble.DB, *pebble.Batch) error) error {
+	return d.use(func(p *pebble.DB) error {
+		batch := p.NewBatchWithSize(sizeHint, pebble.WithMaxRetainedSizeBytes(maxPooledBatch))
+		defer batch.Close()
+		if err := fill(p, batch); err != nil {
+			return err
+		}
+		d.unflushed += batch.Len()
+		if err := batch.Commit(pebble.NoSync); err != nil || !durable && d.unflushed < maxUnflushed {
+			return err
+		}
+		flushed, err := p.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		// A write that need not be durable waits only for the flush before, which bounds what is in memory.
+		awaited := d.flushing
+		if d.unflushed, d.flushing = 0, flushed; durable {
+			awaited = flushed
+		}
+		return d.await(awaited)
+	})
+}
+
+const (
+	maxUnflushed = 32 << 20
+	// maxPooledBatch lets a checkpoint reuse the last one's memory.
+	maxPooledBatch = 8 << 20
+)
+
+// await waits for a flush, unless that is nil. Pebble retries one that fails for ever.
+func (d *db) await(flush <-chan struct{}) error {
+	if flush == nil {
+		return nil
+	}
+	select {
+	case <-flush:
+		return nil
+	case <-d.failed:
+		return d.failure
+	}
+}
+
+// quiet waits for the reads that are under way, and reports whether no snapshot is open.
+// If so, nobody can still follow a pointer that has been deleted.
+func (d *db) quiet() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for range d.snapshots.Range {
+		return false
+	}
+	return true
+}
+
+func (d *db) close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pebble == nil {
+		return nil
+	}
+	for snapshot := range d.snapshots.Range {
+		_ = snapshot.(*pebble.Snapshot).Close()
+	}
+	err := d.pebble.Close()
+	d.pebble = nil
+	return err
+}
+
+// get returns a copy of a row's value, or nil.
+func get(r pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+// getNamed returns the value of an object's or a state machine's row, or nil.
+func (d *db) getNamed(row byte, name string) (value []byte, err error) {
+	err = d.use(func(p *pebble.DB) error {
+		value, err = get(p, namedKey(row, name))
+		return err
+	})
+	return namedValue(value), err
+}
+
+func readApplied(r pebble.Reader) (Point, error) {
+	value, err := get(r, []byte{appliedRow})
+	if value == nil {
+		return Point{}, err
+	}
+	in := wal.NewCursor(value)
+	if found := in.Number(); found != Format {
+		return Point{}, fmt.Errorf("%w: the state store has format %d, and this release reads format %d", errFormat, found, Format)
+	}
+	return Point{in.Number(), in.Number()}, nil
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.Error("state store", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. It follows a write of unknown outcome, from which the next start recovers.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Error("the state store cannot go on", "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+// errStop ends a scan early.
+var errStop = errors.New("stop")
+
+// scan visits the rows with keys from one up to another. Their bytes are valid during the visit.
+func scan(r pebble.Reader, from, to []byte, visit func(key, row []byte) error) error {
+	rows, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		var row []byte
+		if row, err = rows.ValueAndErr(); err == nil {
+			err = visit(rows.Key(), row)
+		}
+	}
+	if errors.Is(err, errStop) {
+		err = nil
+	}
+	return errors.Join(err, rows.Close())
+}
+
+func getPosition(p pebble.Reader, row byte) (position, error) {
+	value, err := get(p, []byte{row})
+	return position(wal.NewCursor(value).Number()), err
+}
+
+func setPosition(b *pebble.Batch, row byte, at position) {
+	_ = b.Set([]byte{row}, binary.AppendUvarint(nil, uint64(at)), nil)
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Found is a record. Its Kind is zero if there is none.
+type Found struct {
+	proof.Statement
+	position position
+	previous position // of a receipt: where the one before it is, or 0
+	request  []byte   // if it is still in memory
+}
+
+// ByID returns the newest record of an ID.
+func (s *Store) ByID(object string, id proof.ID) (Found, error) {
+	s.mu.Lock()
+	o, err := s.object(object, false)
+	if err != nil || !o.MayHave(id) {
+		s.mu.Unlock()
+		return Found{}, err
+	}
+	slot, fingerprint := s.seed.slotOf(id, o.locator)
+	var candidates []position
+	for _, t := range s.tables() {
+		candidates = appendMatches(candidates, t.list(slot), fingerprint)
+	}
+	if o.headAt != 0 && id.Compare(s.retention.Floor) < 0 {
+		candidates = append(candidates, o.headAt) // which stays, though the index may no longer lead to it
+	}
+	end := firstOf(s.stored.Index + 1)
+	s.mu.Unlock()
+
+	wanted := func(f *Found) bool { return f.ID == id && f.Object == object }
+	if found, err := s.newest(candidates, wanted); err != nil || found.Kind != 0 {
+		return found, err
+	}
+	candidates = nil
+	err = s.scanBefore(slot.prefix(), end, func(_, row []byte) { candidates = appendMatches(candidates, row, fingerprint) })
+	if err != nil {
+		return Found{}, err
+	}
+	return s.newest(slices.DeleteFunc(candidates, func(at position) bool { return at >= end }), wanted)
+}
+
+// ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped.
+func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
+	receipts, err := s.Receipts(object, version, version)
+	if len(receipts) == 0 {
+		return Found{}, err
+	}
+	return receipts[0], err
+}
+
+// Receipts returns those of an object's versions from first to last that exist and are kept, oldest first.
+// That depends on the horizon, and not on how far this store has come with collecting.
+func (s *Store) Receipts(object string, first, last proof.Version) (receipts []Found, err error) {
+	if first = max(first, 1); first > last {
+		return nil, nil
+	}
+	receipt, err := s.receiptAtOrAfter(object, first, last)
+	for version := receipt.Head.Version; err == nil && version >= first; version-- {
+		if receipt.Kind != proof.Receipt || receipt.Object != object || receipt.Head.Version != version {
+			return nil, corrupt("a chain of receipts is broken")
+		}
+		if version <= last {
+			receipts = append(receipts, receipt)
+		}
+		if version > first {
+			at := receipt.position
+			if receipt, err = s.read(receipt.previous); at < s.horizon() { // after the read, since it may move meanwhile
+				break
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(receipts)
+	return receipts, nil
+}
+
+// receiptAtOrAfter returns the milestone that follows last, or else the head's receipt, or none if the head is below first
+// or that milestone has been dropped.
+func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Found, error) {
+	s.mu.Lock()
+	o, err := s.object(object, false)
+	if err != nil || first > o.Head.Version {
+		s.mu.Unlock()
+		return Found{}, err
+	}
+	version := (min(last, o.Head.Version) + milestoneEvery) / milestoneEvery * milestoneEvery
+	var at position
+	if version >= o.Head.Version {
+		at = o.headAt
+	}
+	for _, t := range s.tables() {
+		if at == 0 {
+			at = t.milestone(object, version)
+		}
+	}
+	end := firstOf(s.stored.Index + 1)
+	s.mu.Unlock()
+
+	candidates := []position{at}
+	if at == 0 {
+		candidates = nil
+		err = s.scanBefore(versionPrefix(o.locator, version), end, func(key, _ []byte) { candidates = append(candidates, positionIn(key)) })
+	}
+	if err != nil {
+		return Found{}, err
+	}
+	found, err := s.newest(candidates, func(f *Found) bool { return f.Object == object })
+	if err == nil && found.Kind == 0 && s.horizon() == 0 {
+		err = corrupt("a version has no receipt")
+	}
+	return found, err
+}
+
+// scanBefore visits the rows whose keys are a prefix and then a position before end.
+func (s *Store) scanBefore(prefix []byte, end position, visit func(key, row []byte)) error {
+	return s.db.use(func(p *pebble.DB) error {
+		return scan(p, prefix, end.appendTo(slices.Clip(prefix)), func(key, row []byte) error {
+			visit(key, row)
+			return nil
+		})
+	})
+}
+
+// newest returns the last of the candidates that is wanted.
+func (s *Store) newest(candidates []position, wanted func(*Found) bool) (Found, error) {
+	slices.Sort(candidates)
+	for _, at := range slices.Backward(candidates) {
+		if found, err := s.read(at); err != nil || wanted(&found) {
+			return found, err
+		}
+	}
+	return Found{}, nil
+}
+
+// read returns the record at a position, which must have held one. It is none if that has been dropped.
+func (s *Store) read(at position) (found Found, err error) {
+	s.mu.Lock()
+	for _, t := range s.tables() {
+		if encoded, request := t.records.find(at); encoded != nil {
+			defer s.mu.Unlock()
+			found, err = parseRecord(wal.NewCursor(encoded), at)
+			found.request = request
+			return found, err
+		}
+	}
+	s.mu.Unlock()
+	err = s.db.use(func(p *pebble.DB) error {
+		chunk, closer, err := p.Get(at.chunk().key(recordsRow))
+		if err != nil {
+			return err
+		}
+		defer closer.Close()
+		in := wal.NewCursor(chunk)
+		for range at - at.chunk() {
+			in.Number()
+			in.Sized()
+		}
+		found, err = parseRecord(in, at)
+		return err
+	})
+	if errors.Is(err, pebble.ErrNotFound) && at < s.horizon() {
+		return Found{}, nil
+	}
+	return found, err
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// ErrBadRow means that a peer sent a row that no store holds.
+var ErrBadRow = errors.New("malformed row")
+
+// Import brings a store up to another's snapshot. No entry may be applied meanwhile, and none may
+// wait for a checkpoint. Until Finish returns, the store is still exactly as of its old entry.
+type Import struct {
+	store   *Store
+	pending []*pb.Transfer_Row // the rows that change, which go in together at the end
+	marks   []uint64           // an entry for each frame of records, so that a retention sweeps them in steps
+	// gathered are rows of contents, in order, that wait for a file of their own.
+	gathered     []*pb.Transfer_Row
+	gatheredSize int
+	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
+	progress *pb.Progress
+	newest   uint64
+	swept    []position // by each source
+}
+
+// Import starts an import.
+func (s *Store) Import() *Import { return &Import{store: s} }
+
+// Progress is what the next source may skip. It is nil at first.
+func (im *Import) Progress() *pb.Progress {
+	if im == nil {
+		return nil
+	}
+	return im.progress
+}
+
+// Restart forgets what only the last source's snapshot could complete.
+func (im *Import) Restart() { im.pending = nil }
+
+// Took notes the progress, which may be nil, of a source whose snapshot is at an index.
+func (im *Import) Took(p *pb.Progress, index uint64) {
+	if swept := position(p.GetSwept()); p != nil && !slices.Contains(im.swept, swept) {
+		im.swept = append(im.swept, swept)
+	}
+	if p.GetContents() > im.progress.GetContents() || p.GetRecords() > im.progress.GetRecords() {
+		im.progress, im.newest = p, max(im.newest, index)
+	}
+}
+
+// ErrBehind means that the rows of an import are from a later entry than the one at which it was to end.
+var ErrBehind = errors.New("its store is behind that of an earlier source")
+
+// Add takes the result of one Snapshot.Next.
+func (im *Import) Add(rows []*pb.Transfer_Row) error {
+	var contents, records []*pb.Transfer_Row
+	index, stored := newIndex(im.store.seed), im.store.Stored().Index
+	for _, row := range rows {
+		switch {
+		case len(row.Key) > 0 && changes(row.Key):
+			im.pending = append(im.pending, row)
+		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
+			return ErrBadRow
+		case positionIn(row.Key).index() <= stored: // as from a backup, which has all
+		case row.Key[0] == contentsRow:
+			contents = append(contents, row)
+		default:
+			records = append(records, row)
+			err := eachRecord(row.Key, row.Value, func(r *Found) { index.add(&r.Statement, r.Object, proof.Locate(r.Object), r.position) })
+			if err != nil {
+				return fmt.Errorf("%w: %w", ErrBadRow, err)
+			}
+		}
+	}
+	if len(records) > 0 {
+		im.marks = append(im.marks, positionIn(records[0].Key).index())
+	}
+	return im.store.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+		index.writeTo(b)
+		for _, row := range contents {
+			if err := im.gather(p, b, row); err != nil {
+				return err
+			}
+		}
+		return setAll(b, records)
+	})
+}
+
+// importFile is about the size of the files that an import writes, in bytes.
+const importFile = 16 << 20
+
+// gather keeps a row for the next file. No other row needs it before Finish.
+func (im *Import) gather(p *pebble.DB, b *pebble.Batch, row *pb.Transfer_Row) (err error) {
+	if n := len(im.gathered); n > 0 && (im.gatheredSize >= importFile || bytes.Compare(row.Key, im.gathered[n-1].Key) <= 0) {
+		err = im.writeGathered(p, b)
+	}
+	im.gathered, im.gatheredSize = append(im.gathered, row), im.gatheredSize+len(row.Key)+len(row.Value)
+	return err
+}
+
+func (im *Import) writeGathered(p *pebble.DB, b *pebble.Batch) error {
+	gathered, size := im.gathered, im.gatheredSize
+	im.gathered, im.gatheredSize = nil, 0
+	return im.store.writeRows(p, b, size, func(set func(key, row []byte)) {
+		for _, row := range gathered {
+			set(row.Key, row.Value)
+		}
+	})
+}
+
+// Finish makes the store durable as of the snapshot's entry.
+func (im *Import) Finish(at Point) error {
+	if at.Index < im.newest {
+		return ErrBehind
+	}
+	err := im.store.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
+		if err := im.writeGathered(p, b); err != nil {
+			return err
+		}
+		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
+		var swept position
+		if im.store.Stored().Index == 0 && len(im.swept) > 0 {
+			// A parent goes on sweeping after a split, at positions that its child will use for other entries.
+			swept = min(slices.Min(im.swept), firstOf(at.Index+1))
+			setPosition(b, sweptRow, swept)
+		}
+		for _, index := range append(im.marks, at.Index) {
+			if firstOf(index+1) > swept || index == at.Index {
+				im.store.writeMark(b, index)
+			}
+		}
+		return setAll(b, append(im.pending, &pb.Transfer_Row{Key: []byte{appliedRow}, Value: at.encode()}))
+	})
+	if err != nil {
+		return err
+	}
+	return im.store.reload(im.pending)
+}
+
+func setAll(b *pebble.Batch, rows []*pb.Transfer_Row) (err error) {
+	for _, row := range rows {
+		err = errors.Join(err, b.Set(row.Key, row.Value, nil))
+	}
+	return err
+}

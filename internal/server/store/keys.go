@@ -1,0 +1,141 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Format numbers the store's format. Numbers in keys are big-endian.
+//
+//	a                            format, then the index and term of the last entry that the store holds
+//	b                            the position up to which history has been collected
+//	c position                   the request that a receipt committed, with its sealed contents
+//	d                            the position up to which a retention has swept
+//	e                            the store's age
+//	f                            the seed of the index of IDs
+//	g segment                    the first and last positions with pointers into that segment of the log
+//	h name                       modified, then an object's head, fence, head's position and highest ID
+//	i slot position              a list that finds records by their IDs (index.go)
+//	m position                   the age at which the store first held all before that position
+//	p position                   pointers to the requests of a chunk of records, in place of c rows
+//	r position                   up to chunkRecords records of one entry, each a link back and a statement body, or a hole
+//	s name                       modified, then a value of the state machine's own
+//	u                            the key at which the scrub goes on
+//	v locator version position   nothing: finds the receipt of a milestone
+//
+// A locator is an object's hash, which two objects can share; the record has the name.
+// Modified is the index of the entry that last changed the row.
+//
+// Rows with a position are facts that never change, but may be dropped. A transfer that was cut short can leave some
+// that lie beyond the store's index, so look-ups pass over those.
+const Format = 1
+
+const (
+	appliedRow   = 'a'
+	collectedRow = 'b'
+	contentsRow  = 'c'
+	sweptRow     = 'd'
+	ageRow       = 'e'
+	seedRow      = 'f'
+	pinRow       = 'g'
+	markRow      = 'm'
+	pointersRow  = 'p'
+	objectRow    = 'h'
+	idRow        = 'i'
+	recordsRow   = 'r'
+	valueRow     = 's'
+	scrubRow     = 'u'
+	versionRow   = 'v'
+)
+
+// MaxRecords is the most records that one entry can make.
+const MaxRecords = 1 << 14
+
+const chunkRecords = 32
+
+// position is a record's place: its entry's index, and its number among that entry's records.
+type position uint64
+
+func firstOf(index uint64) position { return position(index * MaxRecords) }
+func (p position) index() uint64    { return uint64(p) / MaxRecords }
+func (p position) chunk() position  { return p - p%chunkRecords }
+
+func (p position) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint64(b, uint64(p)) }
+func (p position) key(row byte) []byte      { return p.appendTo(append(make([]byte, 0, 9), row)) }
+
+// positionIn reads the position that ends a key.
+func positionIn(key []byte) position { return position(binary.BigEndian.Uint64(key[len(key)-8:])) }
+
+func namedKey(row byte, name string) []byte { return append([]byte{row}, name...) }
+
+// modifiedIn reads the start of an object's row, or of that of a state machine's value.
+func modifiedIn(row []byte) uint64 { return wal.NewCursor(row).Number() }
+
+// namedValue is the rest of such a row.
+func namedValue(row []byte) []byte {
+	in := wal.NewCursor(row)
+	in.Number()
+	return in.Rest()
+}
+
+// Point is an entry of the log.
+type Point struct{ Index, Term uint64 }
+
+func (p Point) encode() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint([]byte{Format}, p.Index), p.Term)
+}
+
+// Object is what decides an object's next transaction.
+type Object struct {
+	Head   proof.Head
+	Fence  proof.Writer
+	headAt position // of the head's receipt
+	// highestID has a record, and no higher ID does. Most new IDs are above it, and need no look-up.
+	highestID proof.ID
+	locator   uint64
+}
+
+// Locator is proof.Locate of the object's name.
+func (o *Object) Locator() uint64 { return o.locator }
+
+// MayHave reports whether an ID may have a record. If not, ByID would find none.
+func (o *Object) MayHave(id proof.ID) bool { return id.Compare(o.highestID) <= 0 }
+
+func (o *Object) appendTo(b []byte) []byte {
+	for _, n := range [...]uint64{uint64(o.Head.Version), uint64(o.Fence.Epoch), o.Fence.Number, o.Fence.Nonce, uint64(o.headAt)} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return append(append(b, o.Head.Hash[:]...), o.highestID[:]...)
+}
+
+func parseObject(name string, value []byte) (o Object, err error) {
+	o.locator = proof.Locate(name)
+	in := wal.NewCursor(value)
+	o.Head.Version = proof.Version(in.Number())
+	o.Fence = proof.Writer{Epoch: uint32(in.Number()), Number: in.Number(), Nonce: in.Number()}
+	o.headAt = position(in.Number())
+	if len(in.Rest()) != len(o.Head.Hash)+len(o.highestID) {
+		return o, corrupt("an object's row is malformed")
+	}
+	o.Head.Hash, o.highestID = proof.Hash(in.Rest()), proof.ID(in.Rest()[len(o.Head.Hash):])
+	return o, nil
+}
+
+// changes reports whether a row is of a kind that later entries overwrite.
+func changes(key []byte) bool { return key[0] == objectRow || key[0] == valueRow }
+
+// lastInFile returns the last kind of row that may share a file with one kind. Those whose keys only rise, and that are many,
+// have files of their own, which move down Pebble's levels without being rewritten. The others share, since each file costs an fsync.
+func lastInFile(kind byte) byte {
+	switch {
+	case kind < contentsRow:
+		return collectedRow
+	case sweptRow <= kind && kind <= objectRow:
+		return objectRow
+	case valueRow <= kind && kind <= versionRow:
+		return versionRow
+	}
+	return kind
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Chunk names a row of records, which is the same on every replica.
+type Chunk uint64
+
+// Index is that of the entry that made the chunk's records.
+func (c Chunk) Index() uint64 { return position(c).index() }
+
+// ContentsError is damage to contents alone, which Mend can make good. It matches ErrCorrupt.
+type ContentsError struct {
+	Chunk Chunk
+	cause error
+}
+
+var errChecksum = errors.New("the checksum is wrong")
+
+func damagedIn(segment wal.SegmentID, at position, cause error) error {
+	return &ContentsError{Chunk(at.chunk()), fmt.Errorf("segment %s: %w", segment, cause)}
+}
+
+func (e *ContentsError) Error() string {
+	return fmt.Sprintf("%v: the contents of entry %d: %v", ErrCorrupt, e.Chunk.Index(), e.cause)
+}
+
+func (e *ContentsError) Unwrap() error { return ErrCorrupt }
+
+// chunkContents is what a store has of the contents of one chunk.
+type chunkContents struct {
+	pointers
+	intact  frame
+	damaged []pointer // from its pointers, and from its placeholders
+}
+
+func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err error) {
+	sort := func(at position, contents []byte) {
+		if key := at.key(contentsRow); !isPlaceholder(contents) {
+			c.intact.add(key, contents)
+		} else if !slices.ContainsFunc(c.damaged, func(p pointer) bool { return p.position == at }) {
+			c.damaged = append(c.damaged, parsePlaceholder(key, contents))
+		}
+	}
+	key := chunk.key(pointersRow)
+	row, err := get(p, key)
+	if row != nil {
+		if c.pointers, err = parsePointers(chunk, row); err == nil {
+			err = readPointedOrLost(s.log, key, row, everything, sort)
+		}
+	}
+	if err != nil {
+		return c, err
+	}
+	err = scan(p, chunk.key(contentsRow), (chunk + chunkRecords).key(contentsRow), func(key, row []byte) error {
+		sort(positionIn(key), bytes.Clone(row))
+		return nil
+	})
+	return c, err
+}
+
+// Holds reports whether a checkpoint has reached a chunk.
+func (s *Store) Holds(chunk Chunk) bool { return chunk.Index() <= s.Stored().Index }
+
+// Contents returns the intact contents of a chunk, for a peer's Mend. With an error come those that it could read.
+func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
+	err = s.db.use(func(p *pebble.DB) error {
+		c, err := s.contentsOf(p, position(chunk).chunk())
+		rows = c.intact.rows
+		return err
+	})
+	return rows, err
+}
+
+// Mend puts a peer's rows in place of a chunk's damaged contents, if they have the checksums that those should have.
+// It counts the contents that it has mended, and those that are still damaged. The next checkpoint makes it durable.
+func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, err error) {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	err = s.db.use(func(p *pebble.DB) error {
+		c, err := s.contentsOf(p, position(chunk))
+		if err != nil {
+			return err
+		}
+		b := p.NewBatch()
+		defer b.Close()
+		rows, pointed := slices.Concat(c.intact.rows, rows), len(c.list)
+		for _, bad := range c.damaged {
+			if contents := bad.among(rows); contents != nil {
+				_ = b.Set(bad.key(contentsRow), contents, nil)
+				c.list, mended = slices.DeleteFunc(c.list, func(p pointer) bool { return p.position == bad.position }), mended+1
+			}
+		}
+		if left = len(c.damaged) - mended; mended == 0 {
+			return nil
+		}
+		if len(c.list) < pointed {
+			_ = b.Set(position(chunk).key(pointersRow), c.appendTo(nil), nil)
+		}
+		return b.Commit(pebble.NoSync)
+	})
+	return mended, left, err
+}

@@ -1,0 +1,92 @@
+package store_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// scrub makes one whole pass, in small steps.
+func (r *rig) scrub() (damaged []store.Chunk) {
+	for {
+		step := must.Get(r.Scrub(4 << 10))
+		if damaged = append(damaged, step.Damaged...); step.Finished {
+			return damaged
+		}
+	}
+}
+
+func TestMendTakesOnlyWhatThePointerPromised(t *testing.T) {
+	r, peer := newRig(t, 0), newRig(t, 0)
+	for _, r := range []*rig{r, peer} {
+		r.apply(12)
+		r.checkpoint()
+	}
+	must.Equal(t, len(r.scrub()), 0)
+	must.Do(r.logDir.Remove(must.Get(r.logDir.List())[1]))
+	name := must.Get(r.logDir.List())[0]
+	segment := must.Get(host.ReadFile(r.logDir, name))
+	segment[len(segment)/10] ^= 1
+	must.Do(host.WriteFile(r.logDir, name, segment))
+
+	damaged := r.scrub()
+	must.Equal(t, len(damaged) > 1, true)
+	for _, chunk := range damaged {
+		wrong := must.Get(peer.Contents(chunk))
+		for _, row := range wrong {
+			row.Value[0] ^= 1
+		}
+		mended, left, err := r.Mend(chunk, wrong)
+		must.Equal(t, mended == 0 && left > 0 && err == nil, true)
+		mended, _, err = r.Mend(chunk, must.Get(peer.Contents(chunk)))
+		must.Equal(t, mended == left && err == nil, true)
+	}
+	must.Equal(t, len(r.scrub()), 0)
+	r.holds(12)
+	copied := newRig(t, 0)
+	copied.copyFrom(r, 1000)
+	copied.holds(12)
+}
+
+func TestAScrubGoesOnAfterARestart(t *testing.T) {
+	r := newRig(t, 0)
+	r.apply(11)
+	r.checkpoint()
+	whole := must.Get(r.Scrub(1 << 30)).Bytes
+	must.Get(r.Scrub(whole * 3 / 4))
+	r.apply(12)
+	r.checkpoint()
+	r.restart()
+	must.Equal(t, must.Get(r.Scrub(1<<30)).Bytes < whole/2, true)
+}
+
+// A later source may have dropped a refusal that an earlier store still decides by.
+func TestAnImportEndsNoEarlierThanItsRows(t *testing.T) {
+	r, early, late := newRig(t, 0), newRig(t, 0), newRig(t, 0)
+	early.apply(8)
+	early.checkpoint()
+	late.apply(12)
+	late.checkpoint()
+	rows := r.Import()
+	from := func(source *rig, frames int) error {
+		snapshot := must.Get(source.Snapshot(0))
+		defer snapshot.Close()
+		snapshot.Skip(rows.Progress())
+		for rows.Restart(); !snapshot.Done(); frames-- {
+			if frames == 0 {
+				return nil
+			}
+			must.Do(rows.Add(must.Get(snapshot.Next(2 << 10))))
+			rows.Took(snapshot.Progress(), snapshot.Index)
+		}
+		return rows.Finish(snapshot.Point)
+	}
+	must.Do(from(late, 2))
+	must.Equal(t, errors.Is(from(early, 1000), store.ErrBehind), true)
+	r.holds(0)
+	must.Do(from(late, 1000))
+	r.holds(12)
+}

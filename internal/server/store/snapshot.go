@@ -1,0 +1,200 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Snapshot is a store as of its last checkpoint. It gives another store only the rows that that one lacks.
+type Snapshot struct {
+	Point
+	store    *Store
+	snapshot *pebble.Snapshot
+	log      *wal.Scanner
+	since    uint64
+	spans    []span // still to be read
+	// The rows with a position have been read up to these.
+	contents, records position
+	swept             position
+	// PastDamage makes Next give a placeholder for contents that it can't read, where it would fail.
+	PastDamage bool
+}
+
+type span struct{ from, to []byte }
+
+// Snapshot prepares the rows that were written after the entry at an index.
+func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
+	snap := &Snapshot{store: s, log: s.log.Scanner(), since: since}
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		snap.snapshot = p.NewSnapshot()
+		s.db.snapshots.Store(snap.snapshot, nil)
+		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil {
+			snap.Point, err = readApplied(snap.snapshot)
+		}
+		return err
+	})
+	if err != nil {
+		snap.Close()
+		return nil, err
+	}
+	if snap.Index > since {
+		snap.contents, snap.records = firstOf(since+1), firstOf(since+1)
+		snap.spans = []span{{[]byte{objectRow}, []byte{objectRow + 1}}, {[]byte{valueRow}, []byte{valueRow + 1}}}
+	}
+	return snap, nil
+}
+
+// Skip leaves out what the asker has had from other sources.
+func (s *Snapshot) Skip(p *pb.Progress) {
+	s.contents, s.records = max(s.contents, position(p.GetContents()).chunk()), max(s.records, position(p.GetRecords()).chunk())
+}
+
+// Progress is what another source may skip, once the asker has all rows so far.
+func (s *Snapshot) Progress() *pb.Progress {
+	return &pb.Progress{Contents: uint64(s.contents), Records: uint64(s.records), Swept: uint64(s.swept)}
+}
+
+// Done reports whether all rows have been read.
+func (s *Snapshot) Done() bool { return len(s.spans) == 0 }
+
+// frame gathers rows until it has no room.
+type frame struct {
+	rows []*pb.Transfer_Row
+	room int
+}
+
+func (f *frame) add(key, value []byte) {
+	f.rows, f.room = append(f.rows, &pb.Transfer_Row{Key: key, Value: value}), f.room-len(key)-len(value)
+}
+
+// Next returns the wanted ones among about size bytes of rows. With an error come the rows before it, which are good.
+func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
+	f, end := frame{room: size}, firstOf(s.Index+1)
+	err := s.store.db.use(func(*pebble.DB) error {
+		switch {
+		case s.contents < end:
+			return s.nextContentsOrLost(&f, end)
+		case s.records < end:
+			return s.nextRecords(&f, end)
+		}
+		return s.nextNamed(&f)
+	})
+	return f.rows, err
+}
+
+// nextContentsOrLost is nextContents. If that fails on damage and may go past it, the next chunk is read receipt by receipt.
+func (s *Snapshot) nextContentsOrLost(f *frame, end position) error {
+	err := s.nextContents(f, end)
+	if !s.PastDamage || !IsDamage(err) {
+		return err
+	}
+	f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) >= s.contents })
+	next := end
+	err = scan(s.snapshot, s.contents.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+		next = positionIn(key) + chunkRecords
+		return cmp.Or(readChunkOrLost(s.snapshot, s.log, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) }), errStop)
+	})
+	if err == nil {
+		s.contents = next
+	}
+	return err
+}
+
+// nextContents reads whole chunks, in order, whether they are in Pebble or in the log. Pointers mean nothing on another node.
+func (s *Snapshot) nextContents(f *frame, end position) (err error) {
+	var kinds [2]*pebble.Iterator
+	for i, row := range [...]byte{contentsRow, pointersRow} {
+		if kinds[i], err = s.snapshot.NewIter(&pebble.IterOptions{LowerBound: s.contents.key(row), UpperBound: end.key(row)}); err != nil {
+			return err
+		}
+		defer kinds[i].Close()
+		kinds[i].First()
+	}
+	copied, pointed := kinds[0], kinds[1]
+	at := func(rows *pebble.Iterator) position {
+		if !rows.Valid() {
+			return end
+		}
+		return positionIn(rows.Key()).chunk()
+	}
+	for err == nil {
+		if err := errors.Join(copied.Error(), pointed.Error()); err != nil {
+			return err
+		}
+		next := min(at(copied), at(pointed))
+		if moved := next > s.contents; next == end || moved && f.room <= 0 {
+			s.contents = next
+			return nil
+		}
+		rows := pointed
+		if s.contents = next; at(copied) == next {
+			rows = copied
+		}
+		var row []byte
+		switch row, err = rows.ValueAndErr(); {
+		case err != nil:
+			return err
+		case rows == copied && isPlaceholder(row):
+			return lostAt(next)
+		case rows == copied:
+			f.add(bytes.Clone(rows.Key()), bytes.Clone(row))
+		default:
+			err = readPointed(s.log, rows.Key(), row, everything, func(at position, request []byte) { f.add(at.key(contentsRow), request) })
+		}
+		rows.Next()
+	}
+	return err
+}
+
+func (s *Snapshot) nextRecords(f *frame, end position) error {
+	err := scan(s.snapshot, s.records.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+		if f.room <= 0 {
+			end = positionIn(key)
+			return errStop
+		}
+		f.add(bytes.Clone(key), bytes.Clone(row))
+		s.records = positionIn(key) + chunkRecords
+		return nil
+	})
+	if err == nil {
+		s.records = end
+	}
+	return err
+}
+
+func (s *Snapshot) nextNamed(f *frame) error {
+	span := s.spans[0]
+	s.spans = s.spans[1:]
+	err := scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
+		switch {
+		case f.room <= 0:
+			span.from = bytes.Clone(key)
+			s.spans = slices.Insert(s.spans, 0, span)
+			return errStop
+		case modifiedIn(value) > s.since:
+			f.add(bytes.Clone(key), bytes.Clone(value))
+		default:
+			f.room -= len(key)
+		}
+		return nil
+	})
+	if err != nil { // The snapshot must not pass for done.
+		s.spans = slices.Insert(s.spans, 0, span)
+	}
+	return err
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() {
+	_ = s.store.db.use(func(*pebble.DB) error {
+		s.store.db.snapshots.Delete(s.snapshot)
+		return s.snapshot.Close()
+	})
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
+// the split. Those rows don't change after that entry, so any later state of any of the parent's stores gives the
+// same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends.
+
+const bequestPrefix = "heir/"
+
+func bequestName(child uint32) string { return fmt.Sprint(bequestPrefix, child) }
+
+// Bequeath notes that the current entry gives a range to a child.
+func (s *Store) Bequeath(child uint32, b *pb.Bequest) error {
+	s.mu.Lock()
+	b.Index, b.Term = s.active.through.Index, s.active.through.Term
+	s.mu.Unlock()
+	return s.setBequest(child, b)
+}
+
+// Spend notes that a child needs its bequest no more.
+func (s *Store) Spend(child uint32) error {
+	data, err := s.Value(bequestName(child))
+	b := new(pb.Bequest)
+	if err = errors.Join(err, parseBequest(data, b)); err != nil {
+		return err
+	}
+	return s.setBequest(child, &pb.Bequest{First: b.First, Spent: true})
+}
+
+func (s *Store) setBequest(child uint32, b *pb.Bequest) error {
+	data, err := b.MarshalVT()
+	s.SetValue(bequestName(child), data)
+	return err
+}
+
+func parseBequest(data []byte, b *pb.Bequest) error {
+	if b.UnmarshalVT(data) != nil {
+		return corrupt("a bequest is malformed")
+	}
+	return nil
+}
+
+// HasBequest reports whether the split that makes a child has been applied.
+func (s *Store) HasBequest(child uint32) bool {
+	data, _ := s.Value(bequestName(child)) // whoever reads it for a transfer finds any error
+	return data != nil
+}
+
+// ErrSpent means that a parent no longer answers for its child's rows.
+var ErrSpent = errors.New("the split is over")
+
+// Cut is a snapshot of the rows of a range of hashes.
+type Cut struct {
+	*Snapshot
+	// Bequest is set if the cut is where a child's log starts.
+	Bequest     *pb.Bequest
+	first, last uint64
+	forHeir     bool
+	decoder     pb.RequestDecoder
+}
+
+// Cut prepares the rows after the entry at an index: those of a child's range, or if that is nil, the shard's own.
+func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
+	snapshot, err := s.Snapshot(since)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cut{Snapshot: snapshot, last: math.MaxUint64, forHeir: heir != nil}
+	from := namedKey(valueRow, bequestPrefix)
+	err = s.db.use(func(*pebble.DB) error {
+		return scan(snapshot.snapshot, from, append(from[:len(from):len(from)], 0xff), func(key, row []byte) error {
+			b := new(pb.Bequest)
+			err := parseBequest(namedValue(row), b)
+			if heir != nil && string(key[1:]) == bequestName(heir.Id) {
+				c.Bequest = b
+			} else if b.Spent {
+				c.last = min(c.last, b.First-1)
+			}
+			return err
+		})
+	})
+	if err == nil && c.Bequest.GetSpent() {
+		err = ErrSpent
+	}
+	if err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	if heir != nil {
+		c.first, c.last = heir.First, heir.Last
+	}
+	if c.Bequest != nil {
+		c.Point = Point{c.Bequest.Index, c.Bequest.Term}
+	}
+	return c, nil
+}
+
+// Next is Snapshot.Next, for the range.
+func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) {
+	rows, failure := c.Snapshot.Next(size)
+	if !c.forHeir && c.last == math.MaxUint64 {
+		return rows, failure
+	}
+	kept := rows[:0]
+	for _, row := range rows {
+		if keep, err := c.narrow(row); err != nil {
+			c.contents, c.records = 0, 0 // what it has read counts for nothing
+			return nil, classify(err)
+		} else if keep {
+			kept = append(kept, row)
+		}
+	}
+	if c.Done() {
+		for _, v := range c.Bequest.GetValues() {
+			kept = append(kept, ValueRow(c.Point, v.Name, v.Data))
+		}
+	}
+	return kept, failure
+}
+
+// ValueRow is what SetValue would have made of a value at an entry.
+func ValueRow(at Point, name string, data []byte) *pb.Transfer_Row {
+	return &pb.Transfer_Row{Key: namedKey(valueRow, name), Value: append(binary.AppendUvarint(nil, at.Index), data...)}
+}
+
+func (c *Cut) holds(object string) bool {
+	at := proof.Locate(object)
+	return c.first <= at && at <= c.last
+}
+
+// narrow takes out of a row what is not in the range, and reports whether anything is left.
+func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
+	switch row.Key[0] {
+	case objectRow:
+		return c.holds(string(row.Key[1:])), nil
+	case contentsRow:
+		if isPlaceholder(row.Value) {
+			receipt, err := c.store.read(positionIn(row.Key))
+			return receipt.Kind == proof.Receipt && c.holds(receipt.Object), err
+		}
+		request, err := c.decoder.Decode(row.Value)
+		return c.holds(request.Object), err
+	case recordsRow:
+		var stays [chunkRecords]bool
+		err := eachRecord(row.Key, row.Value, func(r *Found) { stays[r.position%chunkRecords] = c.holds(r.Object) })
+		var left int
+		row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
+		return left > 0, err
+	case valueRow:
+		return !c.forHeir || c.inherits(row), nil
+	}
+	return true, nil
+}
+
+// inherits reports whether a child gets one of its parent's values. While it has an heir, a parent overwrites none that the heir needs.
+func (c *Cut) inherits(row *pb.Transfer_Row) bool {
+	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), bequestPrefix)
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Store is an open store.
+type Store struct {
+	db         *db
+	bulk       int
+	maxObjects int
+	log        *wal.Pins
+	seed       seed
+	elapsed    func() time.Duration
+	ageAtZero  time.Duration // the store's age when elapsed was 0
+
+	// These belong to whoever writes a checkpoint:
+	pins     []pin // oldest first
+	released []pin // by a sweep, while a snapshot may still need them
+
+	mu      sync.Mutex
+	stored  Point    // the last entry that is durable in Pebble
+	next    position // of the next record
+	objects *cache
+	touched uint64 // keeps the compiler from leaving out what Warm reads
+	active  *table
+	frozen  *table // being written by a checkpoint, or nil
+	spare   *table // an empty one to reuse, or nil
+	collection
+}
+
+// Open opens a store, or makes an empty one.
+func Open(c Config) (*Store, error) {
+	d, err := openDB(c)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{db: d, log: c.Log, bulk: c.Bulk, maxObjects: cmp.Or(c.Objects, defaultObjects), elapsed: c.Elapsed}
+	if err = d.use(s.loadSeed); err == nil {
+		err = s.load()
+	}
+	if err == nil {
+		err = d.use(func(p *pebble.DB) error {
+			age, err := get(p, []byte{ageRow})
+			s.ageAtZero = time.Duration(wal.NewCursor(age).Number()) - s.elapsed()
+			return errors.Join(err, s.loadPins(p))
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	s.loadObjects()
+	return s, nil
+}
+
+// load forgets all that is in memory, and starts again from the last checkpoint, with no objects in the cache.
+func (s *Store) load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.objects, s.active, s.frozen, s.spare = newCache(), newTable(s.seed), nil, nil
+	return s.db.use(func(p *pebble.DB) (err error) {
+		s.stored, err = readApplied(p)
+		s.active.after = s.stored.Index
+		return errors.Join(err, s.loadCollection(p))
+	})
+}
+
+// Close drops what no checkpoint has written.
+func (s *Store) Close() error { return s.db.close() }
+
+// Stored is the last entry that the store holds durably.
+func (s *Store) Stored() Point {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stored
+}
+
+// Begin says which entry makes the changes that follow.
+func (s *Store) Begin(entry Point) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active.through, s.next = entry, firstOf(entry.Index)
+}
+
+// SetFence moves an object's fence.
+func (s *Store) SetFence(name string, fence proof.Writer) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, err := s.change(name)
+	if err == nil {
+		o.Fence = fence
+	}
+	return err
+}
+
+// Record keeps a statement for good, and gives its object the statement's head and fence.
+// With a receipt comes the request that it commits, which must not change afterwards.
+func (s *Store) Record(st *proof.Statement, request Request) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, err := s.change(st.Object)
+	if err != nil {
+		return err
+	}
+	o.Head, o.Fence = st.Head, st.Fence
+	if st.ID.Compare(o.highestID) > 0 {
+		o.highestID = st.ID
+	}
+	s.active.add(o, s.objects.names.of(o), s.next, st, request)
+	if st.Kind == proof.Receipt {
+		o.headAt = s.next
+	}
+	s.next++
+	return nil
+}
+
+// Value returns what SetValue last stored under a name, or nil.
+func (s *Store) Value(name string) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.tables() {
+		if v, ok := t.values[name]; ok {
+			return v.data, nil
+		}
+	}
+	return s.db.getNamed(valueRow, name)
+}
+
+// SetValue stores a small value of the state machine's own, which must not change afterwards.
+func (s *Store) SetValue(name string, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active.values[name] = value{s.next.index(), data}
+}
+
+// tables returns those in memory, newest first.
+func (s *Store) tables() []*table {
+	if s.frozen == nil {
+		return []*table{s.active}
+	}
+	return []*table{s.active, s.frozen}
+}
+
+// Discard closes a store whose files are about to be deleted, and frees its memory, even if somebody still refers to it.
+func (s *Store) Discard() {
+	_ = s.Close() // nothing that it could still write is wanted
+	_ = s.load()  // which fails once it has forgotten everything
+}

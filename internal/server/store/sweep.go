@@ -1,0 +1,187 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A contents retention drops a version's contents some time after the next version has replaced it.
+// Heads keep theirs, and every receipt stays. No verdict depends on it, so each replica acts alone.
+//
+// Time is the store's age: the monotonic time for which it has been open, over all its starts.
+// That never runs ahead of real time, so a wild clock can't drop anything early.
+
+// A sweep copies each object's last contents in its range, and the next sweep drops most of them again.
+// So the wider its range, the less is copied for each commit.
+const (
+	maxGather    = 30 * time.Second // how long a mark that is due may wait for those behind it
+	maxCopyBatch = 4 << 20
+	// These bound the work of one sweep, since the next checkpoint waits for it.
+	marksPerSweep, segmentsPerSweep, recordBytesPerSweep = 128, 16, 32 << 20
+)
+
+func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
+
+// writeMark notes the age at which the store first held an entry.
+func (s *Store) writeMark(b *pebble.Batch, index uint64) {
+	age := binary.AppendUvarint(nil, uint64(s.age()))
+	_ = b.Set([]byte{ageRow}, age, nil)
+	s.saveScrub(b)
+	_ = b.Set(firstOf(index+1).key(markRow), age, nil)
+}
+
+// sweepRange is the work of one sweep. It is empty if nothing is due.
+type sweepRange struct {
+	from, to position
+	late     bool // it is part of a backlog
+}
+
+// due returns the range for the next sweep. Contents go with their history, so a mark is also due once it is behind the horizon.
+// The first mark waits for those that follow it closely. Beyond them the range takes in all that are due, up to its bounds.
+func (s *Store) due(p *pebble.DB, r Retention) (due sweepRange, err error) {
+	if due.from, err = getPosition(p, sweptRow); err != nil {
+		return due, err
+	}
+	gather, horizon, now := maxGather, firstOf(r.Horizon), s.age()
+	if r.Contents > 0 {
+		gather = min(gather, r.Contents/2)
+	}
+	var firstAge time.Duration
+	marks, gathering := 0, true
+	due.to = due.from
+	err = scan(p, (due.from + 1).key(markRow), []byte{markRow + 1}, func(key, row []byte) error {
+		at, age := positionIn(key), time.Duration(wal.NewCursor(row).Number())
+		if marks++; marks == 1 {
+			firstAge, due.late = age, at <= horizon || now-age > 2*gather+r.Contents
+		} else if age-firstAge > gather || due.to <= horizon && horizon < at {
+			gathering = false
+		}
+		isDue := at <= horizon || r.Contents > 0 && now-age >= r.Contents
+		switch {
+		case marks > marksPerSweep, !gathering && (!isDue || s.tooWide(p, due.from, at)):
+			return errStop
+		case !isDue:
+			due.to = due.from
+			return errStop
+		}
+		due.to = at
+		return nil
+	})
+	return due, err
+}
+
+// tooWide reports whether sweeping a range would hold up the next checkpoint for long.
+func (s *Store) tooWide(p *pebble.DB, from, to position) bool {
+	if len(s.pins) > segmentsPerSweep && s.pins[segmentsPerSweep].first < to {
+		return true
+	}
+	size, err := p.EstimateDiskUsage(from.key(recordsRow), to.key(recordsRow))
+	return err != nil || size > recordBytesPerSweep
+}
+
+// affordable returns how far a sweep may go toward a position, if all the contents that it may copy are to fit in a size.
+func affordable(p *pebble.DB, to position, size int64) (position, error) {
+	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
+		ps, err := parsePointers(positionIn(key), row)
+		for _, one := range ps.list {
+			size -= int64(one.size)
+		}
+		if err == nil && size < 0 {
+			to, err = positionIn(key), errStop
+		}
+		return err
+	})
+	return to, err
+}
+
+// sweep drops some of the contents that were replaced longer ago than the retention, and reports whether any were due.
+func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
+	var due sweepRange
+	err := s.db.use(func(p *pebble.DB) (err error) {
+		if due, err = s.due(p, r); err == nil && due.from < due.to && advice.Scarce {
+			due.to, err = affordable(p, due.to, advice.Room)
+		}
+		return err
+	})
+	from, to := due.from, due.to
+	if err != nil || from >= to {
+		return false, err
+	}
+	s.littered = s.littered || due.late || advice.Urgent
+	done := 0
+	for done < len(s.pins) && s.pins[done].last < to {
+		done++
+	}
+	err = s.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
+		for _, pin := range s.pins[:done] {
+			_ = b.Delete(pin.key(), nil)
+		}
+		_ = b.DeleteRange([]byte{markRow}, (to + 1).key(markRow), nil)
+		setPosition(b, sweptRow, to)
+		return s.dropReplaced(p, b, from, to)
+	})
+	if err != nil {
+		return false, err
+	}
+	s.released, s.pins = append(s.released, s.pins[:done]...), slices.Delete(s.pins, 0, done)
+	return true, nil
+}
+
+// dropReplaced drops the contents that the receipts in a range replace. Each object's last contents
+// in the range stay, and move into Pebble, so that no pointer is left there.
+func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) error {
+	stays := map[position]bool{}
+	err := scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
+		return eachRecord(key, row, func(r *Found) {
+			if r.Kind != proof.Receipt {
+				return
+			}
+			stays[r.position] = true
+			if delete(stays, r.previous); r.previous != 0 && r.previous < from {
+				_ = b.Delete(r.previous.key(contentsRow), nil)
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = scan(p, from.key(contentsRow), to.key(contentsRow), func(key, _ []byte) error {
+		if stays[positionIn(key)] {
+			return nil
+		}
+		return b.Delete(key, nil)
+	})
+	if err != nil {
+		return err
+	}
+	// Every segment before the range is released too. The first release could leave pointers there, in a split's child.
+	_ = b.DeleteRange([]byte{pointersRow}, to.key(pointersRow), nil)
+	return s.copyPointed(p, to, func(at position) bool { return at < from || stays[at] })
+}
+
+// copyPointed gives contents in the log a row of their own too. That changes no answer, so it need not be atomic.
+func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) bool) error {
+	b := p.NewBatch()
+	defer b.Close()
+	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
+		if b.Len() > maxCopyBatch {
+			if err := b.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			b.Reset()
+		}
+		return readPointedOrLost(s.log, key, row, wanted, func(at position, request []byte) {
+			_ = b.Set(at.key(contentsRow), request, nil)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// table holds the changes made by a run of entries.
+type table struct {
+	after   uint64 // the run starts after this index
+	through Point  // its last entry; zero if it has none
+
+	records records
+	holes   []position // records that later ones here have superseded
+	*index
+	changed []ref
+	// These are the changed objects, as they stood when the table was frozen.
+	states  []cached
+	names   names
+	heads   []head // scratch space for sorting them
+	values  map[string]value
+	scratch []byte
+}
+
+type value struct {
+	modified uint64
+	data     []byte
+}
+
+func newTable(s seed) *table { return &table{index: newIndex(s), values: map[string]value{}} }
+
+// add appends a record: how far back the object's last receipt is, if it is a receipt and has one, and its sized body.
+func (t *table) add(o *cached, name string, at position, st *proof.Statement, request Request) {
+	var back position
+	if st.Kind == proof.Receipt && o.headAt != 0 {
+		back = at - o.headAt
+	}
+	t.scratch = st.AppendBody(t.scratch[:0])
+	t.records.add(at, back, t.scratch, request)
+	t.index.add(st, name, o.locator, at)
+}
+
+func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
+	if back := position(in.Number()); back != 0 {
+		found.previous = at - back
+	}
+	found.position = at
+	if body := in.Sized(); len(body) > 0 || !in.OK() { // otherwise it is a hole, where a record was dropped
+		found.Statement, err = proof.ParseBody(body)
+	}
+	return found, err
+}
+
+// eachRecord visits the records of a row.
+func eachRecord(key, row []byte, visit func(*Found)) (err error) {
+	var found Found
+	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
+		if found, err = parseRecord(in, at); err != nil {
+			return err
+		}
+		if found.Kind != 0 {
+			visit(&found)
+		}
+	}
+	return nil
+}
+
+func (t *table) freeze(objects *cache) {
+	t.states, t.names = slices.Grow(t.states, len(t.changed)), slices.Clone(objects.names)
+	for _, r := range t.changed {
+		t.states = append(t.states, *objects.at(r))
+	}
+}
+
+// reset empties the table, and keeps its memory.
+func (t *table) reset() {
+	t.records.reset()
+	clear(t.values)
+	t.index.reset()
+	*t = table{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], heads: t.heads[:0], values: t.values, scratch: t.scratch}
+}
+
+// head is an object with its name.
+type head struct {
+	name  string
+	state *cached
+}
+
+func sortHeads(heads []head) {
+	slices.SortFunc(heads, func(a, b head) int { return strings.Compare(a.name, b.name) })
+}
+
+// writeHeads passes on the rows of the changed objects, in order. Pebble takes sorted rows much faster.
+func (t *table) writeHeads(set func(key, row []byte)) {
+	for i := range t.states {
+		t.heads = append(t.heads, head{t.names.of(&t.states[i]), &t.states[i]})
+	}
+	sortHeads(t.heads)
+	var key, row []byte
+	for _, h := range t.heads {
+		key, row = append(append(key[:0], objectRow), h.name...), h.state.appendTo(binary.AppendUvarint(row[:0], h.state.modified))
+		set(key, row)
+	}
+	clear(t.heads)
+	t.heads = t.heads[:0]
+}
+
+func (t *table) writeRecords(set func(key, row []byte)) {
+	slices.Sort(t.holes)
+	holes := t.holes
+	for chunk, row := range t.records.chunks {
+		key := chunk[0].chunk().key(recordsRow)
+		row, holes = punch(key, row, holes)
+		set(key, row)
+	}
+}

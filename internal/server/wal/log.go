@@ -1,0 +1,208 @@
+// Package wal is a node's one write-ahead log, shared by all its replicas.
+//
+// It is a row of segments. Each start of the node begins a new one, so a torn tail is never written
+// after. A segment goes once every replica with entries in it has them in its store, so an idle or
+// stale replica holds on only to the segments that it wrote in.
+package wal
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Log is an open log. One task writes; the other methods are safe from any.
+type Log struct {
+	dir         host.Dir
+	segmentSize int
+	growth      growth
+
+	// The writer's:
+	promises map[uint32]*pb.Promise // the last of each shard
+	file     host.File
+	next     Place
+	room     int
+	buffer   []byte
+
+	mu       sync.Mutex
+	segments []*segment        // oldest first; the last is never removed
+	stored   map[uint32]uint64 // for each shard, the index up to which its store is durable
+	// fragments are what Open found of each shard's log, until its replica has joined.
+	fragments map[uint32][]*Record
+}
+
+type segment struct {
+	size          atomic.Int64 // of its file, once sizeOf has looked
+	id            SegmentID
+	highest       map[uint32]uint64 // for each shard with entries here, their highest index
+	pinnedBy      []uint32          // shards
+	used, payload int               // bytes of batches, and of entries in them, that this process wrote
+}
+
+func newLog(dir host.Dir, segmentSize int) *Log {
+	return &Log{dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}}
+}
+
+// Write makes records durable, with one fsync. After an error the log can only be closed.
+func (l *Log) Write(incarnation uint64, records []*Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	b := batch{records: l.withLinks(records)}
+	size := b.sizeBound()
+	starts := size > l.room
+	if starts {
+		b = l.firstBatch(records)
+		size = b.sizeBound()
+		if err := l.startSegment(incarnation, size); err != nil {
+			return err
+		}
+	}
+	if len(l.buffer) < size || len(l.buffer) > max(size, maxIdleBuffer) {
+		l.buffer = host.Blocks(bufferFor(size))
+	}
+	data, err := b.encode(l.buffer, l.next)
+	if err != nil {
+		return err
+	}
+	if _, err := l.file.WriteAt(data, l.next.Offset); err != nil {
+		return err
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.next, l.room = l.next.Plus(len(data)), l.room-len(data)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if starts {
+		l.segments = append(l.segments, &segment{id: l.next.Segment})
+	}
+	s := l.segments[len(l.segments)-1]
+	s.used += len(data)
+	for _, r := range records {
+		l.note(s, r)
+		for _, e := range r.Entries {
+			s.payload += len(e.Data)
+		}
+	}
+	return nil
+}
+
+// maxIdleBuffer bounds the write buffer that is kept after a large write.
+const maxIdleBuffer = 32 << 20
+
+// bufferFor leaves a busy log room for its largest batches. Those come when it is behind, which is no time to set up a new buffer.
+func bufferFor(size int) int {
+	const busy = 128 << 10
+	if size < busy {
+		return 2 * size
+	}
+	return max(size, maxIdleBuffer)
+}
+
+func (l *Log) note(s *segment, r *Record) {
+	l.promises[r.Promise.Shard] = r.Promise
+	s.noteEntries(r)
+}
+
+// noteEntries keeps the segment until a store has the record's entries.
+func (s *segment) noteEntries(r *Record) {
+	if shard := r.Promise.Shard; len(r.Entries) > 0 {
+		if s.highest == nil {
+			s.highest = map[uint32]uint64{}
+		}
+		s.highest[shard] = max(s.highest[shard], r.Promise.LastIndex)
+	}
+}
+
+func (l *Log) firstBatch(records []*Record) (b batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if l.needed(s) {
+			b.older = append(b.older, s.id)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(l.promises)) {
+		b.records = append(b.records, &Record{Kind: carry, Promise: l.promises[shard]})
+	}
+	b.records = append(b.records, records...)
+	return b
+}
+
+func (l *Log) createSegment(incarnation uint64, size int) error {
+	id := SegmentID{incarnation, l.next.Segment.Number + 1}
+	f, err := l.dir.CreateDirect(id.String(), int64(size))
+	if err != nil {
+		return err
+	}
+	err = l.Close()
+	l.file, l.next, l.room = f, Place{Segment: id}, size
+	return errors.Join(err, l.dir.SyncDir())
+}
+
+// needed reports whether a segment holds entries that no store has yet.
+func (l *Log) needed(s *segment) bool {
+	for shard, highest := range s.highest {
+		if highest > l.stored[shard] {
+			return true
+		}
+	}
+	return false
+}
+
+// Stored notes that a shard's store durably holds all entries up to an index.
+func (l *Log) Stored(shard uint32, index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stored[shard] = index
+}
+
+// Collect removes the segments that nobody needs.
+func (l *Log) Collect() (err error) {
+	var unused []SegmentID
+	l.mu.Lock()
+	// Until this process has written, the newest intact segment may be any of them.
+	if n := len(l.segments); n > 0 && l.segments[n-1].used > 0 {
+		last := l.segments[n-1]
+		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
+			if s == last || len(s.pinnedBy) > 0 || l.needed(s) {
+				return false
+			}
+			unused = append(unused, s.id)
+			return true
+		})
+	}
+	l.mu.Unlock()
+	for _, id := range unused {
+		err = errors.Join(err, l.dir.Remove(id.String()))
+	}
+	return err
+}
+
+// Close releases the file. It is for the writer.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}
+
+// Drop forgets a shard whose replica is deleted, so that it holds no segment, and another replica of it starts afresh.
+func (l *Log) Drop(shard uint32) {
+	l.Pins(shard).UnpinAllBut(func(SegmentID) bool { return false })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.promises, shard)
+	delete(l.stored, shard)
+	delete(l.fragments, shard)
+	for _, s := range l.segments {
+		delete(s.highest, shard)
+	}
+}

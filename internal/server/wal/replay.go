@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// Open replays a log, and returns what it holds for each shard: the last promise, and an unbroken run
+// of entries, perhaps empty, that ends where the promise says. Damage and missing files are not errors.
+// They leave an older promise or a shorter run, and the replica finds that it is stale. What else is
+// intact is kept for its repair (fragments.go).
+func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
+	names, err := dir.List()
+	if err != nil {
+		return nil, nil, err
+	}
+	l := newLog(dir, segmentSize)
+	for _, name := range names {
+		if id, ok := ParseSegmentID(name); ok {
+			l.segments = append(l.segments, &segment{id: id})
+		}
+	}
+	live, err := l.liveSegments()
+	if err != nil {
+		return nil, nil, err
+	}
+	logs, found := map[uint32]*Record{}, newFragmentFinder()
+	for _, s := range live {
+		damaged := false
+		err := readSegment(dir, s.id, func(b batch, afterGap bool) bool {
+			if afterGap {
+				damaged = true
+				found.gap()
+			}
+			for _, r := range b.records {
+				if found.add(r); damaged {
+					s.noteEntries(r)
+				} else {
+					logs[r.Promise.Shard] = replay(logs[r.Promise.Shard], r)
+					l.note(s, r)
+				}
+			}
+			return true
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	l.fragments = found.fragments
+	return l, logs, dir.SyncDir()
+}
+
+// liveSegments returns those that may hold entries that no store has: the newest one whose first batch is intact,
+// the older ones that this batch lists, and all later ones.
+func (l *Log) liveSegments() ([]*segment, error) {
+	for _, newest := range slices.Backward(l.segments) {
+		var first *batch
+		err := readSegment(l.dir, newest.id, func(b batch, afterGap bool) bool {
+			if !afterGap {
+				first = &b
+			}
+			return false
+		})
+		if err != nil {
+			return nil, err
+		}
+		if first != nil {
+			return slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool {
+				return s.id.Compare(newest.id) < 0 && !slices.Contains(first.older, s.id)
+			}), nil
+		}
+	}
+	return l.segments, nil
+}
+
+// replay applies a record to a replica's log so far.
+func replay(log, r *Record) *Record {
+	keep := kept(log, r)
+	if keep == 0 {
+		return &Record{Promise: r.Promise, Entries: slices.Clone(r.Entries), Places: slices.Clone(r.Places)}
+	}
+	return &Record{Promise: r.Promise, Entries: append(log.Entries[:keep], r.Entries...), Places: append(log.Places[:keep], r.Places...)}
+}
+
+// kept counts the entries of a log so far that a record is known to leave in place, and to follow.
+func kept(log, r *Record) int {
+	if log == nil || len(log.Entries) == 0 || r.Kind == Reset {
+		return 0
+	}
+	if r.Kind == carry && (log.Promise.LastIndex != r.Promise.LastIndex || log.Promise.LastTerm != r.Promise.LastTerm) {
+		return 0 // Writes are missing in between. Logs that end in the same entry are the same.
+	}
+	if len(r.Entries) == 0 {
+		return len(log.Entries)
+	}
+	if first, next := log.Entries[0].GetIndex(), r.Entries[0].GetIndex(); first <= next && next <= log.Promise.LastIndex+1 {
+		return int(next - first)
+	}
+	return 0
+}

@@ -1,0 +1,155 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Verifier checks the proofs of one cluster. It reads no clock, and is safe for concurrent use.
+type Verifier struct {
+	ca      *pki.CA
+	signers sync.Map // by SignerID; only what Learn was given
+	// visitors remembers the last few certificates that came inside exported proofs. Anyone can make
+	// those, and can spell one good certificate in endless ways, so they never join the signers.
+	visitors [16]atomic.Pointer[signer]
+	// recent remembers good signatures, since many statements share one. A slot is locked while
+	// its signature is checked, so that the others wait for the answer.
+	recent [256]struct {
+		sync.Mutex
+		signature signature
+	}
+}
+
+type signer struct {
+	certificate []byte
+	key         ed25519.PublicKey
+}
+
+type signature struct {
+	signer *signer
+	leaves uint32
+	root   tlog.Hash
+	bytes  [ed25519.SignatureSize]byte
+}
+
+// NewVerifier returns a verifier that knows no signer yet.
+func NewVerifier(ca *pki.CA) *Verifier { return &Verifier{ca: ca} }
+
+// Learn accepts a signing certificate, in DER, if the CA issued it for that purpose.
+// It keeps the certificate for good, so it is only for those that a node has sent.
+func (v *Verifier) Learn(certificate []byte) error {
+	id := SignerID(certificate)
+	if bytes.Equal(v.Certificate(id), certificate) {
+		return nil
+	}
+	s, err := v.parseSigner(certificate)
+	if err == nil {
+		v.signers.Store(id, s)
+	}
+	return err
+}
+
+func (v *Verifier) parseSigner(certificate []byte) (*signer, error) {
+	cert, err := x509.ParseCertificate(bytes.Clone(certificate))
+	if err != nil {
+		return nil, fmt.Errorf("the signing certificate: %w", err)
+	}
+	holder, err := v.ca.Check(cert)
+	if err != nil {
+		return nil, err
+	}
+	key, ok := cert.PublicKey.(ed25519.PublicKey)
+	if !ok || holder.Role != pki.Signer {
+		return nil, fmt.Errorf("%s may not sign statements", holder)
+	}
+	return &signer{cert.Raw, key}, nil
+}
+
+// Certificate returns a certificate that was learned, or nil.
+func (v *Verifier) Certificate(id uint64) []byte {
+	if s, ok := v.signers.Load(id); ok {
+		return s.(*signer).certificate
+	}
+	return nil
+}
+
+// Verify returns the statement that a proof attests. The caller checks that it is the one it asked about.
+func (v *Verifier) Verify(p *pb.Proof) (Statement, error) {
+	known, ok := v.signers.Load(p.GetSigner())
+	if !ok {
+		return Statement{}, errors.New("the proof's signer is unknown")
+	}
+	return v.verify(p, known.(*signer))
+}
+
+func (v *Verifier) verify(p *pb.Proof, by *signer) (Statement, error) {
+	if len(p.Root) != tlog.HashSize || len(p.Signature) != ed25519.SignatureSize || len(p.Path)%tlog.HashSize != 0 {
+		return Statement{}, errors.New("malformed proof")
+	}
+	path := make(tlog.RecordProof, 0, 10)
+	for hash := range slices.Chunk(p.Path, tlog.HashSize) {
+		path = append(path, tlog.Hash(hash))
+	}
+	if tlog.CheckRecord(path, int64(p.Leaves), tlog.Hash(p.Root), int64(p.Leaf), leafHash(p.Statement)) != nil {
+		return Statement{}, errors.New("the statement is not under the proof's root")
+	}
+	if !v.check(signature{by, p.Leaves, tlog.Hash(p.Root), [ed25519.SignatureSize]byte(p.Signature)}) {
+		return Statement{}, errors.New("the proof's signature is wrong")
+	}
+	return Parse(p.Statement, v.ca.Cluster)
+}
+
+func (v *Verifier) check(s signature) bool {
+	slot := &v.recent[s.root[0]]
+	slot.Lock()
+	defer slot.Unlock()
+	if slot.signature != s && !ed25519.Verify(s.signer.key, signed(s.leaves, s.root), s.bytes[:]) {
+		return false
+	}
+	slot.signature = s
+	return true
+}
+
+// Export returns a verified proof in the form that stands alone. The salt may be nil.
+func (v *Verifier) Export(p *pb.Proof, salt []byte) *pb.Proof {
+	exported := p.CloneVT()
+	if learned := v.Certificate(p.Signer); learned != nil { // otherwise it was verified by its own
+		exported.Certificate = learned
+	}
+	exported.Salt, exported.Format = salt, Format
+	return exported
+}
+
+// VerifyExported is Verify for a proof made by Export.
+func (v *Verifier) VerifyExported(p *pb.Proof) (Statement, error) {
+	if p.GetFormat() != Format {
+		return Statement{}, formatError(p.GetFormat())
+	}
+	if len(p.Certificate) == 0 || SignerID(p.Certificate) != p.Signer {
+		return Statement{}, errors.New("the proof lacks its signer's certificate")
+	}
+	slot := &v.visitors[p.Signer%uint64(len(v.visitors))]
+	by := slot.Load()
+	if by == nil || !bytes.Equal(by.certificate, p.Certificate) {
+		var err error
+		if by, err = v.parseSigner(p.Certificate); err != nil {
+			return Statement{}, err
+		}
+		slot.Store(by)
+	}
+	return v.verify(p, by)
+}
+
+// CA is the one whose signers it accepts.
+func (v *Verifier) CA() *pki.CA { return v.ca }

@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Conns is a process's open connections, so that it can close them when it stops. The zero value is ready.
+type Conns struct {
+	mu     sync.Mutex
+	open   list.List // of member
+	closed bool
+}
+
+type member struct {
+	conn  *Conn
+	owner any
+}
+
+// Add keeps a connection, with its owner if that is of interest. The result closes and forgets it.
+func (s *Conns) Add(c *Conn, owner any) (remove func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		c.Close()
+	}
+	element := s.open.PushBack(member{c, owner})
+	return func() {
+		c.Close()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.open.Remove(element)
+	}
+}
+
+// Owners returns the owners that are not nil, oldest first.
+func (s *Conns) Owners() (owners []any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e := s.open.Front(); e != nil; e = e.Next() {
+		if owner := e.Value.(member).owner; owner != nil {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+// Close closes every connection, and any that is added later.
+func (s *Conns) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for e := s.open.Front(); e != nil; e = e.Next() {
+		e.Value.(member).conn.Close()
+	}
+}
+
+// DialMachine connects to one named node or anchor, and sends the Hello.
+func DialMachine(ctx context.Context, rt host.Runtime, network Network, address string, want pki.Identity,
+	purpose pb.Hello_Purpose, timeout time.Duration,
+) (*Conn, error) {
+	stream, err := network.Dial(ctx, address, want.Role, timeout)
+	if err != nil {
+		return nil, err
+	}
+	if found := stream.Peer(); found.Name != want.Name {
+		_ = stream.Close()
+		return nil, fmt.Errorf("%w at %s: it is %s, not %s", ErrCertificate, address, found, want)
+	}
+	return NewConn(rt, stream, &pb.Hello{Purpose: purpose}), nil
+}
+
+// Refuse tells a peer why it is not served, and closes the stream.
+func Refuse(ctx context.Context, rt host.Runtime, stream Stream, reason string) {
+	NewConn(rt, stream, &pb.Hello{Refusal: reason}).Linger(ctx)
+}
+
+// Linger closes the connection after a pause in which the peer can read a last message.
+// Closing with its frames unread would reset the connection under it.
+func (c *Conn) Linger(ctx context.Context) {
+	host.Sleep(ctx, c.rt, time.Second)
+	c.Close()
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+)
+
+// corked is the connection under TLS. Between cork and uncork it gathers what is written.
+type corked struct {
+	net.Conn
+	// pass is set during a server's handshake, which holds a slot except while it reads.
+	pass *pass
+	// polled takes the place of Conn once a poller has the connection.
+	polled io.ReadWriter
+	// answered is called, and cleared, when a dialer reads its first byte.
+	answered func()
+	// promised means that the first byte of the next write has been sent ahead.
+	promised bool
+
+	mu       sync.Mutex // TLS may also write from its Read
+	gathered *[]byte
+}
+
+func (c *corked) Read(p []byte) (int, error) {
+	if c.polled != nil {
+		return c.polled.Read(p)
+	}
+	if c.pass != nil {
+		c.pass.pause()
+		defer c.pass.resume()
+	}
+	n, err := c.Conn.Read(p)
+	if c.answered != nil && n > 0 {
+		c.answered()
+		c.answered = nil
+	}
+	return n, err
+}
+
+// handshakeRecord is the first byte of every answer to a ClientHello but a refusal.
+const handshakeRecord = 22
+
+// promise sends that byte ahead of the rest, as a sign of life that needs no extension of TLS.
+func (c *corked) promise() {
+	_, err := c.Conn.Write([]byte{handshakeRecord})
+	c.promised = err == nil
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	if c.polled != nil {
+		return c.polled.Write(p)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.promised {
+		if c.promised = false; p[0] != handshakeRecord {
+			return 0, errors.Join(errors.New("it is too late for an alert"), c.Close())
+		}
+		n, err := c.Conn.Write(p[1:])
+		return n + 1, err
+	}
+	if c.gathered == nil {
+		return c.Conn.Write(p)
+	}
+	if *c.gathered = append(*c.gathered, p...); len(*c.gathered) < maxWrite {
+		return len(p), nil
+	}
+	return len(p), c.sendGathered()
+}
+
+func (c *corked) sendGathered() (err error) {
+	if len(*c.gathered) > 0 {
+		_, err = c.Conn.Write(*c.gathered)
+		*c.gathered = (*c.gathered)[:0]
+	}
+	return err
+}
+
+func (c *corked) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gathered = getBuffer()
+}
+
+func (c *corked) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.sendGathered()
+	putBuffer(c.gathered)
+	c.gathered = nil
+	return err
+}
+
+// buffers are shared by all connections, so that an idle one holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func getBuffer() *[]byte { return buffers.Get().(*[]byte) }
+
+func putBuffer(b *[]byte) {
+	*b = (*b)[:0]
+	buffers.Put(b)
+}

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// TLS tells a peer only that its certificate is bad. This file names an expiry as the cause, at both ends.
+
+func errExpired(id pki.Identity) error {
+	return fmt.Errorf("the certificate of %s expired at %s: run ledgerlock renew", id, id.Expires.UTC().Format(time.RFC3339))
+}
+
+// expiryLog warns of expired peers. They dial again and again, so it writes at most a line a minute for each kind of peer.
+type expiryLog struct {
+	log               *slog.Logger
+	machines, clients atomic.Int64 // when the last line was written, in Unix minutes
+}
+
+// refuse returns the error for a peer that has expired.
+func (e *expiryLog) refuse(peer pki.Identity) error {
+	err, last := errExpired(peer), &e.clients
+	if peer.Role == pki.Node {
+		last = &e.machines
+	}
+	if minute := time.Now().Unix() / 60; last.Swap(minute) != minute {
+		e.log.Warn("refusing a connection", "error", err)
+	}
+	return err
+}
+
+// Read explains a refusal. In TLS 1.3 the dialer's handshake ends before its certificate is judged, so the alert arrives here.
+func (s *tlsStream) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if err == nil || s.own == nil {
+		return n, err
+	}
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		if own := s.own.Current().Identity; time.Now().After(own.Expires) {
+			return n, fmt.Errorf("%w: %w (%w)", ErrCertificate, errExpired(own), err)
+		}
+	}
+	return n, err
+}

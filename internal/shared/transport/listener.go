@@ -1,0 +1,133 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Listen opens a TCP port.
+func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
+	// Keep-alives find the connections of appliances that vanished, at little cost on a metered link.
+	tcp, err := (&net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: 5 * time.Minute, Interval: 30 * time.Second, Count: 4,
+	}}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	sockets, err := newSockets()
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
+	}
+	var l *tlsListener
+	refusals := &expiryLog{log: log}
+	l = &tlsListener{
+		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
+		Listener: tcp, log: log, gate: newGate(),
+		config: t.config(func(state tls.ConnectionState) error {
+			cert := state.PeerCertificates[0]
+			id, err := t.Credentials.CA.Check(cert)
+			switch {
+			case err != nil:
+				return err
+			case id.Role == pki.Signer:
+				return errors.New("a signing certificate opens no connection")
+			case l.expired(cert.NotAfter):
+				return refusals.refuse(id)
+			}
+			return nil
+		}),
+	}
+	l.config.GetConfigForClient = l.queue
+	return l, nil
+}
+
+// queue makes a client's handshake wait at the gate. The cluster's own go ahead, or a storm of clients would keep
+// nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
+func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.pass == nil {
+		if l.gate.queues() {
+			raw.promise() // or the client would take this node for one that hangs, and queue at another too
+		}
+		if raw.pass = l.gate.enter(); raw.Conn.(*socket).hungUp() {
+			return nil, errors.New("the client has stopped waiting")
+		}
+	}
+	return nil, nil // keeps the listener's configuration
+}
+
+type tlsListener struct {
+	net.Listener
+	config  *tls.Config
+	log     *slog.Logger
+	sockets *sockets
+	gate    *gate
+	expired func(notAfter time.Time) bool
+}
+
+func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
+
+func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
+
+// SpareHandshakes allows for each of the gate's slots, which can do about five times as many.
+func (l *tlsListener) SpareHandshakes() int { return 400 * cap(l.gate.slots) }
+
+func (l *tlsListener) Serve(handle func(Stream)) error {
+	for {
+		raw, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil { // out of file descriptors, most likely
+			l.log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		socket := l.sockets.add(raw)
+		go func() {
+			suitLink(raw)
+			s, err := l.handshake(socket)
+			if err == nil && !socket.admit(s.peer.Role, l.log) {
+				err = errors.New("too many clients")
+			}
+			if err != nil {
+				l.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
+				_ = socket.Close()
+				return
+			}
+			go handle(s) // on a new stack: the handshake has grown this one
+		}()
+	}
+}
+
+func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
+	s := &tlsStream{raw: &corked{Conn: raw}}
+	s.Conn = tls.Server(s.raw, l.config)
+	if err := raw.SetDeadline(time.Now().Add(MaxDial)); err != nil {
+		return nil, err
+	}
+	err := s.Handshake()
+	if s.raw.pass != nil {
+		s.raw.pass.pause()
+		s.raw.pass = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	certificates := s.ConnectionState().PeerCertificates
+	if s.peer, err = pki.IdentityOf(certificates[0]); err != nil {
+		return nil, err
+	}
+	// crypto/tls keeps the parsed certificates for as long as the connection lasts, and never reads them again.
+	// They are over half of what the garbage collector has to mark for a connection.
+	for _, c := range certificates {
+		*c = x509.Certificate{}
+	}
+	return s, raw.SetDeadline(time.Time{})
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Stream is a reliable, ordered connection whose other end has proven its identity.
+// Close may be called at any time, never waits, and ends any Read or Write.
+type Stream interface {
+	io.ReadWriteCloser
+	Peer() pki.Identity
+}
+
+// IsDistant reports whether the system has measured a long round trip on a stream that this end has dialed.
+// Unlike a time that a program takes, that does not depend on how busy either end is.
+func IsDistant(s Stream) bool {
+	d, ok := s.(interface{ Distant() bool })
+	return ok && d.Distant()
+}
+
+// Network dials in the name of one identity.
+type Network interface {
+	// Dial connects to an address where a holder of the role must answer.
+	Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error)
+}
+
+type answeredKey struct{}
+
+// OnAnswer returns a context whose dial calls f at the other end's first sign of life, which may be long before
+// the handshake ends. A connection is no such sign: the kernel accepts them for a process that hangs.
+func OnAnswer(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, answeredKey{}, f)
+}
+
+// Answered is how a Network reports that.
+func Answered(ctx context.Context) {
+	if f, ok := ctx.Value(answeredKey{}).(func()); ok {
+		f()
+	}
+}
+
+// Listener accepts streams.
+type Listener interface {
+	// Serve calls handle, in a task of its own, for each stream. It returns once the listener is closed.
+	Serve(handle func(Stream)) error
+	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
+	JudgeExpiry(expired func(notAfter time.Time) bool)
+	// ClientSlots is the number of clients that may be connected at once.
+	ClientSlots() int
+	// SpareHandshakes is how many handshakes a second take only a small share of this machine's processors.
+	SpareHandshakes() int
+	Close() error
+}

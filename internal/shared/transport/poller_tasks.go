@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// NewTaskPoller returns a Poller that works on any Stream and any Runtime, at the cost of a reading task for each socket.
+// The simulator uses it, and so do systems without epoll.
+func NewTaskPoller(rt host.Runtime, wake host.Signal) (Poller, error) {
+	return &taskPoller{rt: rt, wake: wake}, nil
+}
+
+type taskPoller struct {
+	rt   host.Runtime
+	wake host.Signal
+
+	mu    sync.Mutex    // This guards the sockets' fields too.
+	ready []*taskSocket // These have an event to report, oldest first.
+}
+
+type taskSocket struct {
+	poller *taskPoller
+	stream Stream
+	token  uint32
+	taken  host.Signal // The loop has taken what had arrived, or has closed the socket.
+
+	arrived           []byte // This points into the reading task's buffer.
+	queued            []byte // These bytes wait for the write that is under way.
+	writing           int    // This is the size of that write, or 0.
+	readErr, writeErr error
+	paused, closed    bool
+	listed            bool // It is in the poller's ready list.
+}
+
+func (p *taskPoller) Add(stream Stream, token uint32) (Socket, error) {
+	s := &taskSocket{poller: p, stream: stream, token: token, taken: p.rt.NewSignal()}
+	p.rt.Go(s.receive)
+	return s, nil
+}
+
+func (p *taskPoller) Poll(events []Event) []Event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := min(len(p.ready), cap(events)-len(events))
+	for _, s := range p.ready[:n] {
+		if s.listed = false; !s.closed {
+			events = append(events, Event{Token: s.token, Failed: s.writeErr != nil || s.readErr != nil})
+		}
+	}
+	p.ready = slices.Delete(p.ready, 0, n)
+	return events
+}
+
+func (p *taskPoller) Await(events []Event, _ time.Duration) []Event { return p.Poll(events) }
+
+func (p *taskPoller) Arm() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.ready) > 0 {
+		p.wake.Notify()
+	}
+}
+
+func (*taskPoller) Close() {}
+
+// announce lists the socket for the next Poll. The caller holds the lock.
+func (s *taskSocket) announce() {
+	if p := s.poller; !s.listed && !s.closed {
+		s.listed, p.ready = true, append(p.ready, s)
+		p.wake.Notify()
+	}
+}
+
+// receive is the reading task. It stays one read ahead of the loop.
+func (s *taskSocket) receive() {
+	for buffer, more := make([]byte, 2<<10), true; more; {
+		n, err := s.stream.Read(buffer)
+		s.poller.mu.Lock()
+		if s.arrived, s.readErr = buffer[:n], err; err != nil || !s.paused {
+			s.announce()
+		}
+		for err == nil && len(s.arrived) > 0 && !s.closed {
+			s.poller.mu.Unlock()
+			s.taken.Wait(context.Background(), host.Forever)
+			s.poller.mu.Lock()
+		}
+		more = err == nil && !s.closed
+		s.poller.mu.Unlock()
+		if n == len(buffer) && n < 16<<10 {
+			buffer = make([]byte, 2*n)
+		}
+	}
+}
+
+func (s *taskSocket) Read(p []byte) (int, error) {
+	s.poller.mu.Lock()
+	defer s.poller.mu.Unlock()
+	n := copy(p, s.arrived)
+	if s.arrived = nil; n > 0 {
+		s.taken.Notify()
+	}
+	return n, s.readErr
+}
+
+func (s *taskSocket) Write(p []byte) (int, error) {
+	s.poller.mu.Lock()
+	defer s.poller.mu.Unlock()
+	if s.writing > 0 || len(p) == 0 {
+		s.queued = append(s.queued, p...)
+	} else {
+		batch := slices.Clone(p)
+		s.writing = len(batch)
+		s.poller.rt.Go(func() { s.send(batch) })
+	}
+	return s.writing + len(s.queued), s.writeErr
+}
+
+// send is the writing task, which runs only while there are bytes to send.
+func (s *taskSocket) send(batch []byte) {
+	for len(batch) > 0 {
+		_, err := s.stream.Write(batch)
+		s.poller.mu.Lock()
+		if batch, s.queued = s.queued, nil; err != nil {
+			batch, s.writeErr = nil, err
+		}
+		s.writing = len(batch)
+		s.announce()
+		s.poller.mu.Unlock()
+	}
+}
+
+func (s *taskSocket) Pause(paused bool) {
+	s.poller.mu.Lock()
+	defer s.poller.mu.Unlock()
+	if s.paused = paused; !paused && (len(s.arrived) > 0 || s.readErr != nil) {
+		s.announce()
+	}
+}
+
+func (s *taskSocket) Close() {
+	s.poller.mu.Lock()
+	s.closed = true
+	s.poller.mu.Unlock()
+	s.taken.Notify()
+	_ = s.stream.Close()
+}

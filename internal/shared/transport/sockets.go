@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"container/list"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// sockets keeps accepted connections from using up the file descriptors that the disk needs,
+// and keeps clients and strangers from shutting out peers and admins.
+type sockets struct {
+	limit int // of them all. Clients may have seven eighths.
+
+	mu        sync.Mutex
+	open      int
+	clients   int
+	strangers list.List // of *socket: those still in their handshake, oldest first
+	warned    time.Time
+}
+
+type socket struct {
+	net.Conn
+	owner    *sockets
+	stranger *list.Element
+	client   bool
+	closed   bool
+	shutdown func() // This ends the connection in place of Conn, once a poller has it.
+}
+
+func newSockets() (*sockets, error) {
+	const maxFiles, maxReserve = 1 << 24, 1024
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	limit := int(min(files.Cur, maxFiles))
+	return &sockets{limit: limit - min(limit/2, maxReserve)}, err
+}
+
+func (s *sockets) clientSlots() int { return s.limit / 8 * 7 }
+
+// add counts a new connection. At the limit, the oldest that has not shown a certificate makes way.
+func (s *sockets) add(conn net.Conn) *socket {
+	c := &socket{Conn: conn, owner: s}
+	s.mu.Lock()
+	c.stranger = s.strangers.PushBack(c)
+	s.open++
+	oldest, full := s.strangers.Front().Value.(*socket), s.open > s.limit
+	s.mu.Unlock()
+	if full {
+		_ = oldest.Close()
+	}
+	return c
+}
+
+// admit reports whether there is room for a connection that has shown its role.
+func (c *socket) admit(role pki.Role, log *slog.Logger) bool {
+	s := c.owner
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.closed {
+		return false
+	}
+	if role == pki.Client && s.clients >= s.clientSlots() {
+		if time.Since(s.warned) > time.Minute {
+			s.warned = time.Now()
+			log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)
+		}
+		return false
+	}
+	s.strangers.Remove(c.stranger)
+	if c.client = role == pki.Client; c.client {
+		s.clients++
+	}
+	return true
+}
+
+func (c *socket) Close() error {
+	s := c.owner
+	s.mu.Lock()
+	if !c.closed {
+		c.closed = true
+		s.strangers.Remove(c.stranger)
+		if s.open--; c.client {
+			s.clients--
+		}
+	}
+	shutdown := c.shutdown
+	s.mu.Unlock()
+	if shutdown != nil {
+		shutdown()
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+// handOver closes Go's descriptor of the connection, which a poller has duplicated. It fails if the socket was closed meanwhile.
+func (c *socket) handOver(shutdown func()) error {
+	c.owner.mu.Lock()
+	c.shutdown = shutdown
+	closed := c.closed
+	c.owner.mu.Unlock()
+	if closed {
+		return net.ErrClosed
+	}
+	conn := c.Conn
+	c.Conn = nil // Nothing uses it from now on, and a fleet's would add up.
+	return conn.Close()
+}
+
+// hungUp reports whether the peer has closed the connection, and left nothing to read.
+func (c *socket) hungUp() (closed bool) {
+	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
+			closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return closed
+}

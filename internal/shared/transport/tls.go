@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// ErrCertificate means that one end refused the other's certificate. Trying again won't help.
+var ErrCertificate = errors.New("wrong certificate")
+
+// DialFunc makes the connection under TLS.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Dial calls the function, or dials TCP if it is nil.
+func (f DialFunc) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if f != nil {
+		return f(ctx, address)
+	}
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
+// TLS is the real network: mutual TLS 1.3 over TCP.
+type TLS struct {
+	Credentials *pki.Credentials
+	DialFunc    DialFunc // nil dials TCP
+}
+
+// urgentName is the server name that nodes and admins ask for.
+const urgentName = "cluster.ledgerlock.invalid"
+
+func (t TLS) config(check func(tls.ConnectionState) error) *tls.Config {
+	c := t.Credentials
+	serverName := urgentName
+	if c.Identity.Role == pki.Client {
+		serverName = ""
+	}
+	return &tls.Config{
+		ServerName: serverName,
+		MinVersion: tls.VersionTLS13,
+		// Each handshake asks afresh, so that a renewal needs no restart.
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		// VerifyConnection checks the peer against the CA in both directions. The standard check
+		// would need host names in certificates, and a right clock on every appliance.
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		VerifyConnection:            check,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (t TLS) certificate() *tls.Certificate {
+	c := t.Credentials.Current()
+	return &tls.Certificate{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}
+}
+
+// Dial implements Network.
+func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	raw, err := t.DialFunc.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials, distant: suitLink(raw)}
+	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
+		if s.peer, err = t.Credentials.CA.Check(state.PeerCertificates[0]); err != nil {
+			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
+		}
+		if s.peer.Role != role {
+			return fmt.Errorf("%w at %s: it is %s, whose role is not %s", ErrCertificate, address, s.peer, role)
+		}
+		return nil
+	}))
+	if err := s.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, ignoreClosed(raw.Close()))
+	}
+	return s, nil
+}
+
+func ignoreClosed(err error) error {
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+type tlsStream struct {
+	*tls.Conn
+	raw     *corked
+	peer    pki.Identity
+	own     *pki.Credentials // nil unless this end has dialed
+	distant bool
+}
+
+func (s *tlsStream) Distant() bool { return s.distant }
+
+func (s *tlsStream) Peer() pki.Identity { return s.peer }
+
+// Close skips TLS's closing alert, which could wait on a dead peer. Frames carry their own lengths.
+func (s *tlsStream) Close() error { return s.raw.Close() }
+
+// maxWrite keeps what TLS has encrypted in the processor's cache until it is sent.
+const maxWrite = 256 << 10
+
+// Write sends all of p's TLS records with one system call for each maxWrite bytes.
+func (s *tlsStream) Write(p []byte) (int, error) {
+	if err := s.writeParts([][]byte{p}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// writeParts is Write for the parts in a row.
+func (s *tlsStream) writeParts(parts [][]byte) error {
+	const record = 16 << 10
+	if len(parts) == 1 && len(parts[0]) <= record {
+		_, err := s.Conn.Write(parts[0])
+		return err
+	}
+	s.raw.cork()
+	for _, part := range parts {
+		if _, err := s.Conn.Write(part); err != nil {
+			return errors.Join(err, s.raw.uncork())
+		}
+	}
+	return s.raw.uncork()
+}

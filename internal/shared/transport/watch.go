@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+var errStuck = errors.New("it makes no progress")
+
+// Watch closes a connection once ctx ends, or unless progress is called again within the patience that it last gave.
+// It looks once in each period, which is also the patience at first.
+func Watch(ctx context.Context, rt host.Runtime, conn *Conn, period time.Duration) (progress func(patience time.Duration), stop func()) {
+	var deadline atomic.Int64
+	progress = func(patience time.Duration) { deadline.Store(int64(rt.Elapsed() + patience)) }
+	progress(period)
+	stopped := rt.NewSignal()
+	rt.Go(func() {
+		for ctx.Err() == nil && int64(rt.Elapsed()) < deadline.Load() {
+			if stopped.Wait(ctx, period) {
+				return
+			}
+		}
+		conn.CloseWith(errStuck)
+	})
+	return progress, stopped.Notify
+}

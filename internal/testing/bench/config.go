@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+)
+
+// Call is the library call that commits.
+type Call string
+
+// The calls.
+const (
+	Session Call = "session" // Session.Commit, on the head of the previous receipt
+	Put     Call = "put"
+	Update  Call = "update"
+)
+
+// Config describes a whole run. Each of its parts takes an equal share of the rates, objects and connections.
+type Config struct {
+	// Rate and ReadRate are commits and head reads a second. Zero is saturation, and nil is none.
+	Rate, ReadRate *float64
+	ReadContents   bool // with each head
+	Call           Call
+	// Blocking makes each commit a blocking call in a goroutine of its own, in place of a pipeline.
+	// It also gives each client of a fleet its own state directory, where a part's clients would share one.
+	Blocking bool
+	// Size is that of all contents or, with HeavyTail, their median.
+	Size      int
+	HeavyTail bool
+	// Contenders is how many further clients of each part update one object, as fast as they can.
+	Contenders int
+
+	Objects int
+	// Prefix starts every object's name. If empty, it is "bench/" under the profile's first write prefix.
+	Prefix      string
+	Connections int
+	// Fleet gives each object a client with its own connection and its own identity.
+	Fleet bool
+	// InFlight is the most calls of each kind that one part makes at once.
+	InFlight int
+
+	Warmup, Duration, Interval time.Duration
+	// Timeout bounds each call outside the load, and the wait for verdicts after it.
+	Timeout time.Duration
+	// Start is when the warm-up begins. If zero, it begins once the objects are ready.
+	Start time.Time
+	// AwaitStart, unless nil, is called once the objects are ready, and returns Start.
+	AwaitStart  func() (time.Time, error)
+	Part, Parts int
+
+	// StateDir holds the clients' intents, in a directory that is removed afterwards.
+	StateDir string
+	// ServerPIDs are the processes to meter. Without any, an admin's run asks the nodes.
+	ServerPIDs []int
+	// CPUProfile, unless nil, gets this process's profile for the time of the load.
+	CPUProfile io.Writer
+	// Progress is told of each stage. It may be nil.
+	Progress func(stage string)
+}
+
+// Defaults is the standard load, without a rate.
+func Defaults() Config {
+	return Config{
+		Call: Session, Size: 1024, Objects: 60_000, Connections: 8, InFlight: 16384, Part: 1, Parts: 1,
+		Warmup: load.Warmup, Duration: 30 * time.Second, Interval: time.Second, Timeout: 30 * time.Second,
+	}
+}
+
+// Limits that keep a run's memory bounded.
+const (
+	maxObjects       = 10_000_000
+	maxIntervals     = 10_000
+	maxRate          = 100_000_000
+	maxBytesInFlight = 256 << 20
+)
+
+// Check says what is wrong with the configuration, in terms of the command's flags.
+func (c *Config) Check() error {
+	badRate := func(rate *float64) bool { return rate != nil && (*rate < 0 || *rate > maxRate || math.IsNaN(*rate)) }
+	switch {
+	case c.Rate == nil && c.ReadRate == nil && c.Contenders == 0:
+		return errors.New("give --rate (0 is saturation), --read-rate or --contenders")
+	case badRate(c.Rate) || badRate(c.ReadRate):
+		return fmt.Errorf("a rate is from 0 to %d a second", maxRate)
+	case c.Call != Session && c.Call != Put && c.Call != Update:
+		return fmt.Errorf("--call is %s, %s or %s, not %q", Session, Put, Update, c.Call)
+	case c.Size < 0 || c.Size > proof.MaxContents:
+		return fmt.Errorf("--size is from 0 to %d bytes", proof.MaxContents)
+	case c.Part < 1 || c.Part > c.Parts:
+		return errors.New("--part is I/N, with I from 1 to N")
+	case c.Objects < c.Parts || c.Objects > maxObjects:
+		return fmt.Errorf("--objects is from %d to %d", c.Parts, maxObjects)
+	case c.Connections < 1 || c.InFlight < 1:
+		return errors.New("--connections and --in-flight are at least 1")
+	case c.Contenders < 0 || c.Warmup < 0:
+		return errors.New("--contenders and --warmup can't be negative")
+	case c.Duration <= 0 || c.Interval <= 0 || c.Timeout <= 0:
+		return errors.New("--duration, --interval and --timeout must be positive")
+	case c.Duration/c.Interval > maxIntervals:
+		return fmt.Errorf("a run has at most %d intervals: raise --interval", maxIntervals)
+	case c.Parts > 1 && c.Start.IsZero() && c.AwaitStart == nil:
+		return errors.New("the parts of a run need one --start time")
+	}
+	return nil
+}
+
+// atOnce lowers a number of calls in flight to what their contents allow.
+func (c *Config) atOnce(calls int) int { return min(calls, maxBytesInFlight/max(1, c.Size)) }
+
+// share is this part's number of n things.
+func (c *Config) share(n int) int { return (n + c.Parts - c.Part) / c.Parts }

@@ -1,0 +1,36 @@
+package bench
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+)
+
+// Heavy-tailed sizes are log-normal. Around a median of 1 KiB, 8% are over smallSize,
+// 2% are over 64 KiB, and one in 4,000 is cut to the limit of 1 MiB.
+const (
+	sizeSigma = 2
+	leastSize = 100
+	smallSize = 16 << 10
+)
+
+func (r *run) drawSize() int {
+	if !r.HeavyTail {
+		return r.Size
+	}
+	return int(min(max(leastSize, float64(r.Size)*math.Exp(sizeSigma*rand.NormFloat64())), proof.MaxContents))
+}
+
+// recordSize notes a commit among those of its size, if the sizes differ.
+func (r *run) recordSize(size int, due time.Time, outcome load.Outcome, err error) {
+	switch {
+	case !r.HeavyTail:
+	case size <= smallSize:
+		r.small.Record(due, outcome, err)
+	default:
+		r.large.Record(due, outcome, err)
+	}
+}

@@ -1,0 +1,94 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// downTime is how long a restored machine stays down. Machines that are restored together
+// must all have stopped before any returns, or it would repair itself from the last good disk.
+const downTime = 2 * time.Second
+
+// machine is a node or an anchor in a drill.
+type machine struct {
+	binary, folder string
+	log            io.Writer
+	process        *local.Process
+}
+
+// Serve runs the node or anchor that a folder is named after until ctx ends, and does the steps that name it.
+// It keeps the copies of the data directory in the folder. A machine that stops by itself is an error.
+func (d *Drill) Serve(ctx context.Context, binary, folder string, log io.Writer) error {
+	m := &machine{binary: binary, folder: folder, log: log}
+	if err := m.start(); err != nil {
+		return err
+	}
+	defer func() { _ = m.process.Kill() }()
+	err := d.follow(ctx, func(s Step) error {
+		if do := acts[s.Act].disk; do != nil && slices.Contains(s.Machines, filepath.Base(folder)) {
+			return errors.Join(m.crashed(), do(m, ctx))
+		}
+		return m.crashed()
+	})
+	if err == nil {
+		<-ctx.Done()
+	} else if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (m *machine) start() error {
+	cmd := exec.Command(m.binary, "serve", m.folder)
+	cmd.Stderr = m.log
+	process, err := local.Spawn(cmd)
+	if err == nil {
+		m.process = process
+	}
+	return err
+}
+
+func (m *machine) crashed() error {
+	if m.process.Running() {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%s has stopped by itself", filepath.Base(m.folder)), m.process.Wait())
+}
+
+func (m *machine) data(suffix string) string { return filepath.Join(m.folder, folder.DataDir+suffix) }
+
+func (m *machine) save(context.Context) error { return replaceDir(m.data(""), m.data(".saved")) }
+
+func (m *machine) restore(ctx context.Context) error {
+	return m.offline(ctx, func() error {
+		return errors.Join(moveDir(m.data(""), m.data(".out")), replaceDir(m.data(".saved"), m.data("")))
+	})
+}
+
+func (m *machine) putBack(ctx context.Context) error {
+	return m.offline(ctx, func() error { return moveDir(m.data(".out"), m.data("")) })
+}
+
+func (m *machine) offline(ctx context.Context, edit func() error) error {
+	back := time.Now().Add(downTime)
+	if err := m.process.Kill(); err != nil {
+		return err
+	}
+	if err := edit(); err != nil {
+		return err
+	}
+	sleep(ctx, time.Until(back))
+	return m.start()
+}
+
+func moveDir(from, to string) error { return errors.Join(os.RemoveAll(to), os.Rename(from, to)) }

@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// load is writers that each commit their own object, again and again.
+type load struct {
+	commits int
+	worst   time.Duration // This is the longest that a commit has taken.
+	stopped bool
+}
+
+func (c *cluster) startLoad(count, size int, pause time.Duration) *load {
+	l := new(load)
+	for i := range count {
+		name := fmt.Sprint("writer-", i)
+		k := c.newClientOf([]string{"a"}, pki.Identity{Role: pki.Client, Name: name, Write: []string{name}}, c.NewDisk("state"))
+		k.process.Go(func() {
+			for !l.stopped {
+				began := c.Now()
+				if verdict, _ := k.Put(k.process.Context(), name, make([]byte, size)); verdict.Outcome == ledgerlock.Committed {
+					l.commits, l.worst = l.commits+1, max(l.worst, c.Now()-began)
+				}
+				k.process.NewSignal().Wait(k.process.Context(), pause)
+			}
+		})
+	}
+	return l
+}
+
+// newBoundedCluster returns a cluster whose disks limit it to a few hundred full entries a second, and whose leader keeps about 30.
+func newBoundedCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.sizes = replica.Sizes{Segment: 32 << 20, Checkpoint: 4 << 20, Keep: 6 << 20}
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	c.RunFor(time.Second)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = 30 * time.Millisecond })
+	return c
+}
+
+// writers is more than the full entries that a leader has under way.
+const writers = 40
+
+func (c *cluster) saturate() *load { return c.startLoad(writers, 192<<10, 0) }
+
+func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.c.disk.SyncTime = 55 * time.Millisecond
+	l := c.saturate()
+	left := false
+	c.OnConnect = func(p *machine.Pipe) {
+		p.OnWrite = func(first []byte) {
+			hello, end := new(pb.Hello), must.Get(transport.FrameSize(first, transport.MaxFrame))
+			left = left || hello.UnmarshalVT(first[transport.FrameHeader:end]) == nil && hello.Purpose == pb.Hello_TRANSFER
+			p.OnWrite = nil
+		}
+	}
+	if c.RunFor(2 * time.Second); left {
+		t.Fatal("the follower has left its group, and has dialed a peer for a copy")
+	}
+
+	// The follower can stand in for the other.
+	c.b.part(c.a, c.c)
+	before := l.commits
+	must.Equal(t, c.RunUntil(time.Second, func() bool { return l.commits > before+writers }), true)
+}
+
+func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
+	// rate counts the commits of an overloaded second, soon after the trouble began.
+	rate := func(trouble func(*cluster)) int {
+		c := newBoundedCluster(t)
+		l := c.saturate()
+		c.RunFor(time.Second / 2)
+		trouble(c)
+		c.RunFor(3 * time.Second / 2)
+		before := l.commits
+		c.RunFor(time.Second)
+		return l.commits - before
+	}
+	dead := rate(func(c *cluster) { c.c.kill() })
+	slow := rate(func(c *cluster) { c.c.disk.SyncTime = time.Second })
+	if dead < writers || slow < dead*9/10 {
+		t.Errorf("%d commits beside a dead follower, and %d beside a slow one", dead, slow)
+	}
+}
+
+func TestLeaderWithTimeToSpareNeverWaitsForAFollower(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.a.disk.SyncTime, c.b.disk.SyncTime = time.Millisecond, time.Millisecond
+	l := c.startLoad(2, 64<<10, 10*time.Millisecond)
+	c.RunFor(time.Second)
+	l.worst = 0
+	defer c.c.disk.Stall()()
+	c.RunFor(2 * time.Second)
+	if l.commits < 300 || l.worst > moment {
+		t.Errorf("%d commits, of which the slowest took %v", l.commits, l.worst)
+	}
+}

@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	for version := range 12 { // large enough to stay in the log's segments
+		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version+1))
+	}
+	segment, saved := c.a.disk.Names()[2], c.a.disk.Copy()
+	c.a.disk.Delete(segment)
+	c.b.restore(c.empty())
+	c.c.restore(c.empty())
+	c.a.restart()
+	c.RunFor(30 * time.Second) // for repairs and a checkpoint
+	if unread := c.unreadable(12); unread == 0 || unread > 3 {
+		t.Errorf("%d versions can't be read, and the segment holds 1 to 3", unread)
+	}
+
+	c.a.kill()
+	saved.CopyFile(segment, c.a.disk)
+	c.a.start()
+	c.awaitLeader(c.nodes...)
+	c.RunFor(30 * time.Second) // for the others to mend theirs
+	must.Equal(t, c.unreadable(12), 0)
+}

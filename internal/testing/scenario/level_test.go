@@ -1,0 +1,122 @@
+package scenario
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+func (c *cluster) requireLevel() (err error) {
+	c.NewMachine("desk").Do(adminID, 2*patience, func(p *machine.Process) {
+		ctx, cancel := p.WithTimeout(patience)
+		defer cancel()
+		pool := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
+		defer pool.Close()
+		err = pool.RequireLevel(ctx, pb.Level)
+	})
+	return err
+}
+
+func (c *cluster) currentMap() *pb.ClusterMap {
+	return c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: new(pb.MapChange)}}).wait().GetControl().GetMap()
+}
+
+// downgrade replaces a node with what a build of level 0 shows of itself. It returns the purposes that it is dialed for.
+func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
+	dialed = map[pb.Hello_Purpose]bool{}
+	s.kill()
+	s.process = s.Start(s.identity, func(p *machine.Process) {
+		_ = p.Listen(s.Name).Serve(func(stream transport.Stream) {
+			conn := transport.NewConn(p, stream, new(pb.Hello))
+			defer conn.Close()
+			hello, err := conn.ReceiveHello()
+			if err != nil {
+				return
+			}
+			dialed[hello.Purpose] = true
+			for news := new(pb.MapNews); hello.Purpose == pb.Hello_MAP && conn.Receive(news, transport.MaxFrame) == nil; {
+				conn.Send(&pb.MapNews{Version: news.Version, Usable: true})
+			}
+			for hello.Purpose == pb.Hello_REQUESTS && conn.Receive(new(pb.Request), transport.MaxFrame) == nil {
+				conn.Send(&pb.Reply{Tag: 1, NodeStatus: &pb.NodeStatus{Id: s.cluster.layout.NodeNamed(s.Name).Id, ClockMs: 1}})
+			}
+		})
+	})
+	s.cluster.RunFor(patience)
+	return dialed
+}
+
+func TestLevelWaitsForEveryNode(t *testing.T) {
+	c := newCluster(t)
+	c.c.downgrade()
+	must.Equal(t, c.currentMap().LevelReached(), 0)
+	must.Fail(t, c.requireLevel(), "upgrade c")
+
+	c.c.kill()
+	c.RunFor(patience)
+	must.Fail(t, c.requireLevel(), "upgrade c (which does not answer)")
+	must.Equal(t, c.currentMap().LevelInUse(), 0)
+
+	c.c.start()
+	c.RunFor(time.Second)
+	must.Do(c.requireLevel())
+	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
+}
+
+func TestLevelThatWasReachedNeedsNoNodeThatIsDown(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = nil }) // as the first release made it
+	c.RunFor(patience)
+	must.Equal(t, c.currentMap().LevelInUse(), 0) // so the upgrade can still be undone
+	c.c.kill()
+	each(c.nodes[:2], (*server).losePower)
+	c.RunFor(patience)
+	must.Do(c.requireLevel())
+}
+
+func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
+	c := newCluster(t)
+	must.Do(c.requireLevel())
+	c.RunFor(time.Second)
+	dialed := c.c.downgrade()
+	must.Equal(t, dialed[pb.Hello_LEVELED_RAFT] && !dialed[pb.Hello_RAFT], true)
+	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
+	officer := c.officer()
+	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 0, and the cluster uses level 1")
+
+	for _, level := range []uint32{0, pb.Level} {
+		served := false
+		c.NewMachine("caller").Do(c.c.identity, 2*patience, func(p *machine.Process) {
+			stream := must.Get(p.Dial(context.Background(), c.a.Name, pki.Node, patience))
+			for _, m := range []interface{ MarshalVT() ([]byte, error) }{
+				&pb.Hello{WireFormat: transport.Format, Level: level}, &pb.Request{Tag: 1, Call: &pb.Request_Ping{Ping: new(pb.Ping)}},
+			} {
+				frame := must.Get(m.MarshalVT())
+				must.Get(stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)))
+			}
+			var length uint32
+			if binary.Read(stream, binary.BigEndian, &length) == nil { // the node's Hello
+				_, _ = io.CopyN(io.Discard, stream, int64(length))
+				served = binary.Read(stream, binary.BigEndian, &length) == nil
+			}
+		})
+		must.Equal(t, served, level == pb.Level)
+	}
+}
+
+func TestNodeStopsInAClusterOfALaterLevel(t *testing.T) {
+	c := newCluster(t)
+	later := &pb.MapChange{Values: []*pb.Value{{Name: "level/in-use", Data: []byte{pb.Level + 1}}}}
+	c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: later}})
+	c.RunFor(patience)
+	must.Fail(t, c.a.err, "upgrade this node")
+}

@@ -1,0 +1,118 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Cut stops everything that one machine sends to another until heal is called. As with TCP,
+// what was sent meanwhile arrives then.
+func (w *World) Cut(from, to *Machine) (heal func()) {
+	link := [2]*Machine{from, to}
+	w.cuts[link]++
+	return func() {
+		w.cuts[link]--
+		for _, pipe := range w.Pipes() {
+			pipe.advance()
+		}
+	}
+}
+
+func (w *World) isCut(from, to *Machine) bool { return w.cuts[[2]*Machine{from, to}] > 0 }
+
+// Pipes returns both directions of every connection that has an open end.
+func (w *World) Pipes() []*Pipe {
+	w.pipes = slices.DeleteFunc(w.pipes, func(p *Pipe) bool { return p.closed && p.Back.closed })
+	return slices.Clone(w.pipes)
+}
+
+type listener struct {
+	process *Process
+	address string
+	pending []transport.Stream
+	closed  bool
+	waiter  *task
+	expired func(notAfter time.Time) bool // nil if it checks none
+}
+
+// Listen takes an address. If several processes have it, as a clone and its original do, a dial reaches any one.
+func (p *Process) Listen(address string) transport.Listener {
+	l := &listener{process: p, address: address}
+	if !p.dead {
+		p.world.listeners = append(p.world.listeners, l)
+	}
+	return l
+}
+
+func (l *listener) Serve(handle func(transport.Stream)) error {
+	for !l.closed {
+		for _, s := range l.pending {
+			l.process.Go(func() {
+				if end := s.Peer().Expires; l.expired != nil && !end.IsZero() && l.expired(end) {
+					_ = s.Close()
+				} else {
+					handle(s)
+				}
+			})
+		}
+		l.pending = nil
+		l.process.world.block(context.Background(), &l.waiter, host.Forever)
+	}
+	return nil
+}
+
+func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
+
+// ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
+func (l *listener) ClientSlots() int { return 1024 }
+
+func (l *listener) SpareHandshakes() int { return 20 }
+
+func (l *listener) Close() error {
+	w := l.process.world
+	w.listeners = slices.DeleteFunc(w.listeners, func(other *listener) bool { return other == l })
+	l.closed = true
+	w.wake(l.waiter)
+	return nil
+}
+
+// Dial implements transport.Network. It takes a round trip, and both directions must be open.
+func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	w := p.world
+	end := w.now + p.Machine.truly(timeout)
+	// A handshake that gets no answer is sent again after a second.
+	for delay := p.Machine.DialTime + w.around(2*w.Latency); ; delay = time.Second {
+		if ctx.Err() == nil {
+			w.wait(ctx, max(0, min(delay, end-w.now)))
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if w.now >= end {
+			return nil, fmt.Errorf("dial %s: %w", address, os.ErrDeadlineExceeded)
+		}
+		holders := slices.DeleteFunc(slices.Clone(w.listeners), func(l *listener) bool { return l.address != address })
+		if len(holders) == 0 {
+			return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
+		}
+		l := holders[w.Rand.IntN(len(holders))]
+		if peer := l.process; peer.paused > 0 || w.isCut(p.Machine, peer.Machine) || w.isCut(peer.Machine, p.Machine) {
+			continue
+		}
+		if peer := l.process.Identity; peer.Role != role {
+			return nil, fmt.Errorf("%w at %s: it is %s, whose role is not %s", transport.ErrCertificate, address, peer, role)
+		}
+		out := w.connect(p, l.process)
+		l.pending = append(l.pending, stream{out.Back})
+		w.wake(l.waiter)
+		return stream{out}, nil
+	}
+}

@@ -1,0 +1,170 @@
+package machine
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+const (
+	// window is how many bytes may be unread before a writer waits.
+	window = 256 << 10
+	// packet is the most that always arrives at once.
+	packet = 1400
+)
+
+// Pipe is one direction of a connection.
+type Pipe struct {
+	From, To *Process
+	Back     *Pipe
+	// OnWrite, if set, sees the bytes as they leave. It may keep them.
+	OnWrite func([]byte)
+
+	world          *World
+	flying         []chunk
+	arrived        []byte
+	unread         int // flying and arrived
+	held           int
+	timer          timer
+	closed         bool  // From has closed its end, or died
+	end            error // what To reads after arrived
+	reader, writer *task
+}
+
+// chunk is some bytes, or the end of the stream.
+type chunk struct {
+	due  time.Duration
+	data []byte
+	end  error
+}
+
+func (w *World) connect(dialer, listener *Process) *Pipe {
+	out := &Pipe{From: dialer, To: listener, world: w}
+	back := &Pipe{From: listener, To: dialer, world: w, Back: out}
+	out.Back, out.timer.fire, back.timer.fire = back, out.advance, back.advance
+	w.pipes = append(w.pipes, out, back)
+	if w.OnConnect != nil {
+		w.OnConnect(out)
+	}
+	return out
+}
+
+// Hold keeps back whatever has not arrived, until release is called. It arrives then,
+// even if its sender has closed the connection or died. Holding both directions for good is a black hole.
+func (p *Pipe) Hold() (release func()) {
+	p.held++
+	return func() {
+		p.held--
+		p.advance()
+	}
+}
+
+// Reset breaks the connection. Both ends learn of it at once, and what has not arrived is lost.
+func (p *Pipe) Reset() {
+	for _, side := range []*Pipe{p, p.Back} {
+		side.flying, side.end = nil, syscall.ECONNRESET
+		p.world.wake(side.reader)
+		p.world.wake(side.writer)
+	}
+}
+
+func (p *Pipe) send(c chunk) {
+	c.due = p.world.now + p.world.around(p.world.Latency)
+	p.flying = append(p.flying, c)
+	p.advance()
+}
+
+// advance delivers what is due, in order, and sets the timer for the rest.
+func (p *Pipe) advance() {
+	w := p.world
+	for len(p.flying) > 0 && p.timer.place == 0 && p.held == 0 && !w.isCut(p.From.Machine, p.To.Machine) {
+		c := p.flying[0]
+		if c.due > w.now {
+			w.schedule(&p.timer, c.due-w.now)
+			return
+		}
+		p.flying = p.flying[1:]
+		switch {
+		case p.end != nil:
+		case c.end != nil:
+			p.end = c.end
+			w.wake(p.Back.writer)
+		case p.Back.closed:
+			// Nobody reads. The answer is a reset, from a machine that is up, or once it is.
+			p.Back.send(chunk{end: syscall.ECONNRESET})
+		default:
+			p.arrived = append(p.arrived, c.data...)
+		}
+		w.wake(p.reader)
+	}
+}
+
+func (p *Pipe) close(tellPeer bool) {
+	if p.closed {
+		return
+	}
+	p.closed = true
+	if tellPeer {
+		p.send(chunk{end: io.EOF})
+	}
+	p.world.wake(p.writer)
+	p.world.wake(p.Back.reader)
+}
+
+// stream is the end of a connection that writes to out.
+type stream struct{ out *Pipe }
+
+func (s stream) Peer() pki.Identity { return s.out.To.Identity }
+
+func (s stream) Close() error {
+	s.out.close(true)
+	return nil
+}
+
+func (s stream) Read(b []byte) (int, error) {
+	in := s.out.Back
+	for !s.out.closed && len(in.arrived) == 0 && in.end == nil {
+		in.world.block(context.Background(), &in.reader, host.Forever)
+	}
+	if s.out.closed {
+		return 0, net.ErrClosed
+	}
+	if len(in.arrived) == 0 {
+		return 0, in.end
+	}
+	n := copy(b, in.arrived)
+	in.arrived, in.unread = in.arrived[n:], in.unread-n
+	in.world.wake(in.writer)
+	return n, nil
+}
+
+func (s stream) Write(b []byte) (int, error) {
+	out := s.out
+	for !out.closed && out.Back.end == nil && out.unread > window {
+		out.world.block(context.Background(), &out.writer, host.Forever)
+	}
+	if out.closed {
+		return 0, net.ErrClosed
+	}
+	if out.Back.end != nil {
+		return 0, syscall.EPIPE
+	}
+	data := slices.Clone(b)
+	out.world.noteBytes(data)
+	out.unread += len(data)
+	first := 0
+	if len(data) > packet { // in two parts, so that a fault can come between them
+		first = 1 + out.world.Rand.IntN(len(data)-1)
+		out.send(chunk{data: data[:first]})
+	}
+	if out.send(chunk{data: data[first:]}); out.OnWrite != nil {
+		out.OnWrite(data)
+	}
+	return len(b), nil
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// replaceAnchor asks nobody, and so may act at any moment at which the budget allows it.
+func (a reshaper) replaceAnchor() { a.moveAnchor(pick(a.sim, a.anchors...), nil) }
+
+// replaceAnchorsInTurn replaces the anchors of a set, each as soon as the command allows it.
+func (a reshaper) replaceAnchorsInTurn() {
+	s := a.sim
+	set := pick(s, s.sets...)
+	for _, i := range s.Rand.Perm(len(set.anchors))[:s.budget+1] {
+		m := set.anchors[i]
+		change := a.planReplacement(m)
+		for tries := 1; change == nil && tries < 4; tries++ {
+			host.Sleep(context.Background(), a.process, s.election)
+			change = a.planReplacement(m)
+		}
+		if change == nil || s.calm || !a.moveAnchor(m, change.Values) {
+			return
+		}
+	}
+}
+
+// planReplacement decides as the command does, and returns nil for a refusal. It checks the status and the decision
+// against what the nodes have really sent.
+func (a reshaper) planReplacement(m *member) *pb.MapChange {
+	s := a.sim
+	status, err := a.pool.ClusterStatus(context.Background())
+	s.must(err)
+	a.change(nil)
+	spent := 0
+	for _, other := range m.set.anchors {
+		i := slices.IndexFunc(other.unfilled, func(node *member) bool { return s.current.NodeNamed(node.Name) != nil })
+		if i < 0 {
+			continue
+		}
+		if status.ReviewAnchor(s.current, other.Name).OK() {
+			s.failf("the status shows %s as ok, and %s has not written to it since it was replaced", other.Name, other.unfilled[i].Name)
+		}
+		if other != m && other.planned {
+			spent++
+		}
+	}
+	change, err := anchor.Replacement{Name: m.Name, Address: "elsewhere"}.Plan(status, s.current)
+	switch {
+	case spent < s.budget:
+	case err == nil:
+		s.failf("%s may be replaced, although %d other anchors of its set have yet to be filled", m.Name, spent)
+	default:
+		s.note("reshape: replacement refused for the budget")
+	}
+	return change
+}
+
+// moveAnchor starts an empty one at another address. The old process lives on, answers whoever dials it, and may forget.
+func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
+	s := a.sim
+	if !s.mayForget(m) || len(m.programs) > 2 {
+		return false
+	}
+	m.lapsed = m.lapsed || len(m.owed) > 0 // it has forgotten something, and no node will ever tell it again
+	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
+	p.address = p.machine.Name
+	if s.Chance(0.2) { // back to a process that has been running all along
+		if old := m.programs[0]; len(m.programs) == 3 {
+			s.remove(p)
+			p = old
+		}
+	}
+	m.newest, m.unfilled, m.planned = p, slices.Clone(m.set.nodes), values != nil
+	s.forgets(p)
+	s.start(p)
+	if !a.change(&pb.MapChange{Values: values, Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
+		s.failf("%s was not replaced", m.Name)
+	}
+	s.note("reshape: anchor replaced")
+	return true
+}

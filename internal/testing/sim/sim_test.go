@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds  = flag.Uint64("seeds", 0, "how many seeds TestSeeds runs (default: about a minute's worth)")
+	first  = flag.Uint64("first", 1, "the first seed of TestSeeds")
+	replay = flag.Uint64("seed", 0, "the seed that TestReplay runs, with logs")
+	worker = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it")
+)
+
+func run(t *testing.T, seed uint64) (result Result) {
+	t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { result = Run(t, seed, nil) })
+	return result
+}
+
+func add(total, counts map[string]int) {
+	for name, n := range counts {
+		total[name] += n
+	}
+}
+
+// TestSeeds shares the seeds among processes, since crypto/rand can follow only one seed in each.
+func TestSeeds(t *testing.T) {
+	total := map[string]int{}
+	if *worker {
+		for seed := *first; seed < *first+*seeds; seed++ {
+			fmt.Println(startMark, seed)
+			add(total, run(t, seed).Counts)
+		}
+		counts, _ := json.Marshal(total)
+		fmt.Println(countsMark, string(counts))
+		return
+	}
+	processes, count := runtime.GOMAXPROCS(0), *seeds
+	if count == 0 {
+		count = uint64(min(processes, 8)) * seedsPerProcessor
+	}
+	batch, end := min(100, count/uint64(4*processes)+1), *first+count
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	next.Store(*first)
+	for range processes {
+		workers.Go(func() {
+			for from := next.Add(batch) - batch; from < end; from = next.Add(batch) - batch {
+				counts := runWorker(t, from, min(batch, end-from))
+				mu.Lock()
+				add(total, counts)
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%12d  %s", total[name], name)
+	}
+	if !t.Failed() && (total["runs"] != int(count) || total["versions"] == 0) {
+		t.Errorf("%d of %d seeds ran, and committed %d versions", total["runs"], count, total["versions"])
+	}
+	for _, rare := range []string{
+		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
+		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
+		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down", "reshape: replacement refused for the budget",
+		"invitations to move", "provisional requests overtaken",
+	} {
+		if count >= 250 && total[rare] == 0 {
+			t.Errorf("%d seeds never reached %q", count, rare)
+		}
+	}
+}
+
+const startMark, countsMark = "#seed", "#counts"
+
+func runWorker(t *testing.T, from, n uint64) (counts map[string]int) {
+	cmd := exec.Command(os.Args[0], "-test.run=^TestSeeds$", "-test.timeout=10m", "-worker", fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", n))
+	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
+		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
+	}
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	out, err := cmd.CombinedOutput()
+	var last string
+	var rest bytes.Buffer
+	for line := range strings.Lines(string(out)) {
+		if seed, ok := strings.CutPrefix(line, startMark); ok {
+			last = strings.TrimSpace(seed)
+		} else if encoded, ok := strings.CutPrefix(line, countsMark); !ok || json.Unmarshal([]byte(encoded), &counts) != nil {
+			rest.WriteString(line)
+		}
+	}
+	if counts == nil {
+		t.Errorf("the process died in seed %s: %v\n%s", last, err, &rest)
+	} else if err != nil {
+		t.Errorf("%s\nreplay a seed with: go test ./internal/testing/sim -run Replay -seed N", &rest)
+	}
+	return counts
+}
+
+func TestReplay(t *testing.T) {
+	if *replay == 0 {
+		t.Skip("name a seed with -seed")
+	}
+	t.Logf("trace %016x", Run(t, *replay, os.Stdout).Trace)
+}
+
+func TestASeedGivesTheSameRunTwice(t *testing.T) {
+	traces := map[uint64]bool{}
+	count := max(*seeds, seedsPerProcessor/10, 1)
+	for seed := *first; seed < *first+count; seed++ {
+		a, b := run(t, seed), run(t, seed)
+		if a.Trace != b.Trace || !maps.Equal(a.Counts, b.Counts) {
+			t.Errorf("seed %d gave trace %016x, and then %016x", seed, a.Trace, b.Trace)
+		}
+		traces[a.Trace] = true
+	}
+	if len(traces) != int(count) {
+		t.Errorf("%d seeds gave only %d traces", count, len(traces))
+	}
+}

@@ -1,0 +1,275 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// anchorWatcher works out which records are anchored, and checks that:
+//   - a node uses only its own set;
+//   - a promise leaves for an anchor only after the node's own fsync;
+//   - an anchor acknowledges a record only once that is durable on its disk, and never goes back on it;
+//   - a node writes to an anchor only after a sufficient round of claims that began after that anchor did;
+//   - a node's incarnations form one history: each starts from all that the earlier ones ever anchor.
+type anchorWatcher struct {
+	incarnations [][]*incarnation // of each node
+}
+
+// incarnation is one node's, from the time that it sends its first record.
+type incarnation struct {
+	number uint64
+	data   *data
+	first  *pb.Record
+	stored []*pb.Record // the newest that each anchor has acknowledged
+	// anchored is the newest that a majority has acknowledged, or nil.
+	anchored *pb.Record
+}
+
+type nodeSeen struct {
+	incarnation *incarnation
+	sent        *pb.Record         // the newest
+	onDisk      uint64             // the highest counter of this incarnation that was found durable
+	claims      []claim            // that anchors have granted
+	admitted    []*machine.Process // the anchors that it has written to
+}
+
+type claim struct {
+	sentAt  time.Duration
+	anchor  int
+	suspect bool
+	atLeast *pb.Stamp // of the record in the answer
+}
+
+type recordWrite struct {
+	*incarnation
+	record *pb.Record
+}
+
+func (s *sim) startAnchorWatcher() {
+	s.incarnations = make([][]*incarnation, s.nodeCount)
+}
+
+func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
+	node, record := at.actor, request.Record
+	if node.set != at.other.set {
+		s.failf("%s speaks to %s, which is of another set", node, at.other)
+		return
+	}
+	if record == nil {
+		l.claims = append(l.claims, claim{sentAt: s.Now(), anchor: at.other.index, atLeast: at.other.data.acknowledged[node.member]})
+		if node.incarnation == nil || node.incarnation.anchored == nil || s.Chance(0.2) {
+			s.reach(claimSent, at)
+		}
+		return
+	}
+	if node.incarnation == nil || node.incarnation.number != request.Incarnation {
+		node.incarnation = &incarnation{request.Incarnation, node.data, record, make([]*pb.Record, len(node.set.anchors)), nil}
+		s.incarnations[node.index] = append(s.incarnations[node.index], node.incarnation)
+	}
+	if anchor := at.pipe.To; anchor.Alive() && !slices.Contains(node.admitted, anchor) {
+		if node.admitted = append(node.admitted, anchor); !s.sufficient(node, at.other.since) {
+			s.failf("%s wrote to %s with no sufficient round of claims since that started", node, at.other)
+		}
+	}
+	w := recordWrite{incarnation: node.incarnation, record: record}
+	if !at.other.replaced() {
+		at.other.unfilled = slices.DeleteFunc(at.other.unfilled, func(m *member) bool { return m == node.member })
+	}
+	if l.writes == nil {
+		l.writes = map[uint64]recordWrite{}
+	}
+	l.writes[request.Tag] = w
+	if record.Version.Compare(node.sent.GetVersion()) <= 0 {
+		return
+	}
+	moment := recordSent
+	if len(record.Promises) != len(node.sent.GetPromises()) && node.sent != nil {
+		moment = rosterSent
+	}
+	for _, p := range record.Promises {
+		if s.logOf(p); p.Stamp.GetIncarnation() != request.Incarnation {
+			continue
+		}
+		if !node.damagedLive && !node.hasOnDisk(p.Stamp) {
+			s.failf("%s sent an anchor the promise {%v}, which is not durable on its own disk", node, p)
+		}
+		s.sawCommit(s.logs[p.Shard], lastOf(p), p.Commit)
+		if node.sent.GetPromises() != nil && promiseLike(node.sent, p).GetStamp().GetIncarnation() != request.Incarnation {
+			moment = restamped
+		}
+	}
+	node.sent = record
+	s.reach(moment, at)
+}
+
+// sufficient reports whether the claims sent since some time must include one that was granted by an anchor
+// that has every anchored record.
+func (s *sim) sufficient(node *program, since time.Duration) bool {
+	trusted := map[int]bool{}
+	for _, c := range node.claims {
+		if c.sentAt >= since {
+			trusted[c.anchor] = trusted[c.anchor] || !c.suspect
+		}
+	}
+	suspects := 0
+	for _, ok := range trusted {
+		if !ok {
+			suspects++
+		}
+	}
+	return len(trusted)-min(suspects, s.budget) > len(node.set.anchors)/2
+}
+
+// hasOnDisk looks in the durable bytes of a node's log for a stamp, or a later one of its incarnation.
+func (p *program) hasOnDisk(stamp *pb.Stamp) bool {
+	if stamp.Counter <= p.onDisk {
+		return true
+	}
+	prefix, _ := (&pb.Stamp{Incarnation: stamp.Incarnation, Counter: 1}).MarshalVT()
+	prefix = prefix[:len(prefix)-1]
+	for _, name := range slices.Backward(p.data.disk.Names()) {
+		for rest, found := p.data.disk.Durable(name), true; found; {
+			if _, rest, found = bytes.Cut(rest, prefix); found {
+				counter, _ := binary.Uvarint(rest)
+				p.onDisk = max(p.onDisk, counter)
+			}
+		}
+		if stamp.Counter <= p.onDisk {
+			return true
+		}
+	}
+	return false
+}
+
+// holdsDurably looks in the durable bytes of an anchor's files for a node's record, or a later one.
+func (p *program) holdsDurably(node string, version *pb.Stamp) bool {
+	const header = 12 // a checksum, the length and the format
+	for _, name := range []string{"promises-0", "promises-1"} {
+		file, state := p.data.disk.Durable(name), new(pb.AnchorState)
+		if len(file) < header {
+			continue
+		}
+		if end := header + int(binary.BigEndian.Uint32(file[4:])); end > len(file) || state.UnmarshalVT(file[header:end]) != nil {
+			continue
+		}
+		if slices.ContainsFunc(state.Nodes, func(n *pb.AnchorState_Node) bool {
+			return n.Name == node && n.Record.GetVersion().Compare(version) >= 0
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
+	anchor, node := at.actor, at.other
+	w, isWrite := l.writes[reply.Tag]
+	delete(l.writes, reply.Tag)
+	var c claim
+	if !isWrite {
+		c, l.claims = l.claims[0], l.claims[1:]
+	}
+	if reply.Status != pb.AnchorReply_OK {
+		s.counts["anchor answers "+reply.Status.String()]++
+		return
+	}
+	if !isWrite {
+		if reply.Record.GetVersion().Compare(c.atLeast) < 0 {
+			s.failf("%s acknowledged record {%v} of %s, and now has {%v}", anchor, c.atLeast, node, reply.Record.GetVersion())
+		}
+		if c.suspect = reply.Suspect; at.pipe.To == node.process {
+			node.claims = append(node.claims, c)
+		}
+		if reply.Suspect || node.incarnation == nil {
+			s.reach(claimAnswered, at)
+		}
+		return
+	}
+	if !anchor.holdsDurably(node.Name, w.record.Version) {
+		s.failf("%s acknowledged record {%v} of %s without an fsync", anchor, w.record.Version, node)
+	}
+	if anchor.data.acknowledged == nil {
+		anchor.data.acknowledged = map[*member]*pb.Stamp{}
+	}
+	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
+		anchor.data.acknowledged[node.member] = w.record.Version
+	}
+	if !anchor.replaced() {
+		anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead })
+	}
+	if w.record.Version.Compare(w.stored[anchor.index].GetVersion()) > 0 {
+		w.stored[anchor.index] = w.record
+	}
+	byVersion := func(a, b *pb.Record) int { return a.GetVersion().Compare(b.GetVersion()) }
+	majority := slices.SortedFunc(slices.Values(w.stored), byVersion)[len(w.stored)/2]
+	if byVersion(majority, w.anchored) <= 0 {
+		s.reach(recordStored, at)
+		return
+	}
+	before := w.anchored
+	w.anchored = majority
+	s.checkHistory(node.member, w.incarnation)
+	node.newestIncarnation = max(node.newestIncarnation, w.number)
+	s.checkRoster(node.member, cmp.Or(before, w.first), majority)
+	for _, p := range majority.Promises {
+		if old := promiseLike(before, p); old == nil || p.Stamp.Compare(old.Stamp) != 0 {
+			s.promised(old, p)
+		}
+	}
+	if before == nil {
+		s.reach(joined, at)
+	}
+	s.reach(recordStored, at)
+}
+
+// checkHistory compares an incarnation that has just anchored a record with the node's others.
+func (s *sim) checkHistory(node *member, this *incarnation) {
+	for _, other := range s.incarnations[node.index] {
+		if other == this || other.anchored == nil {
+			continue
+		}
+		older, newer := this, other
+		if older.number > newer.number {
+			older, newer = newer, older
+		}
+		if older.number == newer.number || older.anchored.MapVersion > newer.first.MapVersion {
+			s.failf("%s has anchored both {%v} and {%v}", node.Name, older.anchored, newer.first)
+			return
+		}
+		for _, p := range older.anchored.Promises {
+			start := promiseLike(newer.first, p)
+			if start == nil && older.anchored.MapVersion == newer.first.MapVersion || start != nil && start.Stamp.Compare(p.Stamp) < 0 {
+				s.failf("%s anchored the promise {%v}, and its incarnation %d starts from {%v}", node.Name, p, newer.number, start)
+			}
+		}
+	}
+}
+
+// anchoredPromise is what the program's running process has anchored for a shard, or nil.
+func (p *program) anchoredPromise(shard uint32) *pb.Promise {
+	if p.incarnation == nil {
+		return nil
+	}
+	for _, promise := range p.incarnation.anchored.GetPromises() {
+		if promise.Shard == shard {
+			return promise
+		}
+	}
+	return nil
+}
+
+// goodDisk returns the data directory on which a node made a promise.
+func (s *sim) goodDisk(node *member, promise *pb.Promise) *data {
+	for _, i := range s.incarnations[node.index] {
+		if i.number == promise.Stamp.GetIncarnation() && i.anchored != nil {
+			return i.data
+		}
+	}
+	return nil
+}
