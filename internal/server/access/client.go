@@ -121,6 +121,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 func (c *Client) Admit(call *frontend.Call) bool {
 	if c.Who.Role != pki.Node {
 		c.heard.Store(int64(call.Arrived))
+		call.Request.Caller = c.Who.Name
 	}
 	if status, err := permit(c.Who, call.Request); err != nil {
 		call.Fail(status, "%v", err)

@@ -98,6 +98,7 @@ const (
 	Reply_TOO_OLD     Reply_Status = 6 // the ID is below the shard's floor
 	Reply_DIVERGED    Reply_Status = 7 // the chain lacks the seen head: send its proof as evidence
 	Reply_HALTED      Reply_Status = 8 // evidence has shown that the shard was rolled back
+	Reply_OVER_QUOTA  Reply_Status = 9 // the commit would take its client over the limit that detail names
 )
 
 // Enum value maps for Reply_Status.
@@ -112,6 +113,7 @@ var (
 		6: "TOO_OLD",
 		7: "DIVERGED",
 		8: "HALTED",
+		9: "OVER_QUOTA",
 	}
 	Reply_Status_value = map[string]int32{
 		"OK":          0,
@@ -123,6 +125,7 @@ var (
 		"TOO_OLD":     6,
 		"DIVERGED":    7,
 		"HALTED":      8,
+		"OVER_QUOTA":  9,
 	}
 )
 
@@ -456,6 +459,10 @@ type Request struct {
 	ForAdmin bool `protobuf:"varint,160,opt,name=for_admin,json=forAdmin,proto3" json:"for_admin,omitempty"`
 	// The client would move its connection to this object's leader. If the request is forwarded, the reply may invite it.
 	WouldMove bool `protobuf:"varint,220,opt,name=would_move,json=wouldMove,proto3" json:"would_move,omitempty"`
+	// Set by the node that a client speaks to: the name in that client's certificate. Nobody else's word counts.
+	Caller string `protobuf:"bytes,18,opt,name=caller,proto3" json:"caller,omitempty"`
+	// With a commit or an Open: how long the client would need to try again, if this one lost to another writer.
+	TurnMs uint32 `protobuf:"varint,19,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -577,6 +584,20 @@ func (x *Request) GetWouldMove() bool {
 		return x.WouldMove
 	}
 	return false
+}
+
+func (x *Request) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Request) GetTurnMs() uint32 {
+	if x != nil {
+		return x.TurnMs
+	}
+	return 0
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -1542,6 +1563,7 @@ type Reply struct {
 	Keys          *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
 	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
 	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
+	Turn          bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the caller lost to another writer, and the others now wait for its next try
 	MoveAfterMs   uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
 	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
 	Listing       *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
@@ -1668,6 +1690,13 @@ func (x *Reply) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Reply) GetTurn() bool {
+	if x != nil {
+		return x.Turn
+	}
+	return false
 }
 
 func (x *Reply) GetMoveAfterMs() uint32 {
@@ -2124,7 +2153,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x86\v\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xb7\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2136,7 +2165,9 @@ const file_client_proto_rawDesc = "" +
 	"\achecked\x18F \x01(\x04R\achecked\x12\x1c\n" +
 	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12\x1e\n" +
 	"\n" +
-	"would_move\x18\xdc\x01 \x01(\bR\twouldMove\x12&\n" +
+	"would_move\x18\xdc\x01 \x01(\bR\twouldMove\x12\x16\n" +
+	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x17\n" +
+	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +
@@ -2206,7 +2237,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\x88\b\n" +
+	"\trotations\x18Z \x01(\bR\trotations\"\xad\b\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2220,7 +2251,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04keys\x18\n" +
 	" \x01(\v2\x10.ledgerlock.KeysR\x04keys\x12.\n" +
 	"\bcontents\x18\v \x03(\v2\x12.ledgerlock.SealedR\bcontents\x12'\n" +
-	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12#\n" +
+	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x12\n" +
+	"\x04turn\x18\r \x01(\bR\x04turn\x12#\n" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +
@@ -2233,7 +2265,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"{\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"\x8b\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2246,7 +2278,9 @@ const file_client_proto_rawDesc = "" +
 	"\aTOO_OLD\x10\x06\x12\f\n" +
 	"\bDIVERGED\x10\a\x12\n" +
 	"\n" +
-	"\x06HALTED\x10\b\"\xfd\x01\n" +
+	"\x06HALTED\x10\b\x12\x0e\n" +
+	"\n" +
+	"OVER_QUOTA\x10\t\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +

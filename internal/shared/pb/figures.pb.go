@@ -142,6 +142,8 @@ type NodeFigures struct {
 	Refusals         uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"`                                             // of attempts
 	Repeats          uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`                                              // commits and resolves that were answered from the ID's record
 	Failures         []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`                                             // replies to clients that carried no statement, by status
+	Turns            uint64                 `protobuf:"varint,12,opt,name=turns,proto3" json:"turns,omitempty"`                                                  // given to writers of busy objects
+	LapsedTurns      uint64                 `protobuf:"varint,13,opt,name=lapsed_turns,json=lapsedTurns,proto3" json:"lapsed_turns,omitempty"`                   // those that ran out unused
 	Watches          uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
 	DiskReserveBytes uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"` // that commits and copies leave free
 	ShortOfSpace     bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`             // less than that is free
@@ -254,6 +256,20 @@ func (x *NodeFigures) GetFailures() []*Count {
 		return x.Failures
 	}
 	return nil
+}
+
+func (x *NodeFigures) GetTurns() uint64 {
+	if x != nil {
+		return x.Turns
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetLapsedTurns() uint64 {
+	if x != nil {
+		return x.LapsedTurns
+	}
+	return 0
 }
 
 func (x *NodeFigures) GetWatches() uint32 {
@@ -476,7 +492,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x98\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\x04\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -490,7 +506,9 @@ const file_figures_proto_rawDesc = "" +
 	"\brefusals\x18\t \x01(\x04R\brefusals\x12\x18\n" +
 	"\arepeats\x18\n" +
 	" \x01(\x04R\arepeats\x12-\n" +
-	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x18\n" +
+	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x14\n" +
+	"\x05turns\x18\f \x01(\x04R\x05turns\x12!\n" +
+	"\flapsed_turns\x18\r \x01(\x04R\vlapsedTurns\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
 	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x81\x03\n" +

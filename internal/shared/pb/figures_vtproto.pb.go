@@ -94,6 +94,8 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.Durable = m.Durable.CloneVT()
 	r.Refusals = m.Refusals
 	r.Repeats = m.Repeats
+	r.Turns = m.Turns
+	r.LapsedTurns = m.LapsedTurns
 	r.Watches = m.Watches
 	r.DiskReserveBytes = m.DiskReserveBytes
 	r.ShortOfSpace = m.ShortOfSpace
@@ -296,6 +298,12 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 				return false
 			}
 		}
+	}
+	if this.Turns != that.Turns {
+		return false
+	}
+	if this.LapsedTurns != that.LapsedTurns {
+		return false
 	}
 	if this.Watches != that.Watches {
 		return false
@@ -561,6 +569,16 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.LapsedTurns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapsedTurns))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Turns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turns))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Failures) > 0 {
 		for iNdEx := len(m.Failures) - 1; iNdEx >= 0; iNdEx-- {
@@ -868,6 +886,12 @@ func (m *NodeFigures) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Turns != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Turns))
+	}
+	if m.LapsedTurns != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LapsedTurns))
 	}
 	if m.Watches != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Watches))
@@ -1555,6 +1579,44 @@ func (m *NodeFigures) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Turns", wireType)
+			}
+			m.Turns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Turns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapsedTurns", wireType)
+			}
+			m.LapsedTurns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapsedTurns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watches", wireType)
@@ -2553,6 +2615,44 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Turns", wireType)
+			}
+			m.Turns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Turns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapsedTurns", wireType)
+			}
+			m.LapsedTurns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapsedTurns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watches", wireType)
