@@ -402,10 +402,11 @@ type AnchorReply struct {
 	Status        AnchorReply_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.AnchorReply_Status" json:"status,omitempty"`
 	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"` // the highest incarnation claimed
 	Suspect       bool                   `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`       // answers a claim; absent if the anchor has none
-	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`         // answers a claim: the latest of what all the node's claims have said
-	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`    // answers a claim: the record was in a copy of the anchor's directory, so it may be old
-	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"` // in a connection's first reply, and whenever they have changed
+	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`                // answers a claim; absent if the anchor has none
+	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`                  // answers a claim: the latest of what all the node's claims have said
+	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`             // answers a claim: the record was in a copy of the anchor's directory, so it may be old
+	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`          // in a connection's first reply, and whenever they have changed
+	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"` // how long the anchor's latest write to its disk took
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +495,13 @@ func (x *AnchorReply) GetHoldings() *AnchorHoldings {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *AnchorReply) GetSyncUs() int64 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
 }
 
 // AnchorState is an anchor's disk.
@@ -736,7 +744,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
-	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\xe7\x02\n" +
+	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\x80\x03\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
@@ -745,7 +753,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
 	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copied\x18d \x01(\bR\x06copied\x126\n" +
-	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\"0\n" +
+	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x12\x17\n" +
+	"\async_us\x18\a \x01(\x03R\x06syncUs\"0\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -137,6 +137,7 @@ func (m *AnchorReply) CloneVT() *AnchorReply {
 	r.Record = m.Record.CloneVT()
 	r.Copied = m.Copied
 	r.Holdings = m.Holdings.CloneVT()
+	r.SyncUs = m.SyncUs
 	if rhs := m.Moved; rhs != nil {
 		tmpContainer := make([]*AnchorInfo, len(rhs))
 		for k, v := range rhs {
@@ -440,6 +441,9 @@ func (this *AnchorReply) EqualVT(that *AnchorReply) bool {
 				return false
 			}
 		}
+	}
+	if this.SyncUs != that.SyncUs {
+		return false
 	}
 	if this.Copied != that.Copied {
 		return false
@@ -909,6 +913,11 @@ func (m *AnchorReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SyncUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Moved) > 0 {
 		for iNdEx := len(m.Moved) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Moved[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1305,6 +1314,9 @@ func (m *AnchorReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SyncUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
 	}
 	if m.Copied {
 		n += 3
@@ -2270,6 +2282,25 @@ func (m *AnchorReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
+			}
+			m.SyncUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
@@ -3671,6 +3702,25 @@ func (m *AnchorReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
+			}
+			m.SyncUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)

@@ -1498,7 +1498,8 @@ type NodeStatus struct {
 	ClockSkewMs   int64                  `protobuf:"varint,170,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"` // how far that clock is ahead of the cluster's time; 0 while they agree
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
-	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"` // the feature level of its build
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`    // the feature level of its build
+	Slowness      *Slowness              `protobuf:"bytes,9,opt,name=slowness,proto3" json:"slowness,omitempty"` // absent unless it is much slower than its peers, or has lately been
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,12 +1632,20 @@ func (x *NodeStatus) GetLevel() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
 type AnchorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`      // empty if it stores this node's writes
 	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"` // of the anchor, as this node knows it
 	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`  // absent unless the node is connected to it
+	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`    // absent unless it is much slower than the node's other anchors
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1704,13 @@ func (x *AnchorStatus) GetMoves() uint32 {
 func (x *AnchorStatus) GetHoldings() *AnchorHoldings {
 	if x != nil {
 		return x.Holdings
+	}
+	return nil
+}
+
+func (x *AnchorStatus) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
 	}
 	return nil
 }
@@ -1977,7 +1993,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\x0eidentity.proto\"\xe8\x02\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\"\xe8\x02\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -2115,7 +2131,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x80\x04\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xb2\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2132,12 +2148,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\rclock_skew_ms\x18\xaa\x01 \x01(\x03R\vclockSkewMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\x99\x01\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
+	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslowness\"\xcb\x01\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
 	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x126\n" +
-	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdingsB\b\n" +
+	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x120\n" +
+	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\b\n" +
 	"\x06_moves\">\n" +
 	"\x0eAnchorHoldings\x12\x18\n" +
 	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +
@@ -2198,8 +2216,9 @@ var file_cluster_proto_goTypes = []any{
 	(*KeyringStatus)(nil),      // 26: ledgerlock.KeyringStatus
 	(*NodeIdentity)(nil),       // 27: ledgerlock.NodeIdentity
 	(*NodeFigures)(nil),        // 28: ledgerlock.NodeFigures
-	(*StoreStatus)(nil),        // 29: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 30: ledgerlock.ReplicaFigures
+	(*Slowness)(nil),           // 29: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 30: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 31: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2234,15 +2253,17 @@ var file_cluster_proto_depIdxs = []int32{
 	21, // 29: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
 	27, // 30: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
 	28, // 31: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	20, // 32: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	29, // 33: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	30, // 34: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 35: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 32: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	20, // 33: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	29, // 34: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	30, // 35: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	31, // 36: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	10, // 37: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2252,6 +2273,7 @@ func file_cluster_proto_init() {
 	}
 	file_storage_proto_init()
 	file_figures_proto_init()
+	file_health_proto_init()
 	file_identity_proto_init()
 	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}

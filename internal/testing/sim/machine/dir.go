@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -92,7 +93,12 @@ func (d dir) sync(name string, keep, lose func()) error {
 	if disk.OnSync != nil && !d.process.dead {
 		disk.OnSync(d.process, false)
 	}
-	w.wait(context.Background(), w.around(disk.SyncTime))
+	var queued time.Duration
+	if disk.SyncsPerSecond > 0 {
+		queued = max(disk.nextSync-w.now, 0)
+		disk.nextSync = w.now + queued + time.Second/time.Duration(disk.SyncsPerSecond)
+	}
+	w.wait(context.Background(), queued+w.around(disk.SyncTime))
 	for disk.stalls > 0 {
 		d.waitStalled()
 	}

@@ -23,6 +23,8 @@ type Disk struct {
 	Name string
 	// SyncTime is the usual time that a sync takes.
 	SyncTime time.Duration
+	// SyncsPerSecond caps their rate, as a cloud disk's IOPS do, unless it is 0.
+	SyncsPerSecond int
 	// FailNext makes the next write or sync fail.
 	FailNext Failure
 	// Full fails whatever needs more space.
@@ -36,6 +38,7 @@ type Disk struct {
 	durable  map[string]*file
 	moves    []move // from durable to files
 	moved    int    // moves that have left the list
+	nextSync time.Duration // This is when the cap lets the next one start.
 	stalls   int
 	stalled  []*task
 	holder   *Process // of the lock

@@ -17,6 +17,8 @@ const (
 	window = 256 << 10
 	// packet is the most that always arrives at once.
 	packet = 1400
+	// retransmission is how long TCP waits before it first sends a lost packet again.
+	retransmission = 200 * time.Millisecond
 )
 
 // Pipe is one direction of a connection.
@@ -75,7 +77,11 @@ func (p *Pipe) Reset() {
 }
 
 func (p *Pipe) send(c chunk) {
-	c.due = p.world.now + p.world.around(p.world.Latency)
+	c.due = p.world.now + p.world.around(p.world.Latency) + p.From.Machine.Delay
+	loss := max(p.From.Machine.Loss, p.To.Machine.Loss)
+	for wait := retransmission; loss > 0 && p.world.Chance(loss); wait *= 2 {
+		c.due += wait
+	}
 	p.flying = append(p.flying, c)
 	p.advance()
 }

@@ -19,6 +19,11 @@ type Machine struct {
 	Rate float64
 	// DialTime is added to each of its dials, as by a slow name lookup.
 	DialTime time.Duration
+	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that TCP must send again.
+	Delay time.Duration
+	Loss  float64
+	// Lateness is about how long each of its tasks waits for a processor, whenever it is woken.
+	Lateness time.Duration
 
 	world  *World
 	number uint32

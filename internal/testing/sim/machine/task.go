@@ -88,6 +88,10 @@ func (w *World) wait(ctx context.Context, timeout time.Duration) {
 		}
 		t.yield(struct{}{})
 	}
+	if late := t.process.Machine.Lateness; late > 0 && !t.process.dead {
+		w.schedule(&t.timer, w.around(late))
+		t.yield(struct{}{})
+	}
 	if t.process.dead {
 		panic(errKilled)
 	}
