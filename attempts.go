@@ -41,6 +41,7 @@ type write struct {
 	session  *Session // This is nil if each transaction is a session of its own.
 	prepared *Request // This stands in for plain, in a Submit. It is the result of a Prepare.
 	update   *update
+	reading  *reading // This is set if it only reads. See reading.go.
 
 	single  bool          // Its transaction is attempt 0, whose closure is the ID's verdict.
 	stale   bool          // The view's head and fence are known to be old.
@@ -73,6 +74,7 @@ const (
 	kindPrepare
 	kindSubmit
 	kindUpdate
+	kindRead
 )
 
 // action is what a write needs done before its next step. The zero action ends the write.
@@ -91,13 +93,15 @@ const (
 	doSend                    // Send it, until a node answers.
 	doSettle                  // Drop the ID's request from the store.
 	doPrepare                 // Fetch the keys, head and fence.
+	doRead                    // Send the request of a read, until a node answers.
 	doPause
 	doTask // Run a function that waits. The usual commit needs none.
 )
 
 // result is how an action went.
 type result struct {
-	facts []fact   // A reply has proven these.
+	reply *pb.Reply
+	facts []fact   // The reply has proven these.
 	saved *Request // The store had this.
 	err   error
 }
@@ -106,6 +110,8 @@ func (w *write) start() action {
 	switch {
 	case w.err != nil:
 		return w.fail(w.err)
+	case w.kind == kindRead:
+		return w.startRead()
 	case w.named && w.kind != kindPrepare:
 		return action{do: doLoad, then: (*write).resume}
 	}

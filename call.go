@@ -209,6 +209,9 @@ func newNonce() []byte {
 	return nonce
 }
 
+// covers reports whether a head is no older than what had been proven when the request was sent.
+func (k *call) covers(head Head) bool { return head.Version > k.seen.Version || head == k.seen }
+
 // current checks that the first fact is the object's state, made for this nonce,
 // and no older than what had been proven when the request was sent.
 func (k *call) current(ctx context.Context, facts []fact, nonce []byte) (*fact, error) {
@@ -216,7 +219,7 @@ func (k *call) current(ctx context.Context, facts []fact, nonce []byte) (*fact, 
 		return nil, fmt.Errorf("%w: it is not a fresh statement of the head", ErrBadProof)
 	}
 	head := facts[0].Head
-	if head.Version > k.seen.Version || head == k.seen {
+	if k.covers(head) {
 		return &facts[0], nil
 	}
 	_ = k.accuse(ctx) // so that the shard stops; whatever it says, this head won't do

@@ -88,6 +88,11 @@ func (d *driver) perform() (result, time.Duration) {
 			d.link = d.pool.NewCall(d.complete(newPrepare()), nil, d.wake)
 		}
 		return d.exchange()
+	case doRead:
+		if !d.started {
+			d.link = d.pool.NewCall(d.complete(&d.reading.request), nil, d.wake)
+		}
+		return d.exchange()
 	case doSend:
 		return d.exchange()
 	case doPause:
@@ -170,11 +175,11 @@ func (d *driver) exchange() (result, time.Duration) {
 	}
 	facts, refused := d.take(reply)
 	if !mustAskAgain(refused) {
-		return result{facts: facts, err: refused}, 0
+		return result{reply: reply, facts: facts, err: refused}, 0
 	}
 	return d.block(func() (r result) {
 		request, commit := d.link.Request()
-		_, r.facts, r.err = d.askAfter(d.ctx, refused, request, commit)
+		r.reply, r.facts, r.err = d.askAfter(d.ctx, refused, request, commit)
 		return r
 	})
 }

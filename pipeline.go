@@ -11,13 +11,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// Pipeline makes many writes at once, without a goroutine for each. It is safe for concurrent use, and needs no closing.
+// Pipeline makes many writes and reads at once, without a goroutine for each. It is safe for concurrent use, and needs no closing.
 //
 // Each method starts the write of the blocking call that it is named after, and returns without waiting for the verdict.
 // It waits only while the pipeline is full. If it returns an error, as for a bad name or a ctx that ended during that wait,
 // nothing was sent and done is not called. Otherwise done is called exactly once, with what the blocking call would
 // have returned: an error if nothing was sent, or else a verdict, which is Unknown if ctx ended first.
-// The contents must not change until then.
+// The contents must not change until then. A read follows the same rules, and counts as a write without contents.
 //
 // The pipeline's own goroutine calls done, for one write at a time, and all other verdicts wait meanwhile.
 // So done should be quick, and must not call the pipeline's methods, which may be waiting for it.
@@ -266,8 +266,7 @@ func (l *loop) advance(batch []*entry) {
 	l.unlocked(func() {
 		for _, e := range batch {
 			if e.wait, e.ended = e.driver.advance(); e.ended {
-				e.done(e.write.verdict, e.write.err)
-				e.write.release()
+				e.report()
 			}
 		}
 	})
@@ -285,6 +284,16 @@ func (l *loop) advance(batch []*entry) {
 		}
 		l.idle = nil
 	}
+}
+
+// report passes on the result of an entry that has ended, and releases its write.
+func (e *entry) report() {
+	if e.write.kind == kindRead {
+		e.write.reportRead()
+		return
+	}
+	e.done(e.write.verdict, e.write.err)
+	e.write.release()
 }
 
 func (l *loop) remove(e *entry) {

@@ -24,33 +24,24 @@ func (v Value) Head() Head { return v.Verdict.Receipt.Head() }
 
 // Head returns the object's head now. One that does not exist is at version 0.
 func (c *Client) Head(ctx context.Context, object string) (Head, error) {
-	k, err := c.begin(ctx, object)
-	if err != nil {
-		return Head{}, err
-	}
-	p, err := k.read(ctx, &pb.Read{})
-	return p.head, err
+	head, _, err := c.newRead(ctx, object).runRead(ctx)
+	return head, err
 }
 
 // Get returns the object's newest version, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, object string) (Value, error) {
-	k, err := c.begin(ctx, object)
-	if err != nil {
-		return Value{}, err
-	}
-	return k.get(ctx, 0)
+	_, value, err := c.newGet(ctx, object, 0).runRead(ctx)
+	return value, err
 }
 
 // GetVersion returns one version of the object, or ErrNotFound.
 func (c *Client) GetVersion(ctx context.Context, object string, version Version) (Value, error) {
-	k, err := c.begin(ctx, object)
-	if err != nil {
-		return Value{}, err
+	w := c.newGet(ctx, object, version)
+	if w.err == nil && version == 0 {
+		w.err = fmt.Errorf("%w: versions start at 1", ErrNotFound)
 	}
-	if version == 0 {
-		return Value{}, fmt.Errorf("%w: versions start at 1", ErrNotFound)
-	}
-	return k.get(ctx, version)
+	_, value, err := w.runRead(ctx)
+	return value, err
 }
 
 // History yields the verdicts of the object's versions, oldest first, from the given one to the head as it is
@@ -88,6 +79,11 @@ func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
+	return k.checkPage(ctx, read, reply, facts)
+}
+
+// checkPage checks the answer to a read. It waits only to send evidence, if the head shows a rollback.
+func (k *call) checkPage(ctx context.Context, read *pb.Read, reply *pb.Reply, facts []fact) (page, error) {
 	state, err := k.current(ctx, facts, read.Nonce)
 	if err != nil {
 		return page{}, err
@@ -122,9 +118,15 @@ func (k *call) brokenChain(at Version) error {
 // get reads a version with its contents. Version 0 means the head.
 func (k *call) get(ctx context.Context, version Version) (Value, error) {
 	p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1, Contents: true})
-	switch {
-	case err != nil:
+	if err != nil {
 		return Value{}, err
+	}
+	return k.firstValue(p, version)
+}
+
+// firstValue opens the version that a page was asked for.
+func (k *call) firstValue(p page, version Version) (Value, error) {
+	switch {
 	case p.horizon != nil:
 		return Value{}, p.dropped()
 	case p.head.Version == 0:

@@ -174,9 +174,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 		start(*r.Rate, commits, r.commitStream())
 	}
 	if r.ReadRate != nil {
-		start(*r.ReadRate, kind(kindReads), load.Stream{Call: func(ctx context.Context, job load.Job) (load.Outcome, error) {
-			return r.objects[job.Object].read(ctx, r.ReadContents)
-		}})
+		start(*r.ReadRate, kind(kindReads), r.readStream())
 	}
 	if r.contest != nil {
 		report.Objects++ // the counter

@@ -27,7 +27,7 @@ type Config struct {
 	Rate, ReadRate *float64
 	ReadContents   bool // with each head
 	Call           Call
-	// Blocking makes each commit a blocking call in a goroutine of its own, in place of a pipeline.
+	// Blocking makes each commit and read a blocking call in a goroutine of its own, in place of a pipeline.
 	// It also gives each client of a fleet its own state directory, where a part's clients would share one.
 	Blocking bool
 	// Size is that of all contents or, with HeavyTail, their median.

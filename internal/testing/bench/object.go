@@ -145,6 +145,11 @@ func (o *object) read(ctx context.Context, contents bool) (_ load.Outcome, err e
 	} else {
 		head, err = o.client.Head(ctx, o.name)
 	}
+	return o.judgeRead(oldest, head, err)
+}
+
+// judgeRead checks the answer to a read that began when a version had been confirmed.
+func (o *object) judgeRead(oldest uint64, head ledgerlock.Head, err error) (load.Outcome, error) {
 	if newest := o.requested.Load(); err == nil && (uint64(head.Version) < oldest || uint64(head.Version) > newest) {
 		err = o.wrong("a read shows version %d, and only %d to %d can be the head", head.Version, oldest, newest)
 	}

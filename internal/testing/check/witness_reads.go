@@ -67,7 +67,11 @@ func (c *Client) learnGap(object string, start int64, err error) error {
 // Head records the library's.
 func (c *Client) Head(ctx context.Context, object string) (ledgerlock.Head, error) {
 	e := c.begin(Read, object, ledgerlock.ID{})
-	head, err := c.library.Head(ctx, object)
+	read := c.library.Head
+	if c.pipelined != nil {
+		read = c.pipelined.head
+	}
+	head, err := read(ctx, object)
 	c.read(e, head, err)
 	return head, err
 }
@@ -75,7 +79,11 @@ func (c *Client) Head(ctx context.Context, object string) (ledgerlock.Head, erro
 // Get records the library's. An object that is not found was read at version 0.
 func (c *Client) Get(ctx context.Context, object string) (ledgerlock.Value, error) {
 	e := c.begin(Read, object, ledgerlock.ID{})
-	v, err := c.library.Get(ctx, object)
+	read := c.library.Get
+	if c.pipelined != nil {
+		read = c.pipelined.get
+	}
+	v, err := read(ctx, object)
 	if errors.Is(err, ledgerlock.ErrNotFound) {
 		c.read(e, ledgerlock.Head{}, nil)
 	} else {
