@@ -61,7 +61,7 @@ got through it and ended with 173 MiB free. So did two on 128 MiB. Nothing of ou
 
 - A follower that has dropped out never gets the entry that sets a retention, so it would never have room to get it. When it is short it now takes the contents retention from the map, which no verdict depends on.
 - We first let a copy wait for room for ever. A follower with a disk of 48 MiB began to copy 160 MiB just before its source swept that down to a few.
-  No retention reaches an unfinished copy, so it stayed full. A copy that has waited long now deletes its contents and starts again.
+  No retention reaches an unfinished copy, so it stayed full. It now starts again once its sources have swept ([copy-without-room.md](copy-without-room.md)).
 - The node first deleted its ballast as soon as space was low. A program that was filling the disk then took that too, and two of three nodes could not start again.
   The test had stopped the nodes before it filled their disks. The ballast now goes only once the free space has stopped falling. A program that keeps trying to write still gets it.
 

@@ -1,17 +1,11 @@
 package replica
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -27,6 +21,7 @@ type shortage struct {
 	lacking  atomic.Uint32 // a node for whose sake this leader refuses commits, or 0
 	ready    bool          // it is a split's child, and has told its parent that it may give up the range
 	planting bool          // it is copying from a seed
+	copyRoom
 }
 
 // peerSpace is what a member has heard of its peers' disks.
@@ -134,65 +129,3 @@ func (r *Replica) advise(s *store.Store) bool {
 	s.Advise(advice)
 	return advice.Contents != nil || s.Retention() != (store.Retention{})
 }
-
-// fitsRows reports whether a copy may take in one more frame. A short one may use the reserve, as after a restart.
-func (r *Replica) fitsRows(log *pb.Offer, size int) bool {
-	disk := r.Log.Disk()
-	switch needed := !r.newcomer() && !r.unborn() || r.ready || log.Bequest || r.Shard().Loss != nil; {
-	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
-		return true
-	case needed:
-		return !disk.exhausted()
-	}
-	return disk.FitsCopy(int64(size))
-}
-
-// awaitRoom holds a copy back until the disk has room for a frame, and collects meanwhile.
-// The source may have given up by then, and the copy goes on from there with the next.
-//
-// No retention reaches what an unfinished copy holds, while the sources may have shrunk since it began. So after a long wait
-// it gives back its space and starts again. A seed never shrinks, and only waits.
-func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, began time.Duration) error {
-	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.spare() < unwrittenRows {
-		if err := rows.Flush(); err != nil {
-			return err
-		}
-	}
-	size := 0
-	if len(frame.Rows)+len(frame.Entries) > 0 {
-		size = frame.SizeVT()
-	}
-	giveUp := r.elections(roomPatience) + roomRest*(r.Runtime.Elapsed()-began)
-	for !r.fitsRows(log, size) {
-		if r.Runtime.Elapsed() > giveUp && r.copied > 0 && !r.planting && r.fitsCheckpoint(0) {
-			r.importing = nil
-			return cmp.Or(rows.Abandon(), error(sourceError{errNoRoom}))
-		}
-		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
-			r.Logger.Warn("a copy waits for disk space")
-		}
-		pause := r.ElectionTimeout
-		// A sweep would let go of segments that a replica with a damaged disk still holds.
-		if s := r.store.Load(); !r.holding && r.advise(s) && r.fitsCheckpoint(0) {
-			if err := r.tidy(s.Collect); err != nil {
-				return err
-			}
-			if s.Collecting() {
-				pause = time.Millisecond
-			}
-		}
-		if !host.Sleep(ctx, r.Runtime, pause) {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-var errNoRoom = errors.New("this node has no disk space for its copy")
-
-const (
-	// unwrittenRows is more than a node's copies usually hold in memory, in bytes.
-	unwrittenRows = 512 << 20
-	// A copy waits for room for so many election time-outs, and so many times as long as it has taken.
-	roomPatience, roomRest = 20, 10
-)

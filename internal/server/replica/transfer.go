@@ -65,7 +65,7 @@ func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s 
 	if log.Aside = request.Aside; request.Aside == 0 {
 		log.Unreadable = r.unreadable
 	}
-	err = send(&pb.Transfer{Offer: log})
+	err = send(&pb.Transfer{Offer: log, Progress: snapshot.Progress()})
 	if keeps(log, request.Promise) {
 		for err == nil && !snapshot.Done() {
 			rows, failure := snapshot.Next(transferFrame)
@@ -169,8 +169,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	stored := r.store.Load().Stored().Index
 	rows.Restart()
 	defer r.closeOwnDisk()
-	r.copied = 0
-	began := r.Runtime.Elapsed()
+	r.copied, r.resumed = 0, r.Runtime.Elapsed()
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
@@ -180,7 +179,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if err := r.recoverLost(frame.Rows); err != nil {
 			return nil, err
 		}
-		if err := r.awaitRoom(ctx, rows, log, frame, began); err != nil {
+		if err := r.awaitRoom(ctx, rows, log, frame); err != nil {
 			return nil, err
 		}
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {
@@ -206,7 +205,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		}
 	}
 	r.Logger.Debug("copied", "from", from, "bytes", r.copied, "entries", len(entries))
-	r.importing = nil
+	r.importing, r.copyRoom = nil, copyRoom{}
 	return entries, err
 }
 

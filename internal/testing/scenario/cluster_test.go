@@ -59,6 +59,10 @@ type server struct {
 	readErr           error // if set, why a node can't open a file of its log for reading
 	process           *machine.Process
 	err               error // with which it ended
+
+	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
+	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
+	tableBytes, tablesWritten atomic.Int64
 }
 
 // data is a data directory.
@@ -130,8 +134,15 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			StoreFS: watchedFS{s.store, s}, StoreDir: "store",
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			Poison:    true,
-			TuneStore: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20 },
+			TuneStore: s.tuneStore,
 		})
+	}
+}
+
+func (s *server) tuneStore(o *pebble.Options) {
+	o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20
+	if s.tune != nil {
+		s.tune(o)
 	}
 }
 

@@ -25,7 +25,7 @@ func (fs watchedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
 	size, free := fs.server.disk.Space()
-	return vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(free)}, nil
+	return vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(max(free-fs.server.tableBytes.Load(), 0))}, nil
 }
 
 // leave limits the disks of some nodes, and gives them time to notice.
