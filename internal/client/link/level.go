@@ -2,9 +2,6 @@ package link
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -24,7 +21,7 @@ func (p *Pool) RequireLevel(ctx context.Context, level uint32) error {
 		if err != nil {
 			return err
 		}
-		if err := checkLevels(status, level); err != nil {
+		if err := status.CheckLevel(level); err != nil {
 			return err
 		}
 		if change := m.UseLevel(level); change != nil {
@@ -35,22 +32,4 @@ func (p *Pool) RequireLevel(ctx context.Context, level uint32) error {
 		// The control group has yet to record the level, or the map has changed meanwhile.
 		host.Sleep(ctx, p.rt, 50*time.Millisecond)
 	}
-}
-
-// checkLevels names the nodes that are below a level. One that does not answer counts only if the level was never reached.
-func checkLevels(status *pb.ClusterStatus, level uint32) error {
-	var behind []string
-	for _, info := range status.Map.GetNodes() {
-		switch n := pb.ByID(status.Nodes, info.Id); {
-		case n.GetClockMs() == 0 && status.Map.LevelReached() < level:
-			behind = append(behind, info.Name+" (which does not answer)")
-		case n.GetClockMs() != 0 && n.Level < level:
-			behind = append(behind, info.Name)
-		}
-	}
-	if len(behind) == 0 {
-		return nil
-	}
-	slices.Sort(behind)
-	return fmt.Errorf("every node must first run a release with feature level %d: upgrade %s", level, strings.Join(behind, ", "))
 }

@@ -34,7 +34,9 @@ func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 	}
 	return create(dir, t, func(string) (newCluster, error) {
 		issuer, err := pki.NewIssuer(time.Now())
-		return newCluster{issuer: issuer, clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
+		first := t.ClusterMap()
+		first.Values = pb.FirstValues()
+		return newCluster{issuer: issuer, clusterMap: first, rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
 	})
 }
 
@@ -147,7 +149,7 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	}
 	defer lock.Close()
 	if role == pki.Node {
-		return nil
+		return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, c.clusterMap.LevelInUse())
 	}
 	records, err := host.OpenDir(filepath.Join(path, folder.DataDir, folder.RecordsDir))
 	if err != nil {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -39,6 +40,37 @@ func (c *Cluster) recordLevel(ctx context.Context, r *roster) {
 		c.ChangeMap(r.ReachLevel(lowest), func(*pb.Reply) { answered.Notify() })
 		answered.Wait(ctx, host.Forever)
 	}
+}
+
+// levelTrial is this node's last try at putting the level in use. It asks every node, so there is one at a time.
+type levelTrial struct {
+	mu       sync.Mutex
+	running  bool
+	obstacle error // The last try found this, and it holds until the next is due.
+	nextAt   time.Duration
+}
+
+// UseLevel has this build's level put in use, for a client's call that needs it. It does not wait.
+// It returns an error if a try has just found nodes that stand in the way.
+func (c *Cluster) UseLevel() error {
+	t := &c.trial
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.running || c.Runtime.Elapsed() < t.nextAt {
+		return t.obstacle
+	}
+	t.running, t.obstacle = true, nil
+	c.Tasks.Go(func() {
+		status := c.Status()
+		obstacle := status.CheckLevel(pb.Level)
+		if change := c.Map().UseLevel(pb.Level); obstacle == nil && change != nil {
+			c.ChangeMap(change, func(*pb.Reply) {})
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.running, t.obstacle, t.nextAt = false, obstacle, c.Runtime.Elapsed()+4*c.Election
+	})
+	return nil
 }
 
 // FollowLevel marks the data directory with the level in use, or stops a node that is below it.

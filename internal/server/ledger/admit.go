@@ -35,7 +35,14 @@ type Gate struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
 	LatestID func() int64 // see the function of that name
+	// Level returns the feature level that the cluster uses. If it is nil, that is 0.
+	Level func() uint32
 }
+
+func (g *Gate) levelInUse() bool { return g.Level != nil && g.Level() > 0 }
+
+// ErrLevel means that a deletion must wait until the cluster uses feature level 1. Older replicas would go on listing the object.
+var ErrLevel = errors.New("the cluster does not use the feature level for deletions yet")
 
 // Admit checks a request, since a client may send anything, and returns the form in which it enters
 // the log. That is nil for a request that changes nothing: it only waits for a new entry.
@@ -113,6 +120,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	if err := l.checkID(object, t.Id, gate); err != nil {
 		return nil, err
 	}
+	if seal.IsDeletion(t) && !gate.levelInUse() {
+		return nil, ErrLevel
+	}
 	s, a := l.state.Load(), &scratch.admission
 	a.request = pb.Request{}
 	active, admitted := s.generation(), &a.transaction
@@ -128,6 +138,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	}
 	a.binding = proof.Binding(gate.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
+	logAuthor(&a.request, request.Caller, gate)
 	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {
 		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
 		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen

@@ -40,15 +40,11 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: horizonBefore(&receipts[0].Statement).Encode(cluster)})
 	}
 	for size := 0; len(receipts) > 0 && size < maxPageBytes; receipts = receipts[1:] {
-		receipt := &receipts[0]
-		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: receipt.Encode(cluster)})
-		if read.Contents {
-			sealed, err := l.sealed(cluster, receipt)
-			if err != nil {
-				return err
-			}
-			reply.Contents, size = append(reply.Contents, sealed), size+sealed.SizeVT()
+		added, err := l.addVersion(cluster, &receipts[0], read, reply)
+		if err != nil {
+			return err
 		}
+		size += added
 	}
 	return err
 }
@@ -74,16 +70,43 @@ func horizonBefore(oldest *proof.Statement) *proof.Statement {
 	}
 }
 
-func (l *Ledger) sealed(cluster pki.ClusterID, receipt *store.Found) (*pb.Sealed, error) {
+// addVersion adds a receipt to a reply, with what else the read asks for. It returns the bytes of contents that it has read.
+func (l *Ledger) addVersion(cluster pki.ClusterID, receipt *store.Found, read *pb.Read, reply *pb.Reply) (size int, err error) {
+	var logged *pb.Request
+	if read.Contents || read.Authors && receipt.Author == "" {
+		// Damaged contents must not keep anyone from the receipts.
+		if logged, err = l.request(cluster, receipt); err != nil && (read.Contents || !errors.Is(err, store.ErrCorrupt)) {
+			return 0, err
+		}
+	}
+	if reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: receipt.Encode(cluster)}); read.Authors {
+		attestAuthor(cluster, receipt, logged, reply)
+	}
+	if read.Contents {
+		sealed := new(pb.Sealed)
+		// A deletion comes without its empty contents, so a client of the first release can only report an error.
+		if logged != nil && !receipt.Deletes() {
+			key, err := l.objectKey(receipt.Object, receipt.KeyGeneration)
+			if err != nil {
+				return 0, err
+			}
+			sealed.Transaction, sealed.Key = logged.GetCommit(), key[:]
+		}
+		reply.Contents = append(reply.Contents, sealed)
+	}
+	return logged.SizeVT(), nil
+}
+
+// request returns the logged request that a receipt committed, or nil if a retention has dropped it.
+func (l *Ledger) request(cluster pki.ClusterID, receipt *store.Found) (*pb.Request, error) {
 	encoded, err := l.store.Request(receipt)
 	if encoded == nil {
-		return new(pb.Sealed), err
+		return nil, err
 	}
 	request := new(pb.Request)
 	if request.UnmarshalVTUnsafe(encoded) != nil || request.GetCommit() == nil ||
 		proof.Binding(cluster, receipt.Object, request.GetCommit()) != receipt.Binding {
 		return nil, fmt.Errorf("%w: the version made by entry %d lacks its contents", store.ErrCorrupt, receipt.Index)
 	}
-	key, err := l.objectKey(receipt.Object, receipt.KeyGeneration)
-	return &pb.Sealed{Transaction: request.GetCommit(), Key: key[:]}, err
+	return request, nil
 }

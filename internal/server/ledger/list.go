@@ -22,10 +22,10 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 	listing, size := &pb.Listing{Last: min(last, list.Last)}, 0
 	for i := range objects {
 		o := &objects[i]
-		listed := o.Head.Version > 0 && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))
+		listed := o.Head.Version > 0 && (list.Deleted || !o.Deleted) && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))
 		if at := proof.Locate(o.Name); listed && list.First <= at && at <= listing.Last {
 			listing.Entries = append(listing.Entries, &pb.Listing_Entry{
-				Object: o.Name, Version: uint64(o.Head.Version), Hash: o.Head.Hash[:], Writer: o.Fence.Number,
+				Object: o.Name, Version: uint64(o.Head.Version), Hash: o.Head.Hash[:], Writer: o.Fence.Number, Deleted: o.Deleted,
 			})
 			size += len(o.Name)
 		}

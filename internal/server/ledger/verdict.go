@@ -20,7 +20,7 @@ type decision struct {
 
 // commit is the verdict table. One ID has one verdict, for ever, so the order matters: the ID's record
 // comes first, because "fenced", "key retired" and "head moved" are all true of a request that has committed.
-func (d decision) commit(t *pb.Transaction, encoded []byte) (err error) {
+func (d decision) commit(t *pb.Transaction, author string, encoded []byte) (err error) {
 	id, digest, change := proof.ID(t.Id), proof.HashOf(t.Digest), proof.HashOf(t.Change)
 	var record store.Found
 	if d.Object.MayHave(id) {
@@ -61,6 +61,7 @@ func (d decision) commit(t *pb.Transaction, encoded []byte) (err error) {
 		s.Kind, s.Fence, s.Previous = proof.Receipt, proof.WriterOf(t.Writer), d.Object.Head.Hash
 		s.Head.Version++
 		s.Head.Hash = s.Link()
+		s.Author, d.Object.Deleted = author, s.Deletes()
 		d.Object.Head, d.Object.Fence, d.Committed = s.Head, s.Fence, true
 		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place, Checksum: d.at.Checksum})
 	}

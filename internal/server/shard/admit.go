@@ -30,6 +30,8 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
 	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load()):
 		c.Unavailable(cluster.EpochPending)
+	case concernsDeletion(c.Request) && g.set.gate.Level() == 0:
+		g.set.awaitLevel(c)
 	case c.Request.GetPrepare() != nil:
 		g.prepare(c)
 	case c.Request.GetList() != nil:
@@ -111,6 +113,7 @@ func (g *Shard) prepare(c *frontend.Call) {
 			if g.set.replyTo(c); rewrap && c.Reply.Status == pb.Reply_OK {
 				c.Reply.Contents = l.KeyForRewrap(c.Request)
 			}
+			c.Reply.TakesDeletions = c.Request.GetPrepare().GetDeletion()
 			c.Answer(c.Reply)
 		}
 	}

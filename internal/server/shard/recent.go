@@ -28,7 +28,9 @@ type recentHead struct {
 }
 
 // asksForHead reports whether the answer to a request is the head's receipt and contents, and no more.
-func asksForHead(read *pb.Read) bool { return read.From == 0 && read.Contents && !read.Rotations }
+func asksForHead(read *pb.Read) bool {
+	return read.From == 0 && read.Contents && !read.Rotations && !read.Authors
+}
 
 // complete adds the head to a read's reply, if it has that.
 func (c *recentHeads) complete(r *frontend.Call) bool {

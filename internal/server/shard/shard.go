@@ -43,6 +43,8 @@ type Config struct {
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)
+	// UseLevel has the feature level put in use. It returns what has lately stood in the way, or nil.
+	UseLevel func() error
 
 	// Budget is the bytes that the node may hold for its clients. Each queue is bounded by a share of it.
 	Budget int
@@ -69,6 +71,7 @@ type Set struct {
 func NewSet(c Config, first *pb.ClusterMap) *Set {
 	s := &Set{Config: c}
 	s.gate = ledger.Gate{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
+	s.gate.Level = func() uint32 { return s.Map().LevelInUse() }
 	s.scheduler = control.Scheduler{
 		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
 	}

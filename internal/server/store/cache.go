@@ -41,7 +41,7 @@ type cached struct {
 	ref      ref
 	// Its name is this part of its page's names.
 	nameStart, nameEnd uint32
-	_                  [12]byte
+	_                  [4]byte
 }
 
 // names has one string for each page, with the names of that page's objects.

@@ -7,6 +7,7 @@
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
 //	objects.go, cache.go                 the objects in memory
 //	store.go, table.go, records.go       changes in memory
+//	author.go                            a record's author
 //	index.go                             finding records by ID and by version
 //	checkpoint.go, ingest.go             how they reach the disk
 //	contents.go, pins.go                 contents that stay in the log

@@ -16,11 +16,11 @@ import (
 //	e                            the store's age
 //	f                            the seed of the index of IDs
 //	g segment                    the first and last positions with pointers into that segment of the log
-//	h name                       modified, then an object's head, fence, head's position and highest ID
+//	h name                       modified, then an object's head, fence, head's position and highest ID, and a 1 if it is deleted
 //	i slot position              a list that finds records by their IDs (index.go)
 //	m position                   the age at which the store first held all before that position
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
-//	r position                   up to chunkRecords records of one entry, each a link back and a statement body, or a hole
+//	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go), or a hole
 //	s name                       modified, then a value of the state machine's own
 //	u                            the key at which the scrub goes on
 //	v locator version position   nothing: finds the receipt of a milestone
@@ -95,6 +95,8 @@ type Object struct {
 	// highestID has a record, and no higher ID does. Most new IDs are above it, and need no look-up.
 	highestID proof.ID
 	locator   uint64
+	// Deleted is set while the head is a deletion.
+	Deleted bool
 }
 
 // Locator is proof.Locate of the object's name.
@@ -107,7 +109,10 @@ func (o *Object) appendTo(b []byte) []byte {
 	for _, n := range [...]uint64{uint64(o.Head.Version), uint64(o.Fence.Epoch), o.Fence.Number, o.Fence.Nonce, uint64(o.headAt)} {
 		b = binary.AppendUvarint(b, n)
 	}
-	return append(append(b, o.Head.Hash[:]...), o.highestID[:]...)
+	if b = append(append(b, o.Head.Hash[:]...), o.highestID[:]...); o.Deleted {
+		b = append(b, 1)
+	}
+	return b
 }
 
 func parseObject(name string, value []byte) (o Object, err error) {
@@ -116,7 +121,8 @@ func parseObject(name string, value []byte) (o Object, err error) {
 	o.Head.Version = proof.Version(in.Number())
 	o.Fence = proof.Writer{Epoch: uint32(in.Number()), Number: in.Number(), Nonce: in.Number()}
 	o.headAt = position(in.Number())
-	if len(in.Rest()) != len(o.Head.Hash)+len(o.highestID) {
+	size := len(o.Head.Hash) + len(o.highestID)
+	if o.Deleted = len(in.Rest()) == size+1 && in.Rest()[size] == 1; len(in.Rest()) != size && !o.Deleted {
 		return o, corrupt("an object's row is malformed")
 	}
 	o.Head.Hash, o.highestID = proof.Hash(in.Rest()), proof.ID(in.Rest()[len(o.Head.Hash):])

@@ -116,7 +116,7 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 	}
 	s.active.add(o, s.objects.names.of(o), s.next, st, request)
 	if st.Kind == proof.Receipt {
-		o.headAt = s.next
+		o.headAt, o.Deleted = s.next, st.Deletes()
 	}
 	s.next++
 	return nil

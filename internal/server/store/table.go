@@ -39,7 +39,7 @@ func (t *table) add(o *cached, name string, at position, st *proof.Statement, re
 	if st.Kind == proof.Receipt && o.headAt != 0 {
 		back = at - o.headAt
 	}
-	t.scratch = st.AppendBody(t.scratch[:0])
+	t.scratch = appendRecord(t.scratch[:0], st)
 	t.records.add(at, back, t.scratch, request)
 	t.index.add(st, name, o.locator, at)
 }
@@ -50,7 +50,7 @@ func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
 	}
 	found.position = at
 	if body := in.Sized(); len(body) > 0 || !in.OK() { // otherwise it is a hole, where a record was dropped
-		found.Statement, err = proof.ParseBody(body)
+		found.Statement, err = ParseRecord(body)
 	}
 	return found, err
 }

@@ -77,6 +77,7 @@ type key struct {
 	object           string
 	head             proof.Head
 	contents, newest bool
+	authors          bool
 }
 
 // group is the watchers with one key. It is never empty.
@@ -99,7 +100,7 @@ type watcher struct {
 // Watch holds a call until its object's head moves. Nothing that it keeps points into the request's frame.
 func (h *Hub) Watch(from *Conn, c *frontend.Call) {
 	m, tag := c.Request.GetWatch(), c.Request.Tag
-	v := key{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest()}
+	v := key{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest(), m.GetAuthors()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.withdraw(from.watches[tag])
@@ -217,7 +218,7 @@ func (h *Hub) end(g *group) []*watcher {
 // read is the request that answers a group.
 func (g *group) read() *pb.Request {
 	// The state statement is never passed on, so its nonce is of no use.
-	read := &pb.Read{Nonce: make([]byte, len(proof.ID{})), From: uint64(g.head.Version) + 1, Limit: watchPage, Contents: g.contents}
+	read := &pb.Read{Nonce: make([]byte, len(proof.ID{})), From: uint64(g.head.Version) + 1, Limit: watchPage, Contents: g.contents, Authors: g.authors}
 	if g.newest {
 		read.From = 0
 	}

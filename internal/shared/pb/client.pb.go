@@ -459,7 +459,12 @@ type Request struct {
 	ForAdmin bool `protobuf:"varint,160,opt,name=for_admin,json=forAdmin,proto3" json:"for_admin,omitempty"`
 	// The client would move its connection to this object's leader. If the request is forwarded, the reply may invite it.
 	WouldMove bool `protobuf:"varint,220,opt,name=would_move,json=wouldMove,proto3" json:"would_move,omitempty"`
+	// Only in the log: where the author stands in the object's name, in place of caller. See proof.Span.
+	AuthorSpan uint32 `protobuf:"varint,17,opt,name=author_span,json=authorSpan,proto3" json:"author_span,omitempty"`
+	// Only in the log: the receipt's record gets no author, since a replica may be of the first release.
+	AuthorUnrecorded bool `protobuf:"varint,16,opt,name=author_unrecorded,json=authorUnrecorded,proto3" json:"author_unrecorded,omitempty"`
 	// Set by the node that a client speaks to: the name in that client's certificate. Nobody else's word counts.
+	// In the log, it is a commit's author.
 	Caller string `protobuf:"bytes,18,opt,name=caller,proto3" json:"caller,omitempty"`
 	// With a commit or an Open: how long the client would need to try again, if this one lost to another writer.
 	TurnMs uint32 `protobuf:"varint,19,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
@@ -582,6 +587,20 @@ func (x *Request) GetForAdmin() bool {
 func (x *Request) GetWouldMove() bool {
 	if x != nil {
 		return x.WouldMove
+	}
+	return false
+}
+
+func (x *Request) GetAuthorSpan() uint32 {
+	if x != nil {
+		return x.AuthorSpan
+	}
+	return 0
+}
+
+func (x *Request) GetAuthorUnrecorded() bool {
+	if x != nil {
+		return x.AuthorUnrecorded
 	}
 	return false
 }
@@ -1103,7 +1122,9 @@ func (x *Split) GetDone() bool {
 
 // Prepare asks for keys, head and fence. The answer is a hint: unsigned, and possibly behind.
 type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A deletion will follow. Unless the reply has takes_deletions, the cluster would refuse it.
+	Deletion      bool `protobuf:"varint,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,13 +1159,20 @@ func (*Prepare) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *Prepare) GetDeletion() bool {
+	if x != nil {
+		return x.Deletion
+	}
+	return false
+}
+
 // Transaction is answered with a receipt, a closure or a refusal. If that statement is about
 // other contents, the ID is reused.
 type Transaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // a deletion has a fixed one, and seals empty contents
 	Change        []byte                 `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`     // digest of the caller's description of an Update; empty otherwise
 	Expected      *Head                  `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"` // an empty hash compares the version alone
 	Writer        *Writer                `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
@@ -1478,6 +1506,7 @@ type Read struct {
 	Contents bool                   `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
 	// After the receipts come the activation and the retirement, if there are such, of each key generation that they name.
 	Rotations     bool `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	Authors       bool `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"` // each receipt is followed by the statement of its author, if it has one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1576,13 @@ func (x *Read) GetRotations() bool {
 	return false
 }
 
+func (x *Read) GetAuthors() bool {
+	if x != nil {
+		return x.Authors
+	}
+	return false
+}
+
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation or nodes, or of a protocol error
@@ -1557,25 +1593,26 @@ type Reply struct {
 	// Signing certificates that this connection has not carried yet.
 	Certificates [][]byte `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The object's head and fence, as a hint. Absent when a receipt for this very request says the same.
-	Head          *Head          `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
-	Fence         *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	KeyGeneration uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
-	Keys          *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents      []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
-	Route         *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
-	Turn          bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the caller lost to another writer, and the others now wait for its next try
-	MoveAfterMs   uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
-	EarliestMs    int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
-	Listing       *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
-	Followed      *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
-	ClusterStatus *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
-	NodeStatus    *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
-	Control       *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
-	Revision      uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
-	Nodes         *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
-	LastOwned     uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Head           *Head          `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
+	Fence          *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	KeyGeneration  uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
+	Keys           *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
+	Contents       []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
+	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
+	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the caller lost to another writer, and the others now wait for its next try
+	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
+	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
+	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
+	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
+	ClusterStatus  *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
+	NodeStatus     *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	Control        *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	Revision       uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
+	Nodes          *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
+	LastOwned      uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1718,6 +1755,13 @@ func (x *Reply) GetListing() *Listing {
 		return x.Listing
 	}
 	return nil
+}
+
+func (x *Reply) GetTakesDeletions() bool {
+	if x != nil {
+		return x.TakesDeletions
+	}
+	return false
 }
 
 func (x *Reply) GetFollowed() *Followed {
@@ -1989,7 +2033,7 @@ func (x *Keys) GetDueInMs() int64 {
 
 type Sealed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"` // absent once a retention has dropped the contents
+	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"` // absent for a deletion, and once a retention has dropped the contents
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the object's key for the receipt's generation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2153,7 +2197,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xb7\v\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x85\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2165,7 +2209,10 @@ const file_client_proto_rawDesc = "" +
 	"\achecked\x18F \x01(\x04R\achecked\x12\x1c\n" +
 	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12\x1e\n" +
 	"\n" +
-	"would_move\x18\xdc\x01 \x01(\bR\twouldMove\x12\x16\n" +
+	"would_move\x18\xdc\x01 \x01(\bR\twouldMove\x12\x1f\n" +
+	"\vauthor_span\x18\x11 \x01(\rR\n" +
+	"authorSpan\x12+\n" +
+	"\x11author_unrecorded\x18\x10 \x01(\bR\x10authorUnrecorded\x12\x16\n" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x17\n" +
 	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
@@ -2202,8 +2249,9 @@ const file_client_proto_rawDesc = "" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"\t\n" +
-	"\aPrepare\"\xd3\x02\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"%\n" +
+	"\aPrepare\x12\x1a\n" +
+	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xd3\x02\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -2231,13 +2279,14 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\x80\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x9a\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
-	"\trotations\x18Z \x01(\bR\trotations\"\xad\b\n" +
+	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xd7\b\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2256,7 +2305,8 @@ const file_client_proto_rawDesc = "" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +
-	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x120\n" +
+	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +
+	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +

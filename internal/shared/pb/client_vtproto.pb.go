@@ -125,6 +125,8 @@ func (m *Request) CloneVT() *Request {
 	r.Checked = m.Checked
 	r.ForAdmin = m.ForAdmin
 	r.WouldMove = m.WouldMove
+	r.AuthorSpan = m.AuthorSpan
+	r.AuthorUnrecorded = m.AuthorUnrecorded
 	r.Caller = m.Caller
 	r.TurnMs = m.TurnMs
 	if m.Call != nil {
@@ -405,6 +407,7 @@ func (m *Prepare) CloneVT() *Prepare {
 		return (*Prepare)(nil)
 	}
 	r := new(Prepare)
+	r.Deletion = m.Deletion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -569,6 +572,7 @@ func (m *Read) CloneVT() *Read {
 	r.Limit = m.Limit
 	r.Contents = m.Contents
 	r.Rotations = m.Rotations
+	r.Authors = m.Authors
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -603,6 +607,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.MoveAfterMs = m.MoveAfterMs
 	r.EarliestMs = m.EarliestMs
 	r.Listing = m.Listing.CloneVT()
+	r.TakesDeletions = m.TakesDeletions
 	r.Followed = m.Followed.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
 	r.NodeStatus = m.NodeStatus.CloneVT()
@@ -923,6 +928,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.KeyGeneration != that.KeyGeneration {
+		return false
+	}
+	if this.AuthorUnrecorded != that.AuthorUnrecorded {
+		return false
+	}
+	if this.AuthorSpan != that.AuthorSpan {
 		return false
 	}
 	if this.Caller != that.Caller {
@@ -1594,6 +1605,9 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Deletion != that.Deletion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1770,6 +1784,9 @@ func (this *Read) EqualVT(that *Read) bool {
 	if this.Contents != that.Contents {
 		return false
 	}
+	if this.Authors != that.Authors {
+		return false
+	}
 	if this.Rotations != that.Rotations {
 		return false
 	}
@@ -1887,6 +1904,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.TakesDeletions != that.TakesDeletions {
 		return false
 	}
 	if this.MoveAfterMs != that.MoveAfterMs {
@@ -2374,6 +2394,25 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.AuthorSpan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuthorSpan))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.AuthorUnrecorded {
+		i--
+		if m.AuthorUnrecorded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.KeyGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
@@ -3146,6 +3185,16 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deletion {
+		i--
+		if m.Deletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3498,6 +3547,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Authors {
+		i--
+		if m.Authors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Contents {
 		i--
 		if m.Contents {
@@ -3564,6 +3623,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.TakesDeletions {
+		i--
+		if m.TakesDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -4218,6 +4289,12 @@ func (m *Request) SizeVT() (n int) {
 	if vtmsg, ok := m.Call.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.AuthorUnrecorded {
+		n += 3
+	}
+	if m.AuthorSpan != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuthorSpan))
+	}
 	l = len(m.Caller)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4611,6 +4688,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Deletion {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4756,6 +4836,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.Contents {
 		n += 2
 	}
+	if m.Authors {
+		n += 2
+	}
 	if m.Rotations {
 		n += 3
 	}
@@ -4854,6 +4937,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.TakesDeletions {
+		n += 3
 	}
 	if m.MoveAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveAfterMs))
@@ -6142,6 +6228,45 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_Watch{Watch: v}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorUnrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuthorUnrecorded = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorSpan", wireType)
+			}
+			m.AuthorSpan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuthorSpan |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 18:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
@@ -7076,6 +7201,26 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Prepare: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8073,6 +8218,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Contents = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rotations", wireType)
@@ -8780,6 +8945,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesDeletions = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveAfterMs", wireType)
@@ -10819,6 +11004,45 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Watch{Watch: v}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorUnrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuthorUnrecorded = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorSpan", wireType)
+			}
+			m.AuthorSpan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuthorSpan |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 18:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
@@ -11757,6 +11981,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Prepare: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12721,6 +12965,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Contents = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rotations", wireType)
@@ -13431,6 +13695,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesDeletions = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveAfterMs", wireType)

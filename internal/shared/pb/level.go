@@ -1,6 +1,11 @@
 package pb
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // Level is this build's feature level. It rises with each release that adds something which older nodes
 // would ignore, or apply differently. The first release has level 0.
@@ -31,6 +36,12 @@ func (m *ClusterMap) UseLevel(level uint32) *MapChange {
 	return m.setLevel(levelInUse, level)
 }
 
+// FirstValues are those of a new cluster's map, in order. It uses this build's level from the start.
+func FirstValues() []*Value {
+	level := binary.AppendUvarint(nil, Level)
+	return []*Value{{Name: levelInUse, Data: level}, {Name: levelReached, Data: level}}
+}
+
 func (m *ClusterMap) level(name string) uint32 {
 	level, _ := binary.Uvarint(m.Value(name))
 	return uint32(level)
@@ -39,4 +50,22 @@ func (m *ClusterMap) level(name string) uint32 {
 // setLevel names the map's version, so that the change has no effect once a node has been added or a level has moved.
 func (m *ClusterMap) setLevel(name string, level uint32) *MapChange {
 	return &MapChange{IfVersion: new(m.Version), Values: []*Value{{Name: name, Data: binary.AppendUvarint(nil, uint64(level))}}}
+}
+
+// CheckLevel names the nodes that are below a level. One that does not answer counts only if the level was never reached.
+func (s *ClusterStatus) CheckLevel(level uint32) error {
+	var behind []string
+	for _, info := range s.Map.GetNodes() {
+		switch n := ByID(s.Nodes, info.Id); {
+		case n.GetClockMs() == 0 && s.Map.LevelReached() < level:
+			behind = append(behind, info.Name+" (which does not answer)")
+		case n.GetClockMs() != 0 && n.Level < level:
+			behind = append(behind, info.Name)
+		}
+	}
+	if len(behind) == 0 {
+		return nil
+	}
+	slices.Sort(behind)
+	return fmt.Errorf("every node must first run a release with feature level %d: upgrade %s", level, strings.Join(behind, ", "))
 }

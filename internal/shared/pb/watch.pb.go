@@ -32,6 +32,7 @@ type List struct {
 	First          uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // only objects whose hashes are in this range, both ends included
 	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the objects that hold the records of rollouts
+	Deleted        bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // also the objects whose heads are deletions
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -97,6 +98,13 @@ func (x *List) GetLast() uint64 {
 func (x *List) GetRolloutRecords() bool {
 	if x != nil {
 		return x.RolloutRecords
+	}
+	return false
+}
+
+func (x *List) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
 	}
 	return false
 }
@@ -172,6 +180,7 @@ type Watch struct {
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`          // if empty, the version alone is compared
 	Contents      bool                   `protobuf:"varint,3,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
 	Newest        bool                   `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`     // only the head's receipt
+	Authors       bool                   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`   // as in a Read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +239,13 @@ func (x *Watch) GetContents() bool {
 func (x *Watch) GetNewest() bool {
 	if x != nil {
 		return x.Newest
+	}
+	return false
+}
+
+func (x *Watch) GetAuthors() bool {
+	if x != nil {
+		return x.Authors
 	}
 	return false
 }
@@ -415,6 +431,7 @@ type Listing_Entry struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	Writer        uint64                 `protobuf:"varint,4,opt,name=writer,proto3" json:"writer,omitempty"` // the fence's number
+	Deleted       bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +492,13 @@ func (x *Listing_Entry) GetWriter() uint64 {
 		return x.Writer
 	}
 	return 0
+}
+
+func (x *Listing_Entry) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 type Follow_Interest struct {
@@ -550,27 +574,30 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\x88\x01\n" +
+	"ledgerlock\"\xa3\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
-	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\"\xcd\x01\n" +
+	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\"\xe9\x01\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\x1ae\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x1a\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
-	"\x06writer\x18\x04 \x01(\x04R\x06writer\"i\n" +
+	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\"\x83\x01\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
 	"\bcontents\x18\x03 \x01(\bR\bcontents\x12\x16\n" +
-	"\x06newest\x18\x04 \x01(\bR\x06newest\"\t\n" +
+	"\x06newest\x18\x04 \x01(\bR\x06newest\x12\x18\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\t\n" +
 	"\aUnwatch\"\xf1\x01\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +

@@ -30,6 +30,7 @@ func (m *List) CloneVT() *List {
 	r.First = m.First
 	r.Last = m.Last
 	r.RolloutRecords = m.RolloutRecords
+	r.Deleted = m.Deleted
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -54,6 +55,7 @@ func (m *Listing_Entry) CloneVT() *Listing_Entry {
 	r.Object = m.Object
 	r.Version = m.Version
 	r.Writer = m.Writer
+	r.Deleted = m.Deleted
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -103,6 +105,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.Version = m.Version
 	r.Contents = m.Contents
 	r.Newest = m.Newest
+	r.Authors = m.Authors
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -234,6 +237,9 @@ func (this *List) EqualVT(that *List) bool {
 	if this.RolloutRecords != that.RolloutRecords {
 		return false
 	}
+	if this.Deleted != that.Deleted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -260,6 +266,9 @@ func (this *Listing_Entry) EqualVT(that *Listing_Entry) bool {
 		return false
 	}
 	if this.Writer != that.Writer {
+		return false
+	}
+	if this.Deleted != that.Deleted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -327,6 +336,9 @@ func (this *Watch) EqualVT(that *Watch) bool {
 		return false
 	}
 	if this.Newest != that.Newest {
+		return false
+	}
+	if this.Authors != that.Authors {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -495,6 +507,18 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deleted {
+		i--
+		if m.Deleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RolloutRecords {
 		i--
 		if m.RolloutRecords {
@@ -565,6 +589,18 @@ func (m *Listing_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deleted {
+		i--
+		if m.Deleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Writer != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Writer))
@@ -680,6 +716,16 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Authors {
+		i--
+		if m.Authors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Newest {
 		i--
@@ -984,6 +1030,9 @@ func (m *List) SizeVT() (n int) {
 	if m.RolloutRecords {
 		n += 3
 	}
+	if m.Deleted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1007,6 +1056,9 @@ func (m *Listing_Entry) SizeVT() (n int) {
 	}
 	if m.Writer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Writer))
+	}
+	if m.Deleted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1052,6 +1104,9 @@ func (m *Watch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Newest {
+		n += 2
+	}
+	if m.Authors {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1282,6 +1337,26 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RolloutRecords = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1437,6 +1512,26 @@ func (m *Listing_Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1708,6 +1803,26 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Newest = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2439,6 +2554,26 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RolloutRecords = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2595,6 +2730,26 @@ func (m *Listing_Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2867,6 +3022,26 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Newest = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

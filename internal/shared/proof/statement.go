@@ -46,6 +46,9 @@ const (
 	Retirement Kind = 10
 )
 
+// Authorship says who committed the receipt with its ID and head. It has no other hash, and no fence or key generation.
+const Authorship Kind = 11
+
 // Reason is why an ID was closed, or an attempt refused.
 type Reason byte
 
@@ -79,6 +82,8 @@ type Statement struct {
 	Shard, Epoch  uint32
 	Index         uint64 // the position in the log
 	TimeMillis    int64  // by the leader's clock
+	// Author is the enrolled name that committed a receipt, where that is known. Only an Authorship encodes it.
+	Author string
 }
 
 // IsVerdict reports whether the statement settles its ID for ever.
@@ -118,6 +123,7 @@ func (s *Statement) hashes() [4]*Hash {
 //	hashes                  32 bytes each: binding, digest, change, then previous or the head's
 //	fence nonce             8 bytes
 //	numbers                 minimal unsigned varints, in the order below
+//	author                  only in an authorship: its length as such a varint, and its bytes
 //	object                  the rest
 func (s *Statement) AppendBody(b []byte) []byte {
 	present := len(b) + 2
@@ -134,6 +140,9 @@ func (s *Statement) AppendBody(b []byte) []byte {
 		uint64(s.Shard), uint64(s.Epoch), s.Index, uint64(s.TimeMillis),
 	} {
 		b = binary.AppendUvarint(b, n)
+	}
+	if s.Kind == Authorship {
+		b = append(binary.AppendUvarint(b, uint64(len(s.Author))), s.Author...)
 	}
 	return append(b, s.Object...)
 }
@@ -163,9 +172,15 @@ func ParseBody(body []byte) (s Statement, err error) {
 	s.Attempt, s.Head.Version = uint32(number()), Version(number())
 	s.Fence = Writer{Epoch: uint32(number()), Number: number(), Nonce: binary.BigEndian.Uint64(nonce[:])}
 	s.KeyGeneration, s.Shard, s.Epoch = KeyGeneration(number()), uint32(number()), uint32(number())
-	s.Index, s.TimeMillis, s.Object = number(), int64(number()), string(rest)
+	s.Index, s.TimeMillis = number(), int64(number())
+	if s.Kind == Authorship {
+		length := number()
+		length = min(length, uint64(len(rest)))
+		s.Author, rest = string(rest[:length]), rest[length:]
+	}
+	s.Object = string(rest)
 	hasReason := s.Kind == Closure || s.Kind == Refusal
-	if s.Kind < Receipt || s.Kind > Retirement || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
+	if s.Kind < Receipt || s.Kind > Authorship || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
 		!bytes.Equal(s.AppendBody(make([]byte, 0, 320)), body) {
 		return Statement{}, errMalformed
 	}

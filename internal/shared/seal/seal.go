@@ -114,6 +114,15 @@ func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte, all *Scra
 	clear(all.dataKey[:])
 }
 
+// SealDeletion is Seal for a transaction that deletes its object. It seals empty contents, so the rules for keys hold for it too.
+func (k *Keys) SealDeletion(t *pb.Transaction, object string, all *Scratch) {
+	k.Seal(t, object, nil, all)
+	all.digest = proof.DeletionDigest
+}
+
+// IsDeletion reports whether a transaction, which may be nil, deletes its object.
+func IsDeletion(t *pb.Transaction) bool { return proof.HashOf(t.GetDigest()) == proof.DeletionDigest }
+
 // WrapFor returns the transaction's wrap for a generation, or nil.
 func WrapFor(t *pb.Transaction, generation proof.KeyGeneration) *pb.Wrap {
 	for _, w := range t.GetWraps() {
@@ -137,6 +146,9 @@ func Open(dst []byte, t *pb.Transaction, object string, generation proof.KeyGene
 	opened, err := decrypt(dst, key(dataKey), t.Ciphertext, label(room[KeySize:KeySize], t, object, 0))
 	if err != nil {
 		return nil, errors.New("the sealed contents do not open")
+	}
+	if len(opened) == len(dst) && IsDeletion(t) {
+		return opened, nil
 	}
 	if secret.Salt(object, proof.ID(t.Id)).Digest(opened[len(dst):]) != proof.HashOf(t.Digest) {
 		return nil, errors.New("the sealed contents do not have the digest")

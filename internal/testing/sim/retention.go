@@ -69,7 +69,7 @@ func agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.T
 // within reports whether another store has each record up to its index, or may have dropped it.
 func (r storeRows) within(other storeRows, index uint64) bool {
 	statement := func(record []byte) proof.Statement {
-		st, _ := proof.ParseBody(record[:len(record)-8])
+		st, _ := store.ParseRecord(record[:len(record)-8])
 		return st
 	}
 	type key struct {
