@@ -93,7 +93,7 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 		text = fmt.Sprintf("%s\n%sThe backup of cluster %s, begun at %s, is incomplete. What it holds passes every check.", &t, harmless(gaps), report.Cluster, date(report.Taken))
 	}
 	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.LoggedCommits > 0 }) {
-		text += "\n\"Up to\" counts the commits that are still in a log. Any that was a retry, or was closed, makes no receipt."
+		text += "\n\"Up to\" counts the commits that are still in a log. Any that was closed makes no receipt."
 	}
 	return f.print(cmd, report, text)
 }

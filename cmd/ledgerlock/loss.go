@@ -92,7 +92,7 @@ func describePlan(p *rescue.Plan) string {
 			date(time.UnixMilli(p.Census.NewestMillis)), p.Census.Receipts, p.Census.Objects)
 	}
 	if c := p.Census; c.LoggedCommits > 0 {
-		fmt.Fprintf(&b, "Its log has %s after its last checkpoint, which make up to %s.\n", plural(c.LoggedCommits, "commit"), plural(c.LoggedObjects, "new object"))
+		fmt.Fprintf(&b, "The log after its last checkpoint adds up to %s and %s.\n", plural(c.LoggedCommits, "version"), plural(c.LoggedObjects, "new object"))
 	}
 	if p.Promised > kept {
 		fmt.Fprintf(&b, "MISSING: entries %d to %d, which replicas have acknowledged, and any later ones that none can tell of.\n", kept+1, p.Promised)

@@ -39,11 +39,18 @@ func Load(dir host.Dir) (*pb.Backup, error) {
 // Census is what a part holds. Only a replica can decide the entries after its source's last checkpoint.
 type Census struct {
 	store.Census
-	// LoggedCommits is the commits in those entries, and LoggedObjects the objects that only they name.
+	// LoggedCommits is the most versions that those entries can make, and LoggedObjects the objects that only they name.
 	LoggedCommits, LoggedObjects int
 
-	loggedKeyrings []*pb.Keyring   // that those entries install
-	named          map[string]bool // while it is being taken
+	loggedKeyrings []*pb.Keyring // that those entries install
+	// While the census is being taken, these are each named object's stored version, and what the logged commits expect.
+	named    map[string]proof.Version
+	expected map[objectVersion]bool
+}
+
+type objectVersion struct {
+	object  string
+	version proof.Version
 }
 
 func (c *Census) countLogged(e *pb.Transfer_Entry) error {
@@ -56,15 +63,24 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		if keyring := request.GetInstallKeys(); keyring != nil {
 			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
 		}
-		if request.GetCommit() == nil {
-			continue
-		}
-		if c.LoggedCommits++; !c.named[request.Object] {
-			c.named[strings.Clone(request.Object)] = true
-			c.LoggedObjects++
+		if commit := request.GetCommit(); commit != nil {
+			c.countCommit(objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
 		}
 	}
 	return err
+}
+
+// countCommit counts a version once, however many retries and rivals the log has for it, and not at all if it is stored.
+func (c *Census) countCommit(follows objectVersion) {
+	stored, named := c.named[follows.object]
+	if follows.version < stored || c.expected[follows] {
+		return
+	}
+	c.expected[follows] = true
+	if c.LoggedCommits++; !named {
+		c.named[follows.object] = 0
+		c.LoggedObjects++
+	}
 }
 
 // Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
@@ -73,9 +89,9 @@ func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, pa
 
 func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
-	census.named = map[string]bool{}
+	census.named, census.expected = map[string]proof.Version{}, map[objectVersion]bool{}
 	defer func() {
-		if census.named = nil; err != nil {
+		if census.named, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
 		}
 	}()
@@ -94,7 +110,7 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err er
 	readers[0].entry = census.countLogged
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
 		request := new(pb.Request)
-		census.named[receipt.Object] = true
+		census.named[receipt.Object] = receipt.Head.Version
 		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
 			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})
