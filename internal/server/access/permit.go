@@ -30,6 +30,9 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
 		allowed, act = who.CanRead(request.Object), "read"
+		if request.TurnToken != 0 { // A turn holds up the object's writers.
+			allowed, act = who.CanWrite(request.Object), "write"
+		}
 	case *pb.Request_ClusterStatus:
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
 	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:

@@ -466,8 +466,11 @@ type Request struct {
 	// Set by the node that a client speaks to: the name in that client's certificate. Nobody else's word counts.
 	// In the log, it is a commit's author.
 	Caller string `protobuf:"bytes,18,opt,name=caller,proto3" json:"caller,omitempty"`
-	// With a commit or an Open: how long the client would need to try again, if this one lost to another writer.
+	// How long the client would need for its next commit or Open, if this request brought it a turn at a busy object.
 	TurnMs uint32 `protobuf:"varint,19,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
+	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
+	// and one without gives the turn up.
+	TurnToken uint64 `protobuf:"fixed64,22,opt,name=turn_token,json=turnToken,proto3" json:"turn_token,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -615,6 +618,13 @@ func (x *Request) GetCaller() string {
 func (x *Request) GetTurnMs() uint32 {
 	if x != nil {
 		return x.TurnMs
+	}
+	return 0
+}
+
+func (x *Request) GetTurnToken() uint64 {
+	if x != nil {
+		return x.TurnToken
 	}
 	return 0
 }
@@ -1599,7 +1609,7 @@ type Reply struct {
 	Keys           *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
 	Contents       []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
 	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
-	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the caller lost to another writer, and the others now wait for its next try
+	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the object's writers are taking turns, so the caller should not pause before its next attempt
 	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
 	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
@@ -2197,7 +2207,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x85\f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa4\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2214,7 +2224,9 @@ const file_client_proto_rawDesc = "" +
 	"authorSpan\x12+\n" +
 	"\x11author_unrecorded\x18\x10 \x01(\bR\x10authorUnrecorded\x12\x16\n" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x17\n" +
-	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12&\n" +
+	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12\x1d\n" +
+	"\n" +
+	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +

@@ -129,6 +129,7 @@ func (m *Request) CloneVT() *Request {
 	r.AuthorUnrecorded = m.AuthorUnrecorded
 	r.Caller = m.Caller
 	r.TurnMs = m.TurnMs
+	r.TurnToken = m.TurnToken
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isRequest_Call }).CloneVT()
 	}
@@ -940,6 +941,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.TurnMs != that.TurnMs {
+		return false
+	}
+	if this.TurnToken != that.TurnToken {
 		return false
 	}
 	if this.SeenEpoch != that.SeenEpoch {
@@ -2378,6 +2382,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.TurnToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TurnToken))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.TurnMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnMs))
@@ -4301,6 +4313,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.TurnMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnMs))
+	}
+	if m.TurnToken != 0 {
+		n += 10
 	}
 	if m.SeenEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
@@ -6400,6 +6415,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_RotateKeys{RotateKeys: v}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnToken", wireType)
+			}
+			m.TurnToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -11180,6 +11205,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_RotateKeys{RotateKeys: v}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnToken", wireType)
+			}
+			m.TurnToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
