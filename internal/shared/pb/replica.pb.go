@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Urgency tells the asker why it should take this frame without a pause. A backup's frames have none.
+type Transfer_Urgency int32
+
+const (
+	Transfer_NONE    Transfer_Urgency = 0
+	Transfer_OUTRUN  Transfer_Urgency = 1 // The shard grows so fast that a slower copy would never catch up.
+	Transfer_AWAITED Transfer_Urgency = 2 // The shard serves nobody until the copy is done.
+)
+
+// Enum value maps for Transfer_Urgency.
+var (
+	Transfer_Urgency_name = map[int32]string{
+		0: "NONE",
+		1: "OUTRUN",
+		2: "AWAITED",
+	}
+	Transfer_Urgency_value = map[string]int32{
+		"NONE":    0,
+		"OUTRUN":  1,
+		"AWAITED": 2,
+	}
+)
+
+func (x Transfer_Urgency) Enum() *Transfer_Urgency {
+	p := new(Transfer_Urgency)
+	*p = x
+	return p
+}
+
+func (x Transfer_Urgency) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Transfer_Urgency) Descriptor() protoreflect.EnumDescriptor {
+	return file_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Transfer_Urgency) Type() protoreflect.EnumType {
+	return &file_replica_proto_enumTypes[0]
+}
+
+func (x Transfer_Urgency) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Transfer_Urgency.Descriptor instead.
+func (Transfer_Urgency) EnumDescriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // ShardState is all of a shard's state that belongs to no one object.
 type ShardState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -642,6 +692,7 @@ type Transfer struct {
 	Progress      *Progress              `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // with rows
 	Damaged       bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
 	Pieces        []*Transfer_Entry      `protobuf:"bytes,110,rep,name=pieces,proto3" json:"pieces,omitempty"`    // entries of any log that the source has had, in no order
+	Urgency       Transfer_Urgency       `protobuf:"varint,120,opt,name=urgency,proto3,enum=ledgerlock.Transfer_Urgency" json:"urgency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +774,13 @@ func (x *Transfer) GetPieces() []*Transfer_Entry {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *Transfer) GetUrgency() Transfer_Urgency {
+	if x != nil {
+		return x.Urgency
+	}
+	return Transfer_NONE
 }
 
 type Transfer_Row struct {
@@ -919,7 +977,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05aside\x18n \x01(\rR\x05aside\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18o \x01(\tR\n" +
-	"unreadable\"\xd8\x03\n" +
+	"unreadable\"\xbe\x04\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
@@ -927,7 +985,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x120\n" +
 	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x18\n" +
 	"\adamaged\x18= \x01(\bR\adamaged\x122\n" +
-	"\x06pieces\x18n \x03(\v2\x1a.ledgerlock.Transfer.EntryR\x06pieces\x1a-\n" +
+	"\x06pieces\x18n \x03(\v2\x1a.ledgerlock.Transfer.EntryR\x06pieces\x126\n" +
+	"\aurgency\x18x \x01(\x0e2\x1c.ledgerlock.Transfer.UrgencyR\aurgency\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x1a~\n" +
@@ -936,7 +995,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\x05R\x04type\x12#\n" +
-	"\rprevious_term\x18n \x01(\x04R\fpreviousTermB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\rprevious_term\x18n \x01(\x04R\fpreviousTerm\",\n" +
+	"\aUrgency\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06OUTRUN\x10\x01\x12\v\n" +
+	"\aAWAITED\x10\x02B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -950,45 +1014,48 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
+var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_replica_proto_goTypes = []any{
-	(*ShardState)(nil),      // 0: ledgerlock.ShardState
-	(*Cut)(nil),             // 1: ledgerlock.Cut
-	(*Members)(nil),         // 2: ledgerlock.Members
-	(*Bequest)(nil),         // 3: ledgerlock.Bequest
-	(*TransferRequest)(nil), // 4: ledgerlock.TransferRequest
-	(*Offer)(nil),           // 5: ledgerlock.Offer
-	(*Transfer)(nil),        // 6: ledgerlock.Transfer
-	(*Transfer_Row)(nil),    // 7: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 8: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 9: ledgerlock.Keyring
-	(*Retention)(nil),       // 10: ledgerlock.Retention
-	(*Rewrap)(nil),          // 11: ledgerlock.Rewrap
-	(*Value)(nil),           // 12: ledgerlock.Value
-	(*Promise)(nil),         // 13: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 14: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 15: ledgerlock.Progress
+	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
+	(*ShardState)(nil),      // 1: ledgerlock.ShardState
+	(*Cut)(nil),             // 2: ledgerlock.Cut
+	(*Members)(nil),         // 3: ledgerlock.Members
+	(*Bequest)(nil),         // 4: ledgerlock.Bequest
+	(*TransferRequest)(nil), // 5: ledgerlock.TransferRequest
+	(*Offer)(nil),           // 6: ledgerlock.Offer
+	(*Transfer)(nil),        // 7: ledgerlock.Transfer
+	(*Transfer_Row)(nil),    // 8: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 9: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 10: ledgerlock.Keyring
+	(*Retention)(nil),       // 11: ledgerlock.Retention
+	(*Rewrap)(nil),          // 12: ledgerlock.Rewrap
+	(*Value)(nil),           // 13: ledgerlock.Value
+	(*Promise)(nil),         // 14: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 15: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 16: ledgerlock.Progress
 }
 var file_replica_proto_depIdxs = []int32{
-	9,  // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	10, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	11, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
-	1,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	12, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	13, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	14, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	15, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	13, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	5,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	7,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	8,  // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	15, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	8,  // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	11, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	12, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	2,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
+	13, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	14, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	15, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	16, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	14, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	6,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	8,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	9,  // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	16, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	9,  // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 14: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1005,13 +1072,14 @@ func file_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_replica_proto_goTypes,
 		DependencyIndexes: file_replica_proto_depIdxs,
+		EnumInfos:         file_replica_proto_enumTypes,
 		MessageInfos:      file_replica_proto_msgTypes,
 	}.Build()
 	File_replica_proto = out.File

@@ -249,6 +249,7 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.End = m.End
 	r.Progress = m.Progress.CloneVT()
 	r.Damaged = m.Damaged
+	r.Urgency = m.Urgency
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Transfer_Row, len(rhs))
 		for k, v := range rhs {
@@ -682,6 +683,9 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 				return false
 			}
 		}
+	}
+	if this.Urgency != that.Urgency {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1444,6 +1448,13 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Urgency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Urgency))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Pieces) > 0 {
 		for iNdEx := len(m.Pieces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pieces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1838,6 +1849,9 @@ func (m *Transfer) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Urgency != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Urgency))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3871,6 +3885,25 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgency", wireType)
+			}
+			m.Urgency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Urgency |= Transfer_Urgency(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5917,6 +5950,25 @@ func (m *Transfer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgency", wireType)
+			}
+			m.Urgency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Urgency |= Transfer_Urgency(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
