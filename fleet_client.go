@@ -12,10 +12,14 @@ import (
 )
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
-type fleetClient struct{ client *Client }
+type fleetClient struct {
+	client   *Client
+	pipeline *Pipeline
+}
 
 func (c *Client) fleet(patience time.Duration) fleet.Fleet {
-	return fleet.Fleet{Client: fleetClient{c}, Runtime: c.rt, Identity: c.identity, Patience: patience}
+	calls := fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
+	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: c.identity, Patience: patience}
 }
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
@@ -73,10 +77,13 @@ func (f fleetClient) Create(ctx context.Context, object string, contents []byte)
 }
 
 // PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
-func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte) (fleet.Answer, error) {
-	w := f.client.newWrite(ctx, object, contents, []WriteOption{WithID(id)})
-	w.kind, w.expected = kindPutAt, Head{Version: expected}
-	return answerOf(w.run(ctx))
+func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte, done func(fleet.Answer, error)) {
+	e := newEntry(func(v Verdict, err error) { done(answerOf(v, err)) })
+	e.write.begin(ctx, f.client, object, contents, []WriteOption{WithID(id)})
+	e.write.kind, e.write.expected = kindPutAt, Head{Version: expected}
+	if err := f.pipeline.loop.start(ctx, e); err != nil {
+		e.done(Verdict{Object: object, ID: id, Cause: err}, err)
+	}
 }
 
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
@@ -86,7 +93,7 @@ func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.A
 }
 
 func answerOf(v Verdict, err error) (fleet.Answer, error) {
-	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Earlier: v.Earlier, Verdict: v}
+	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Hash: v.Receipt.Head().Hash, Earlier: v.Earlier, Verdict: v}
 	if v.Closure != nil {
 		a.Version = v.Closure.Head.Version
 	}

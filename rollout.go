@@ -32,7 +32,34 @@ type Rollout struct {
 	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
 	// It is also called for the other objects under Prefix that match, and returns an error for those that get none.
 	ContentsOf func(object string) ([]byte, error)
+
+	// Waves, if set, takes Objects in their order, and after each wave waits for the agents' reports on all that have
+	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	Waves []RolloutWave
+	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
+	MaxFailed int
+	// Reported, if set, gets the last known report on each committed object, when a rollout in waves ends.
+	Reported func(RolloutStatus)
+	// IncludeReports lets the rollout commit to those of Objects that agents report to, which it otherwise passes by.
+	IncludeReports bool
 }
+
+type (
+	// RolloutWave is how many objects have the change when the wave ends: a Percent, or a number of Objects.
+	RolloutWave = fleet.Wave
+	// RolloutStop is why a rollout in waves has stopped. Running it again takes it up where it was.
+	RolloutStop = fleet.Stop
+)
+
+// The reasons for a stop.
+const (
+	// StoppedFailed means that more than MaxFailed objects have failed.
+	StoppedFailed = fleet.StopFailed
+	// StoppedSilent means that the failed and the silent together are more than that, or that none has reported.
+	StoppedSilent = fleet.StopSilent
+	// StoppedUnfinished means that the context ended, or that a call failed.
+	StoppedUnfinished = fleet.StopUnfinished
+)
 
 // RolloutCounts are a rollout's objects by outcome. Committed, Closed, Reused and Unknown always add up to Objects.
 type RolloutCounts struct {
@@ -51,6 +78,19 @@ type RolloutCounts struct {
 	ContentsChanged bool `json:"contents_changed"`
 	// Asked is the objects that have been asked for the ID's verdict. No commit is sent until that is all of them.
 	Asked int `json:"-"`
+	// Reports is the agents' reports that the rollout has passed by. They are not among Objects.
+	Reports int `json:"-"`
+
+	// Wave is the one that a rollout in waves has come to, from 1. The fields below are set only for such a rollout.
+	Wave int `json:"-"`
+	// Applied, Failed and Silent divide Committed by what the agents had reported at the last count.
+	Applied int `json:"-"`
+	Failed  int `json:"-"`
+	Silent  int `json:"-"`
+	// Waiting means that the wave has committed, and that its reports are awaited.
+	Waiting bool `json:"-"`
+	// Stopped is empty unless the rollout has stopped. Check it beside Outcome: it can be set after the last wave too.
+	Stopped RolloutStop `json:"-"`
 }
 
 // Outcome sums the counts up, by what needs attention first: Reused, Unknown, Closed. Committed means every object.
@@ -79,6 +119,12 @@ func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, erro
 	counts, err := c.fleet(plan.Patience).Rollout(ctx, fleet.Rollout{
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Objects: plan.Objects,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, Rate: plan.Rate, DryRun: plan.DryRun,
+		Waves: plan.Waves, MaxFailed: plan.MaxFailed, IncludeReports: plan.IncludeReports,
+		Reported: func(status RolloutStatus) {
+			if plan.Reported != nil {
+				plan.Reported(status)
+			}
+		},
 		Progress: func(counts fleet.Counts) {
 			if plan.Progress != nil {
 				plan.Progress(RolloutCounts(counts))
@@ -111,6 +157,7 @@ type (
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
+	// ShowRollout adds the Report of a committed object's agent, with its ReportObject and any Error.
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
 	RolloutState = fleet.State
@@ -140,6 +187,16 @@ const (
 	RolloutDropped = fleet.Dropped
 )
 
+// What an object's agent has reported about the rollout's version.
+const (
+	// RolloutApplied means that the file holds the version, and that the hook has succeeded.
+	RolloutApplied = fleet.Applied
+	// RolloutFailed means that the check, the write or the hook has failed.
+	RolloutFailed = fleet.Failed
+	// RolloutSilent means that no report that the profile may read speaks of the version.
+	RolloutSilent = fleet.Silent
+)
+
 // Errors of the calls about a rollout.
 var (
 	// ErrNoRollout means that nothing under the prefix shows that a rollout with the ID ever began.
@@ -148,7 +205,16 @@ var (
 	ErrIDInUse = fleet.ErrIDInUse
 )
 
-// ShowRollout reports the state of each object that a rollout is meant for. It changes nothing.
+// BegunRollout is the ID and the Prefix of a rollout that has a record, and the ID that it Reverts if it is a revert.
+type BegunRollout = fleet.Begun
+
+// RecentRollouts returns up to limit rollouts under a prefix, by the times in their IDs, newest first.
+func (c *Client) RecentRollouts(ctx context.Context, prefix string, limit int) ([]BegunRollout, error) {
+	return c.fleet(0).Recent(ctx, prefix, limit)
+}
+
+// ShowRollout reports the state of each object that a rollout is meant for, and what its agent has reported.
+// To find the reports, it lists all that the profile may read. It changes nothing.
 func (c *Client) ShowRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
 	return c.fleet(q.Patience).Show(ctx, q.query())
 }

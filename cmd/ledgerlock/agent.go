@@ -16,26 +16,41 @@ import (
 
 func agentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "agent OBJECT --file PATH [--exec CMD]",
+		Use:   "agent OBJECT --file PATH [--check CMD] [--exec CMD] [--report OBJECT]",
 		Short: "Keep a file equal to an object's verified head",
-		Long: `Keep PATH equal to the object's verified head, and run CMD after each change.
+		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
 The file is replaced atomically and durably, keeps its mode, owner and ACL, and never gets an older version.
 While the cluster is out of reach, it keeps the last one.
 
-CMD runs in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set. It runs
-again for the same version only if it failed, if the agent was killed before it had recorded the success,
-or if the file or the state directory was restored, edited or lost.`,
+Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
+
+--check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
+standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name.
+
+--exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
+success, or if the file or the state directory was restored, edited or lost.
+
+--report commits, as JSON, whether each version was applied, or why not. Give each appliance an object of its own,
+with any name that its profile may write. rollouts show and rollout --waves find it by themselves, and rollouts
+pass it by.`,
+		Example: `  ledgerlock agent fleet/a1/config --file /etc/app.toml --check 'app --test "$1"' \
+    --exec 'systemctl reload app' --report fleet/a1/status`,
 		Args: arguments("OBJECT"),
 	}
 	f, config := addFollowFlags(cmd), agent.Config{}
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
+	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
+	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
-	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill that command after so long, and count it as failed")
+	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
 	cobra.CheckErr(cmd.MarkFlagRequired("file"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if config.File == "" || config.HookTimeout <= 0 {
 			return usageErrorf("--file needs a path, and --exec-timeout must be positive")
+		}
+		if err := refuseEmpty(cmd, "check", "report"); err != nil {
+			return err
 		}
 		queueOutput(cmd)
 		config.HookOutput = queueTo(os.Stderr) // its own, so that a talkative hook can't crowd out what the agent says

@@ -24,6 +24,7 @@ const (
 
 type rolloutFlags struct {
 	objectChoice
+	waveFlags
 	id, verdicts string
 	rate         float64
 	dryRun       bool
@@ -36,14 +37,19 @@ func rolloutCommand() *cobra.Command {
 		Long: `Commit FILE (- is standard input) to every object under the prefix, under one ID, and count the verdicts.
 Running it again with the same ID, from any machine, finishes the job and repeats nothing. An object that has
 changed since the first run began is left alone: the ID is closed there, and the object is listed.
-It gives up once no object has answered for the length of --timeout.
+It gives up once no object has answered for the length of --timeout. It passes by the objects that agents report to.
 
-Exit codes: 0 every object committed. Otherwise the first that applies: 5 the ID belongs to other
-contents, 4 some object has no proof yet, 3 the ID is closed on some object. 1 means that this run
-sent no commit. A dry run exits 0, or 5.`,
+With --waves it takes the objects in the order of their names, or of --objects. After each wave it waits for the
+reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
+length of --timeout, the silent count as failed. The same command carries a stopped rollout on, from any machine.
+
+Exit codes: 0 every object committed. Otherwise the first that applies: 6 it stopped for failed or silent
+appliances, 5 the ID belongs to other contents, 4 some object has no proof yet, 3 the ID is closed on some object.
+1 means that this run sent no commit. A dry run exits 0, or 5.`,
 	}
 	f, r, flags := addClientFlags(cmd), new(rolloutFlags), cmd.Flags()
 	r.addFlags(cmd)
+	r.addWaveFlags(cmd)
 	flags.StringVar(&r.id, "id", "", "the change's `ID`, from ledgerlock id")
 	addRateFlag(cmd, &r.rate)
 	flags.BoolVar(&r.dryRun, "dry-run", false, "say what would be committed, and change nothing")
@@ -61,6 +67,10 @@ sent no commit. A dry run exits 0, or 5.`,
 			return err
 		}
 		plan := ledgerlock.Rollout{ID: id, Prefix: r.prefix, Match: r.match, Rate: r.rate, DryRun: r.dryRun, Patience: f.timeout}
+		plan.IncludeReports, plan.MaxFailed = r.objects != "", r.maxFailed
+		if plan.Waves, err = r.parseWaves(cmd); err != nil {
+			return err
+		}
 		if r.from != "" {
 			plan.ContentsOf = r.contentsOf(cmd)
 		} else if plan.Contents, err = r.contents.read(cmd, args[0]); err != nil {
@@ -93,12 +103,13 @@ func checkRate(cmd *cobra.Command, rate float64) error {
 
 // rolloutResult is what a run prints.
 type rolloutResult struct {
-	Outcome ledgerlock.Outcome `json:"outcome"`
-	ID      ledgerlock.ID      `json:"id"`
-	Prefix  string             `json:"prefix"`
-	DryRun  bool               `json:"dry_run"`
+	Outcome string        `json:"outcome"`
+	ID      ledgerlock.ID `json:"id"`
+	Prefix  string        `json:"prefix"`
+	DryRun  bool          `json:"dry_run"`
 	ledgerlock.RolloutCounts
-	MovedObjects []string `json:"moved_objects"`
+	MovedObjects []string     `json:"moved_objects"`
+	Waves        *wavesResult `json:"waves,omitzero"`
 
 	named map[ledgerlock.Outcome][]ledgerlock.Verdict // the first few of each outcome
 }
@@ -117,10 +128,15 @@ func (r *rolloutFlags) run(c *conversation, plan ledgerlock.Rollout) error {
 			result.named[v.Outcome] = append(result.named[v.Outcome], v)
 		}
 	}
+	waves := &wavesResult{Of: len(plan.Waves), FailedObjects: []ledgerlock.RolloutStatus{}}
+	plan.Reported = waves.add
 	plan.Progress = func(n ledgerlock.RolloutCounts) {
-		if n.Asked < n.Objects || r.dryRun {
+		switch {
+		case n.Asked < n.Objects || r.dryRun:
 			bar.show("checking", n.Asked, n.Objects)
-		} else {
+		case n.Waiting:
+			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, waves.Of), n.Applied+n.Failed, n.Committed)
+		default:
 			bar.show("committing", n.Objects-n.Unsent, n.Objects)
 		}
 	}
@@ -132,7 +148,9 @@ func (r *rolloutFlags) run(c *conversation, plan ledgerlock.Rollout) error {
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	result.Outcome = result.RolloutCounts.Outcome()
+	if result.Outcome = result.RolloutCounts.Outcome().String(); waves.Of > 0 && !r.dryRun {
+		result.setWaves(waves)
+	}
 	slices.Sort(result.MovedObjects)
 	r.print(c, result)
 	return r.advise(c, result)
@@ -151,6 +169,9 @@ func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish f
 func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
 	text := fmt.Sprintf("%s: %s under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
 		n.Outcome, plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
+	if w := n.Waves; w != nil {
+		text += fmt.Sprintf("; wave %d of %d: %d applied, %d failed, %d silent", w.Wave, w.Of, w.Applied, w.Failed, w.Silent)
+	}
 	if r.dryRun && !n.ContentsChanged {
 		text = fmt.Sprintf("dry run: %s under %s, ID %s: %d to commit, %d committed earlier, %d closed, %d reused, %d to close",
 			plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Unsent, n.Committed, n.Closed, n.Reused, n.Unknown-n.Unsent)
@@ -158,33 +179,46 @@ func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
 	if err := c.print(c.cmd, n, text); err != nil {
 		note(c.cmd, "%v\n%s", err, text)
 	}
+	if n.Reports > 0 {
+		note(c.cmd, "passing by %s that agents report to", plural(n.Reports, "object"))
+	}
 	for _, object := range n.MovedObjects[:min(n.Moved, maxNamedMoved)] {
 		note(c.cmd, "moved: %q has changed since the rollout began, and is left alone", object)
 	}
+	stopped := n.Outcome == outcomeStopped // The objects that it has not reached need no mention.
 	for _, v := range slices.Concat(n.named[ledgerlock.Reused], n.named[ledgerlock.Closed], n.named[ledgerlock.Unknown]) {
 		if r.dryRun && errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
 			note(c.cmd, "to commit: %q", v.Object)
-		} else if v.Outcome != ledgerlock.Unknown || !n.ContentsChanged {
+		} else if v.Outcome != ledgerlock.Unknown || !n.ContentsChanged && !stopped {
 			note(c.cmd, "%s", v)
 		}
 	}
-	if r.verdicts == "" && (max(n.Reused, n.Closed-n.Moved, n.Unknown) > maxNamed || n.Moved > maxNamedMoved) {
+	if r.verdicts == "" && !stopped && (max(n.Reused, n.Closed-n.Moved, n.Unknown) > maxNamed || n.Moved > maxNamedMoved) {
 		note(c.cmd, "and more: --verdicts FILE lists every object")
 	}
 }
 
 // advise says what to do next, and returns the exit code.
 func (r *rolloutFlags) advise(c *conversation, n rolloutResult) error {
+	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), slices.Concat(r.given(c.cmd), givenFlags(c.cmd, "id", "rate", "verdicts", "waves", "max-failed"))...)
+	if n.Waves != nil {
+		n.Waves.mention(c.cmd)
+	}
 	switch {
+	case n.Outcome == outcomeStopped:
+		r.adviseStopped(c, n, again)
+		return exitStopped
 	case n.ContentsChanged:
 		note(c.cmd, "the ID belongs to a rollout of other contents, so nothing was sent: a new change needs a new ID, which ledgerlock id makes")
 	case r.dryRun && n.Reused == 0:
 		return nil
 	case n.Unknown > 0 && !r.dryRun:
-		again := slices.Concat(r.given(c.cmd), givenFlags(c.cmd, "id", "rate", "verdicts"))
-		note(c.cmd, "to finish, with the same contents:\n  %s", suggest(c.cmd, "rollout", c.cmd.Flags().Args(), again...))
+		note(c.cmd, "to finish, with the same contents:\n  %s", again)
+	case n.Stopped != "":
+		note(c.cmd, "it ended before the last reports were in. To wait for them:\n  %s", again)
+		return exitUnknown
 	case n.Closed+n.Reused > 0:
 		note(c.cmd, "the closed and reused objects can only take this change under a new ID: name them with --objects")
 	}
-	return exitFor(n.Outcome)
+	return exitFor(n.RolloutCounts.Outcome())
 }

@@ -49,11 +49,19 @@ func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	o.contents = addContentsFlags(cmd)
 }
 
-func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
-	for _, name := range []string{"match", "objects", "from"} {
+// refuseEmpty refuses a flag that was given with no value, as an unset shell variable leaves it.
+func refuseEmpty(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
 			return usageErrorf("--%s is empty", name)
 		}
+	}
+	return nil
+}
+
+func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
+	if err := refuseEmpty(cmd, "match", "objects", "from"); err != nil {
+		return err
 	}
 	switch _, err := path.Match(o.match, ""); {
 	case err != nil:

@@ -35,17 +35,40 @@ var leftByRevert = map[ledgerlock.RolloutState]string{
 }
 
 func rolloutsCommand() *cobra.Command {
-	return parentCommand("rollouts", "Show, abort or revert a rollout", showRolloutCommand(), abortRolloutCommand(), revertRolloutCommand())
+	return parentCommand("rollouts", "List, show, abort or revert rollouts", listRolloutsCommand(), showRolloutCommand(), abortRolloutCommand(), revertRolloutCommand())
+}
+
+func listRolloutsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "Print the IDs and prefixes of the latest rollouts, newest first", Args: cobra.MaximumNArgs(1)}
+	f, limit := addClientFlags(cmd), cmd.Flags().Uint16("limit", 20, "print at most this `number`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.converse(cmd, func(c *conversation) error {
+			recent, err := c.RecentRollouts(c.ctx, strings.Join(args, ""), int(*limit))
+			for i := 0; err == nil && i < len(recent); i++ {
+				text := fmt.Sprintf("%s  %s", recent[i].ID, quote(recent[i].Prefix))
+				if reverts := recent[i].Reverts; reverts != (ledgerlock.ID{}) {
+					text += fmt.Sprint("  reverts ", reverts)
+				}
+				err = c.list(recent[i], text)
+			}
+			return err
+		})
+	}
+	return cmd
 }
 
 func showRolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show ID --prefix P",
-		Short: "Count a rollout's objects by their state",
+		Short: "Count a rollout's objects, and the appliances that have applied it",
 		Long: `Count the objects where the rollout has committed, where its ID is closed, that have moved (another change
-came first), and that are pending. It changes nothing.`,
+came first), and that are pending. It changes nothing.
+
+Each committed object is also applied, failed or silent, by what agent --report has said about its version.
+Reports are found under any name that this profile may read. --list prints each object, and why it failed.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
+	r.countsReports = true
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return r.run(args[0], func(c *conversation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			return c.ShowRollout(c.ctx, q)
@@ -108,11 +131,12 @@ contents, 4 some object has no proof yet, 3 some object could not be put back, a
 // reportFlags belong to a command that reports the states of a rollout's objects.
 type reportFlags struct {
 	*clientFlags
-	cmd      *cobra.Command
-	states   []ledgerlock.RolloutState
-	prefix   string
-	list     bool
-	revertID ledgerlock.ID // zero unless the command is a revert
+	cmd           *cobra.Command
+	states        []ledgerlock.RolloutState
+	prefix        string
+	list          bool
+	countsReports bool
+	revertID      ledgerlock.ID // zero unless the command is a revert
 }
 
 func addReportFlags(cmd *cobra.Command, states []ledgerlock.RolloutState) *reportFlags {
@@ -149,6 +173,12 @@ func (r *reportFlags) run(idText string, call func(*conversation, ledgerlock.Rol
 		for _, o := range report.Objects {
 			counts[o.State]++
 			r.mention(o, counts[o.State])
+			if counts[o.Report]++; o.Report == ledgerlock.RolloutFailed && counts[o.Report] <= maxNamed && !r.list {
+				note(r.cmd, "%s", failure(o))
+			}
+		}
+		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && counts[ledgerlock.RolloutApplied]+counts[ledgerlock.RolloutFailed] == 0 {
+			note(r.cmd, "%s", noReports)
 		}
 		if err := r.printReport(id, report, counts); err != nil {
 			note(r.cmd, "%v", err) // it changes no verdict, so it must not change the exit code
@@ -171,12 +201,20 @@ func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
 	}
 }
 
+func statusLine(o ledgerlock.RolloutStatus) string {
+	line := strings.TrimSpace(fmt.Sprintf("%s %s %s", o.State, quote(o.Object), o.Report))
+	if o.Error != "" {
+		line += fmt.Sprintf(" %q", o.Error)
+	}
+	return line
+}
+
 func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutReport, counts map[ledgerlock.RolloutState]int) error {
 	out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // its Flush returns the first error
 	r.cmd.SetOut(out)
 	for i := 0; r.list && i < len(report.Objects); i++ {
 		o := report.Objects[i]
-		_ = r.print(r.cmd, o, fmt.Sprintf("%s %s", o.State, quote(o.Object)))
+		_ = r.print(r.cmd, o, statusLine(o))
 	}
 	summary := map[string]any{"id": id, "prefix": r.prefix, "aborted": report.Aborted, "objects": len(report.Objects)}
 	var parts []string
@@ -184,6 +222,11 @@ func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutRep
 		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // the states after the fourth are rare
 			parts = append(parts, fmt.Sprintf("%d %s", counts[state], strings.ReplaceAll(string(state), "_", " ")))
 		}
+	}
+	if r.countsReports {
+		applied, failed, silent := counts[ledgerlock.RolloutApplied], counts[ledgerlock.RolloutFailed], counts[ledgerlock.RolloutSilent]
+		summary["applied"], summary["failed"], summary["silent"] = applied, failed, silent
+		parts[len(parts)-1] += fmt.Sprintf("; of the committed, %d applied, %d failed, %d silent", applied, failed, silent)
 	}
 	title := fmt.Sprint("rollout ", id)
 	if r.reverts() {

@@ -1,6 +1,7 @@
 // Package agent keeps a file equal to an object's verified head, and runs a hook after each change.
 //
-// A change takes four steps, and the agent may be killed between any two:
+// A new version must first pass the check, if there is one (check.go). Until it has, the agent goes on keeping the last.
+// A change then takes four steps, and the agent may be killed between any two:
 //
 //  1. The record, in the state directory, names the new version as not done (record.go).
 //  2. The file is replaced (file.go).
@@ -9,6 +10,7 @@
 //
 // So the file is never newer than the record, and no version older than the record's is ever written. The hook's
 // last run is always after the file's last change, and is repeated only if step 4 was not reached.
+// What became of each version is committed to the report, if there is one (reporter.go).
 package agent
 
 import (
@@ -35,9 +37,11 @@ type Config struct {
 	StateDir     string
 	Heartbeat    time.Duration
 
-	Hook        string // for the shell; empty for none
-	HookTimeout time.Duration
-	HookOutput  io.Writer // must not wait, or the hook does
+	Check, Hook string        // for the shell; empty for none
+	HookTimeout time.Duration // for the check too
+	HookOutput  io.Writer     // must not wait, or the hook does
+	// Report is the object to commit each version's outcome to. It is empty for none.
+	Report string
 
 	// Installed is called each time that the file has been given a version.
 	Installed func(Version)
@@ -66,9 +70,15 @@ const (
 
 type agent struct {
 	Config
-	cluster string
-	target  target
-	records *records
+	cluster  string
+	target   target
+	records  *records
+	reporter *reporter
+
+	candidate *ledgerlock.Value // a newer version that has yet to pass the check
+	checks    retry             // of the candidate
+	steps     retry             // of the record's version
+	reported  bool              // the reporter knows that the record's version is done
 
 	record   record // its Version is 0 if there is none
 	contents []byte // of that version; nil until they are known
@@ -79,6 +89,9 @@ type agent struct {
 // It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
+	if err := c.checkReport(); err != nil {
+		return err
+	}
 	if a.target, err = findTarget(c.File); err != nil {
 		return err
 	}
@@ -105,24 +118,41 @@ func Run(ctx context.Context, c Config) (err error) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { f.run(ctx) })
+	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
+	following.Go(func() { a.reporter.run(ctx) })
 
 	childEnded := make(chan os.Signal, 1)
 	signal.Notify(childEnded, syscall.SIGCHLD)
 	defer signal.Stop(childEnded)
-	for pause := lookEvery; ctx.Err() == nil; {
-		wait := lookEvery
-		if err := a.converge(); err != nil {
-			wait, pause = pause, min(2*pause, maxPause)
-			a.Note("%v; trying again in %s", err, wait)
-		} else {
-			pause = lookEvery
+	for ctx.Err() == nil {
+		a.attempt(&a.checks, a.admit)
+		if ctx.Err() == nil {
+			a.attempt(&a.steps, a.converge)
 		}
-		if value, found := awaitValue(ctx, f.newest, childEnded, wait); found {
-			a.adopt(value)
-			pause = lookEvery
+		if value, found := awaitValue(ctx, f.newest, childEnded, lookEvery); found {
+			a.candidate, a.checks = &value, retry{}
 		}
 	}
 	return nil
+}
+
+// retry paces the attempts at something that fails. The zero value is due at once.
+type retry struct {
+	due   time.Time
+	pause time.Duration
+}
+
+func (a *agent) attempt(r *retry, do func() error) {
+	if time.Now().Before(r.due) {
+		return
+	}
+	if err := do(); err != nil {
+		r.pause = min(max(2*r.pause, lookEvery), maxPause)
+		r.due = time.Now().Add(r.pause)
+		a.Note("%v; trying again in %s", err, r.pause)
+	} else {
+		*r = retry{}
+	}
 }
 
 // awaitValue waits for a new version until the time-out, and reaps children meanwhile.
@@ -167,9 +197,27 @@ func (a *agent) resume() error {
 	return nil
 }
 
-func (a *agent) adopt(value ledgerlock.Value) {
-	a.contents, a.placed = value.Contents, false
-	a.record = record{Version: a.versionOf(value), Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
+// admit makes the candidate the version to keep, if it passes the check. The record's own version has passed before.
+func (a *agent) admit() error {
+	if a.candidate == nil {
+		return nil
+	}
+	value, v := *a.candidate, a.versionOf(*a.candidate)
+	if v.Head != a.record.Head {
+		if err := a.runCheck(value); err != nil {
+			return a.failed(v, "check", fmt.Errorf("the check failed for version %d, which was not installed: %w", v.Version, err))
+		}
+	}
+	a.candidate, a.contents, a.placed, a.steps, a.reported = nil, value.Contents, false, retry{}, false
+	a.record = record{Version: v, Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
+	return nil
+}
+
+// failed reports the failure of a step, and returns it.
+func (a *agent) failed(v Version, step string, err error) error {
+	a.reported = a.reported && v.Head != a.record.Head
+	a.reporter.tell(v, step, err)
+	return err
 }
 
 func (c *Config) versionOf(value ledgerlock.Value) Version {
@@ -189,16 +237,20 @@ func (a *agent) converge() error {
 	a.File, r.File = a.target.path, a.target.path
 	if !a.placed || a.target.touched() {
 		if err := a.place(); err != nil {
-			return fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err)
+			return a.failed(r.Version, "write", fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err))
 		}
 	}
 	a.target.noteAccess()
 	if !r.Done {
 		if err := a.runHook(r.Version); err != nil {
-			return fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err)
+			return a.failed(r.Version, "hook", fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err))
 		}
 		a.step("hooked")
 		r.Done = true
+	}
+	if !a.reported {
+		a.reported = true
+		a.reporter.tell(r.Version, "", nil)
 	}
 	if a.records.touched() {
 		a.Note("the agent's record in %s was restored from a snapshot, or removed: writing it again", a.StateDir)

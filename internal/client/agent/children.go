@@ -22,7 +22,7 @@ const relayScript = `cat || cat >&2 || while read -r line; do :; done`
 const watchdogScript = `read -r pid && { read -r ended || kill -s KILL -- "-$pid" "$pid"; }`
 
 // runScript runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
-func runScript(script string, env []string, output io.Writer, timeout time.Duration) error {
+func runScript(cmd *exec.Cmd, output io.Writer, timeout time.Duration) error {
 	watchdog, err := startWatchdog()
 	if err != nil {
 		return err
@@ -32,8 +32,7 @@ func runScript(script string, env []string, output io.Writer, timeout time.Durat
 	if err != nil {
 		return err
 	}
-	cmd := shell(script)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), relay, relay
+	cmd.Stdout, cmd.Stderr = relay, relay
 	if err := errors.Join(cmd.Start(), relay.Close()); err != nil {
 		return err
 	}
@@ -62,8 +61,9 @@ func runScript(script string, env []string, output io.Writer, timeout time.Durat
 	return fmt.Errorf("exit status %d", status.ExitStatus())
 }
 
-func shell(script string) *exec.Cmd {
-	cmd := exec.Command("/bin/sh", "-c", script)
+// shell returns the command for a script, whose arguments start with $0.
+func shell(script string, args ...string) *exec.Cmd {
+	cmd := exec.Command("/bin/sh", append([]string{"-c", script}, args...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -16,7 +17,7 @@ const contactTimeout = 5 * time.Second
 // follower watches the object, whatever the hook is doing, and never gives up.
 type follower struct {
 	Config
-	client        *ledgerlock.Client
+	client        atomic.Pointer[ledgerlock.Client]
 	proofs        string                // its state directory
 	newest        chan ledgerlock.Value // holds the newest that the agent has not taken
 	had           Version               // the last that it was given, or found in its record
@@ -30,15 +31,14 @@ func (f *follower) newClient() error {
 	if err != nil {
 		return err
 	}
-	old := f.client
-	if f.client = client; old == nil {
-		return nil
+	if old := f.client.Swap(client); old != nil {
+		return old.Close()
 	}
-	return old.Close()
+	return nil
 }
 
 func (f *follower) run(ctx context.Context) {
-	defer func() { _ = f.client.Close() }() // it writes only hints
+	defer func() { _ = f.client.Load().Close() }() // it writes only hints
 	for pause := time.Second; ; pause *= 2 {
 		err := f.follow(ctx)
 		if ctx.Err() != nil {
@@ -105,11 +105,16 @@ func (f *follower) follow(ctx context.Context) error {
 func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	head, err := f.client.Head(ctx, f.Object)
+	return f.headPastLoss(ctx, f.client.Load(), f.Object)
+}
+
+// headPastLoss returns an object's head, and first acknowledges any loss that stands in the way.
+func (c *Config) headPastLoss(ctx context.Context, client *ledgerlock.Client, object string) (ledgerlock.Head, error) {
+	head, err := client.Head(ctx, object)
 	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
-		f.Note("%s", loss.Summary())
-		if err = f.client.AcknowledgeLoss(ctx, loss); err == nil {
-			return f.client.Head(ctx, f.Object)
+		c.Note("%s", loss.Summary())
+		if err = client.AcknowledgeLoss(ctx, loss); err == nil {
+			return client.Head(ctx, object)
 		}
 	}
 	return head, err
@@ -125,7 +130,7 @@ func (f *follower) outlastLoss(ctx context.Context) error {
 // watch passes on each newest version that was committed in an epoch or later.
 func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
-	for value, err := range f.client.Watch(ctx, f.Object, after, options...) {
+	for value, err := range f.client.Load().Watch(ctx, f.Object, after, options...) {
 		if err != nil {
 			return err
 		}

@@ -1,14 +1,57 @@
 package agent
 
-import "fmt"
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+)
 
-// runHook passes the version in the environment, so that the shell never parses an object's name.
+// maxTail is how much of the end of a failed command's output goes into the report.
+const maxTail = 1 << 10
+
 func (a *agent) runHook(v Version) error {
 	if a.Hook == "" {
 		return nil
 	}
-	env := []string{
-		"LEDGERLOCK_OBJECT=" + v.Object, "LEDGERLOCK_FILE=" + v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID=" + v.ID.String(),
+	return a.runCommand(shell(a.Hook), v)
+}
+
+// commandError is the failure of a check or a hook, with the end of its output.
+type commandError struct {
+	error
+	output string
+}
+
+// runCommand passes the version in the environment, so that the shell never parses an object's name.
+func (a *agent) runCommand(cmd *exec.Cmd, v Version) error {
+	cmd.Env = append(os.Environ(),
+		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
+	var last tail
+	if err := runScript(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout); err != nil {
+		return commandError{err, last.String()}
 	}
-	return runScript(a.Hook, env, a.HookOutput, a.HookTimeout)
+	return nil
+}
+
+// tail keeps the last bytes that were written to it. What a command leaves running may write to it at any time.
+type tail struct {
+	mu    sync.Mutex
+	bytes []byte
+}
+
+func (t *tail) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.bytes = append(t.bytes, p...)
+	t.bytes = t.bytes[max(len(t.bytes)-maxTail, 0):]
+	return len(p), nil
+}
+
+func (t *tail) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return strings.TrimSpace(string(t.bytes))
 }

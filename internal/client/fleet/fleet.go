@@ -1,5 +1,5 @@
-// Package fleet makes one change to many objects, shows, aborts and reverts it, and audits their histories. The library's
-// root package gives these their public names, and supplies the calls on single objects.
+// Package fleet makes one change to many objects, in waves if need be, counts who has applied it, aborts and reverts it,
+// and audits their histories. The library's root package gives these their public names, and supplies the calls on single objects.
 //
 // No run of a rollout overwrites a later change, because of three rules:
 //   - Before its first commit, a rollout stores every object's head in a record that can only grow (record.go).
@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// maxCalls and maxBytes bound the calls, and the bytes of contents, that are under way.
+	// maxCalls and MaxBytes bound the calls, and the bytes of contents, that are under way.
 	maxCalls = 2048
-	maxBytes = 16 << 20
+	MaxBytes = 16 << 20
+	// sealers is how many tasks read and seal the contents that a rollout hands to the pipeline.
+	sealers = 4
 )
 
 // Client is the library's calls on single objects. A call that returns an Answer returns an error only if it sent
@@ -41,7 +43,8 @@ type Client interface {
 	// Create commits an object's first version, under a new ID.
 	Create(ctx context.Context, object string, contents []byte) (Answer, error)
 	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
-	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte) (Answer, error)
+	// It waits only for room in a pipeline, and calls done exactly once. That must not wait.
+	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte, done func(Answer, error))
 	// Resolve returns the ID's verdict, and closes the ID if it has none.
 	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
 }
@@ -64,6 +67,8 @@ type Answer struct {
 	State State
 	// Version is the one that the ID committed, or the head when the ID was closed.
 	Version proof.Version
+	// Hash is that of the version that the ID committed.
+	Hash proof.Hash
 	// Earlier is set if another run brought the verdict about.
 	Earlier bool
 	// Cause is why the state is Unknown. It is nil if the ID simply has no verdict yet.
@@ -113,6 +118,20 @@ func (f Fleet) contentsSweep(tick func(done int)) *sweep {
 func (f Fleet) patiently(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
 	s := f.sweep(1, nil)
 	return s.run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.answered) })
+}
+
+// list passes on each object under a prefix, in order, with those that hold records and markers.
+func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
+	return f.patiently(ctx, func(ctx context.Context, answered func()) error {
+		for head, err := range f.Client.List(ctx, prefix) {
+			if err != nil {
+				return err
+			}
+			each(head)
+			answered()
+		}
+		return nil
+	})
 }
 
 // fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.

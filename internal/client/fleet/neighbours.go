@@ -13,9 +13,9 @@ func (r *run) recordNeighbours(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entries := make([]entry, len(s.heads))
-	for i, head := range s.heads {
-		entries[i] = entry{Object: head.Object, Start: s.start(head.Object)}
+	var entries []entry
+	for object := range s.targets() {
+		entries = append(entries, entry{Object: object, Start: s.start(object)})
 	}
 	return s.patiently(ctx, func(ctx context.Context, answered func()) error {
 		return s.records[top].extend(ctx, s.Client, change{}, "", entries, answered)

@@ -48,9 +48,11 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	}
 	sweep := f.contentsSweep(q.ticker("reverting", len(entries)))
 	sweep.rate = rate
-	err = sweep.run(ctx, len(entries), func(ctx context.Context, i int) error {
-		report.Objects[at[i]] = s.revert(ctx, entries[i], sweep)
-		return fatal(report.Objects[at[i]].Cause)
+	err = sweep.runPipelined(ctx, len(entries), func(ctx context.Context, i int, done func(error)) {
+		s.revert(ctx, entries[i], sweep, func(status Status) {
+			report.Objects[at[i]] = status
+			done(fatal(status.Cause))
+		})
 	})
 	for i, o := range report.Objects {
 		if o.State == Committed { // the sweep stopped before it
@@ -83,7 +85,7 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 }
 
 // revert takes the revert's ID to its verdict on one object, whose entry starts from the version that is to be undone.
-func (s *survey) revert(ctx context.Context, e entry, sweep *sweep) Status {
+func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(Status)) {
 	var earlier []byte
 	var err error
 	var obstacle State // why the ID is to be closed instead
@@ -98,12 +100,18 @@ func (s *survey) revert(ctx context.Context, e entry, sweep *sweep) Status {
 		}
 	}
 	sweep.holds(earlier)
-	var a Answer
-	if obstacle != "" {
-		a, err = s.Client.Resolve(ctx, e.Object, s.id)
-	} else if err == nil {
-		a, err = s.Client.PutAt(ctx, e.Object, s.id, e.Start, earlier)
+	answered := func(a Answer, err error) { done(revertStatus(e, obstacle, a, err)) }
+	switch {
+	case obstacle != "":
+		answered(s.Client.Resolve(ctx, e.Object, s.id))
+	case err != nil:
+		answered(Answer{}, err)
+	default:
+		s.Client.PutAt(ctx, e.Object, s.id, e.Start, earlier, answered)
 	}
+}
+
+func revertStatus(e entry, obstacle State, a Answer, err error) Status {
 	switch cause := cmp.Or(err, a.Cause); {
 	case cause != nil:
 		return Status{Object: e.Object, State: Unknown, Cause: cause}

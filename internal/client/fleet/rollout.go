@@ -24,7 +24,12 @@ type Rollout struct {
 	ContentsOf    func(object string) ([]byte, error)
 	Rate          float64
 	DryRun        bool
-	Progress      func(Counts)
+	Waves         []Wave
+	MaxFailed     int
+	// IncludeReports lets the rollout overwrite agents' reports.
+	IncludeReports bool
+	Reported       func(Status)
+	Progress       func(Counts)
 	// Each gets every object's last answer, one call at a time. The flag is set if the object counts as moved.
 	Each func(object string, a Answer, moved bool)
 }
@@ -33,7 +38,10 @@ type Rollout struct {
 type Counts struct {
 	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
 	ContentsChanged                                                     bool
-	Asked                                                               int
+	Asked, Reports                                                      int
+	Wave, Applied, Failed, Silent                                       int
+	Waiting                                                             bool
+	Stopped                                                             Stop
 }
 
 // The causes of an Unknown answer for which a run sent nothing on purpose.
@@ -61,7 +69,7 @@ type run struct {
 func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	plan.Objects = distinct(plan.Objects)
 	n := len(plan.Objects)
-	r := &run{plan: plan, counts: Counts{Objects: n, Unknown: n, Unsent: n}, entries: make([]entry, n), answers: make([]Answer, n)}
+	r := &run{plan: plan, counts: Counts{Objects: n, Unknown: n, Unsent: n}}
 	r.asking = f.sweep(maxCalls, r.progress)
 	if plan.ContentsOf != nil {
 		r.change.PerObject, r.asking.holdsContents = true, true
@@ -75,7 +83,10 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	if r.survey, err = f.survey(ctx, plan.ID, plan.Prefix); err != nil {
 		return r.counts, err
 	}
-	if err := r.asking.run(ctx, n, r.ask); err != nil {
+	if err := r.chooseObjects(); err != nil {
+		return r.counts, err
+	}
+	if err := r.asking.run(ctx, len(r.plan.Objects), r.ask); err != nil {
 		return r.counts, err
 	}
 	stopped := r.prepare(ctx)
@@ -87,7 +98,7 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 	case plan.DryRun:
 		r.rehearse()
 	default:
-		if stopped = r.commitRest(ctx); stopped != nil && !r.sent {
+		if stopped = r.commitRest(ctx); stopped != nil && !r.sent && !errors.Is(stopped, errStopped) {
 			return r.counts, stopped
 		}
 	}
@@ -109,7 +120,19 @@ func (plan Rollout) check() error {
 			return fmt.Errorf("%q is not an ordinary object under %q", object, plan.Prefix)
 		}
 	}
-	return checkRate(plan.Rate)
+	return cmp.Or(checkRate(plan.Rate), checkWaves(plan.Waves, plan.MaxFailed))
+}
+
+// chooseObjects passes by the agents' reports, which often lie beside the configurations.
+func (r *run) chooseObjects() error {
+	objects := slices.DeleteFunc(r.plan.Objects, func(object string) bool { return r.reports[object] && !r.plan.IncludeReports })
+	n := len(objects)
+	r.counts = Counts{Objects: n, Unknown: n, Unsent: n, Reports: len(r.plan.Objects) - n}
+	r.plan.Objects, r.entries, r.answers = objects, make([]entry, n), make([]Answer, n)
+	if n == 0 {
+		return errors.New("all of the objects are agents' reports, which a rollout passes by")
+	}
+	return nil
 }
 
 func checkRate(rate float64) error {
@@ -189,9 +212,9 @@ func (r *run) addLaterWaves(ctx context.Context) error {
 	}
 	var later []entry
 	named := slices.Sorted(slices.Values(r.plan.Objects))
-	for _, head := range r.heads {
-		if _, found := slices.BinarySearch(named, head.Object); !found && Matches(r.plan.Match, head.Object) {
-			later = append(later, entry{Object: head.Object})
+	for object := range r.targets() {
+		if _, found := slices.BinarySearch(named, object); !found && Matches(r.plan.Match, object) {
+			later = append(later, entry{Object: object})
 		}
 	}
 	err := r.sweep(widthFor(proof.MaxContents), nil).run(ctx, len(later), func(_ context.Context, i int) error {
@@ -207,8 +230,8 @@ func (r *run) addLaterWaves(ctx context.Context) error {
 // allEntries returns an entry for each object under the prefix, since a later wave may name any of them.
 func (r *run) allEntries() []entry {
 	all := slices.Clone(r.entries)
-	for _, head := range r.heads {
-		all = append(all, entry{Object: head.Object})
+	for object := range r.targets() {
+		all = append(all, entry{Object: object})
 	}
 	slices.SortStableFunc(all, func(a, b entry) int { return strings.Compare(a.Object, b.Object) })
 	all = slices.CompactFunc(all, func(a, b entry) bool { return a.Object == b.Object })
@@ -228,29 +251,43 @@ func (r *run) rehearse() {
 }
 
 func (r *run) commitRest(ctx context.Context) error {
-	rest, s := r.rest(), r.sweep(widthFor(r.asking.largest), r.progress)
+	if len(r.plan.Waves) > 0 {
+		return r.commitInWaves(ctx)
+	}
+	return r.commitSome(ctx, r.rest())
+}
+
+// commitSome takes the ID to its verdict on the objects with these indexes.
+func (r *run) commitSome(ctx context.Context, some []int) error {
+	s := r.sweep(maxCalls, r.progress)
 	s.rate = r.plan.Rate
-	return s.run(ctx, len(rest), func(ctx context.Context, at int) error {
-		a, err := r.commit(ctx, r.entries[rest[at]])
-		if fatal(err) == nil {
-			r.report(rest[at], a, err == nil)
-		}
-		return fatal(cmp.Or(err, a.Cause))
+	if !slices.ContainsFunc(some, func(i int) bool { return r.aborted(r.plan.Objects[i]) }) {
+		s.starters = sealers // Only closing an ID needs a task that waits for the answer.
+	}
+	return s.runPipelined(ctx, len(some), func(ctx context.Context, at int, done func(error)) {
+		r.commit(ctx, r.entries[some[at]], func(a Answer, err error) {
+			if fatal(err) == nil {
+				r.report(some[at], a, err == nil)
+			}
+			done(fatal(cmp.Or(err, a.Cause)))
+		})
 	})
 }
 
-func (r *run) commit(ctx context.Context, e entry) (Answer, error) {
+func (r *run) commit(ctx context.Context, e entry, done func(Answer, error)) {
 	if r.aborted(e.Object) {
-		return r.Client.Resolve(ctx, e.Object, r.id)
+		done(r.Client.Resolve(ctx, e.Object, r.id))
+		return
 	}
 	contents, digest, err := r.contents(e.Object)
 	if err == nil && digest != e.Digest {
 		err = fmt.Errorf("the contents for %q have changed since the rollout began", e.Object)
 	}
 	if err != nil {
-		return Answer{}, err
+		done(Answer{}, err)
+		return
 	}
-	return r.Client.PutAt(ctx, e.Object, r.id, r.start(e.Object), contents)
+	r.Client.PutAt(ctx, e.Object, r.id, r.start(e.Object), contents, done)
 }
 
 // rest returns the objects that have not been reported. No job may be running.
@@ -270,7 +307,7 @@ func (r *run) report(i int, a Answer, sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := &r.counts
-	r.answers[i], r.sent = Answer{State: a.State}, r.sent || sent
+	r.answers[i], r.sent = Answer{State: a.State, Version: a.Version, Hash: a.Hash}, r.sent || sent
 	if sent || a.State != Unknown || wouldClose {
 		c.Unsent--
 	}

@@ -38,6 +38,14 @@ type Status struct {
 	Version proof.Version `json:"version,omitzero"`
 	// Cause is why the state is unknown.
 	Cause error `json:"-"`
+	// Report is what the object's appliance says of that version: Applied, Failed or Silent. Only Show and waves set it.
+	Report State `json:"report,omitzero"`
+	// ReportObject is where it says so, and Error why it failed. That is the appliance's own text.
+	ReportObject string `json:"report_object,omitzero"`
+	Error        string `json:"error,omitzero"`
+
+	hash     proof.Hash // This is that of the version.
+	replaced bool       // The version was no longer the head when the reports were counted.
 }
 
 func (q Query) ticker(stage string, total int) func(done int) {
@@ -47,7 +55,7 @@ func (q Query) ticker(stage string, total int) func(done int) {
 	return func(done int) { q.Progress(stage, done, total) }
 }
 
-// Show asks every object for the ID's verdict, and changes nothing.
+// Show asks every object for the ID's verdict, and reads the appliances' reports. It changes nothing.
 func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	s, err := f.survey(ctx, q.ID, q.Prefix)
 	if err != nil {
@@ -56,8 +64,13 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	report, err := s.report(ctx, q, "checking", f.Client.Lookup)
 	if err == nil && len(s.lengths) == 0 && !slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State != Pending }) {
 		return Report{}, s.noRollout()
+	} else if err != nil {
+		return report, err
 	}
-	return report, err
+	if err := f.newTally().count(ctx, report.Objects, q.Progress); err != nil {
+		return Report{}, fmt.Errorf("reading the reports: %w", err)
+	}
+	return report, nil
 }
 
 // Abort closes the ID on every object where it has not committed. The record says so first,
@@ -159,7 +172,7 @@ func (j *judge) status(ctx context.Context, object string, a Answer) Status {
 		} else if !own {
 			status.State = Reused
 		} else {
-			status.Version = a.Version
+			status.Version, status.hash = a.Version, a.Hash
 		}
 	case a.State == Closed && a.Version > j.start(object), a.State == Unknown && j.head(object) > j.start(object):
 		status.State = Moved

@@ -26,7 +26,8 @@ type survey struct {
 	// homes are where this profile keeps the record: the prefix, or else those parts of it that the profile may write.
 	homes []string
 
-	heads   []Head // in order, without the records' own objects
+	heads   []Head          // in order, without the records' own objects
+	reports map[string]bool // those of the heads that agents report to
 	records map[string]*record
 	lengths []int // of the prefixes of the records that have a segment, rising
 }
@@ -58,7 +59,7 @@ func (s *survey) refresh(ctx context.Context) error {
 	if err := s.readRecords(ctx, s.homes, nil); err != nil {
 		return err
 	}
-	listed, err := s.list(ctx)
+	listed, err := s.listHeads(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,24 +88,32 @@ func (s *survey) refresh(ctx context.Context) error {
 	return nil
 }
 
-// list reads the heads, and returns how many segments the ID has at each prefix.
-func (s *survey) list(ctx context.Context) (map[string]int, error) {
+// listHeads reads the heads, and returns how many segments the ID has at each prefix.
+func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
 	segments, mark := map[string]int{}, segmentMark(s.id)
-	s.heads = nil
-	return segments, s.patiently(ctx, func(ctx context.Context, answered func()) error {
-		for head, err := range s.Client.List(ctx, s.prefix) {
-			if err != nil {
-				return err
-			}
-			if !proof.IsRolloutRecord(head.Object) {
-				s.heads = append(s.heads, head)
-			} else if prefix, _, ok := strings.Cut(head.Object, mark); ok && len(prefix) <= maxPrefix {
-				segments[prefix]++
-			}
-			answered()
+	s.heads, s.reports = nil, map[string]bool{}
+	return segments, s.list(ctx, s.prefix, func(head Head) {
+		if !proof.IsRolloutRecord(head.Object) {
+			s.heads = append(s.heads, head)
+		} else if report, _, ok := cutMarker(head.Object); ok {
+			s.reports[report] = true
+		} else if prefix, _, ok := strings.Cut(head.Object, mark); ok && len(prefix) <= maxPrefix {
+			segments[prefix]++
 		}
-		return nil
 	})
+}
+
+// targets yields the objects that a rollout may be meant for. An agent's report is one only if a record lists it,
+// as it does before a run commits there.
+func (s *survey) targets() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, head := range s.heads {
+			listed := func(r *record) bool { _, ok := r.entries[head.Object]; return ok }
+			if (!s.reports[head.Object] || s.covered(head.Object, listed)) && !yield(head.Object) {
+				return
+			}
+		}
+	}
 }
 
 // readRecords reads the records at these prefixes. If listed is set, they are not trusted, and it limits their segments.
@@ -192,10 +201,7 @@ func (s *survey) start(object string) proof.Version {
 
 // objects returns, in order, those under the prefix that exist, and those that a run has set out to create.
 func (s *survey) objects() []string {
-	var objects []string
-	for _, head := range s.heads {
-		objects = append(objects, head.Object)
-	}
+	objects := slices.Collect(s.targets())
 	for _, r := range s.records {
 		for object, e := range r.entries {
 			if e.Start == 0 && strings.HasPrefix(object, s.prefix) && proof.CheckObject(object) == nil {

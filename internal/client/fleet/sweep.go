@@ -19,6 +19,8 @@ type sweep struct {
 	rt host.Runtime
 	// width is the most jobs at a time.
 	width int
+	// starters is how many tasks start the jobs. 0 is one for each job that may be under way, as those that wait need.
+	starters int
 	// holdsContents means that the jobs hold contents of a size that is not known beforehand, and call holds with it.
 	// The sweep then starts narrow, and widens as far as the largest so far allows.
 	holdsContents bool
@@ -34,6 +36,8 @@ type sweep struct {
 	largest int
 	taken   int
 	due     time.Duration // the earliest start of the next job
+	places  int           // This counts the jobs that are running or about to. Invariant: running <= places <= the width.
+	waiting []host.Signal // These tasks wait for a place to come free.
 	running int
 	done    int
 	heard   time.Duration // since when the running jobs have had no answer
@@ -42,6 +46,11 @@ type sweep struct {
 // run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
 // It returns that error, or why ctx or its patience ended, or nil if all were done.
 func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i int) error) error {
+	return s.runPipelined(ctx, n, func(ctx context.Context, i int, done func(error)) { done(job(ctx, i)) })
+}
+
+// runPipelined is run for jobs that may return before they end. Each calls done exactly once, from any task.
+func (s *sweep) runPipelined(ctx context.Context, n int, job func(ctx context.Context, i int, done func(error))) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	starting, halt := context.WithCancelCause(ctx)
@@ -52,13 +61,17 @@ func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i 
 		// No more than a second's worth can pile up in an outage, and then finish at once.
 		width, gap = int(min(float64(width), math.Ceil(s.rate))), time.Duration(min(float64(time.Second)/s.rate, 1<<56))
 	}
+	ended := func(err error) {
+		if err != nil {
+			halt(err)
+		}
+		s.count(-1)
+		s.leave()
+	}
 	var work func()
 	work = func() {
-		for i := s.take(starting, n, gap); i < n; i = s.take(starting, n, gap) {
-			if err := job(ctx, i); err != nil {
-				halt(err)
-			}
-			s.count(-1)
+		for i := s.take(starting, n, width, gap); i < n; i = s.take(starting, n, width, gap) {
+			job(ctx, i, ended)
 			if change := s.resize(width); change < 0 {
 				return
 			} else if change > 0 {
@@ -66,7 +79,7 @@ func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i 
 			}
 		}
 	}
-	if s.workers = min(width, n); s.holdsContents {
+	if s.workers = min(width, n, cmp.Or(s.starters, width)); s.holdsContents {
 		s.workers = min(s.workers, widthFor(proof.MaxContents))
 	}
 	for range s.workers {
@@ -74,6 +87,7 @@ func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i 
 	}
 	s.rt.Go(func() {
 		workers.Wait()
+		s.enter(1) // The only place is free once every job has ended.
 		done.Notify()
 	})
 	for !done.Wait(context.WithoutCancel(ctx), sweepTick) {
@@ -87,17 +101,42 @@ func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i 
 }
 
 // take returns the next job once it may start, or n if there is none.
-func (s *sweep) take(ctx context.Context, n int, gap time.Duration) int {
+func (s *sweep) take(ctx context.Context, n, width int, gap time.Duration) int {
+	s.enter(width)
 	s.mu.Lock()
 	i, now := s.taken, s.rt.Elapsed()
 	start := max(s.due, now) // time that was lost is not made up for
 	s.taken, s.due = i+1, start+gap
 	s.mu.Unlock()
 	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.rt, start-now) {
+		s.leave()
 		return n
 	}
 	s.count(1)
 	return i
+}
+
+// enter takes one of so many places. It needs no context, since every job ends when the sweep's does.
+func (s *sweep) enter(places int) {
+	s.mu.Lock()
+	for s.places >= places {
+		free := s.rt.NewSignal()
+		s.waiting = append(s.waiting, free)
+		s.mu.Unlock()
+		free.Wait(context.Background(), host.Forever)
+		s.mu.Lock()
+	}
+	s.places++
+	s.mu.Unlock()
+}
+
+func (s *sweep) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.places--; len(s.waiting) > 0 {
+		s.waiting[0].Notify()
+		s.waiting = s.waiting[1:]
+	}
 }
 
 // holds notes the size of a job's contents.
@@ -119,7 +158,7 @@ func (s *sweep) resize(width int) (change int) {
 }
 
 // widthFor is how many calls may be under way with contents of this size.
-func widthFor(size int) int { return max(maxBytes/max(size, maxBytes/maxCalls), 1) }
+func widthFor(size int) int { return max(MaxBytes/max(size, MaxBytes/maxCalls), 1) }
 
 // answered notes that a job has had an answer, and goes on.
 func (s *sweep) answered() { s.count(0) }

@@ -50,11 +50,11 @@ func (r *run) earlierUses(ctx context.Context, home string) (same, other []strin
 		states[r.plan.Objects[i]] = a.State
 	}
 	var objects, unasked []string
-	for _, head := range r.heads {
-		if strings.HasPrefix(head.Object, home) {
-			objects = append(objects, head.Object)
-			if _, asked := states[head.Object]; !asked {
-				unasked = append(unasked, head.Object)
+	for object := range r.targets() {
+		if strings.HasPrefix(object, home) {
+			objects = append(objects, object)
+			if _, asked := states[object]; !asked {
+				unasked = append(unasked, object)
 			}
 		}
 	}

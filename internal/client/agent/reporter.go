@@ -1,0 +1,154 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// maxOwed bounds the outcomes that wait for the cluster. The oldest go first.
+const maxOwed = 8
+
+// reporter commits what the agent has made of each version. It has a goroutine of its own, so that no outage holds up
+// the file. It keeps nothing on disk: after a restart the agent tells it again, and it commits only what the report lacks.
+type reporter struct {
+	Config
+	follower *follower // Its client is shared, so that an appliance has one connection.
+	wake     chan struct{}
+	ready    bool // The marker exists, and no earlier report is in flight.
+
+	mu   sync.Mutex
+	owed []fleet.Outcome // These are oldest first.
+}
+
+// checkReport refuses a report that could never be committed, or that would replace the configuration.
+func (c *Config) checkReport() error {
+	who := c.Profile.Credentials.Identity
+	switch err := proof.CheckObject(c.Report); {
+	case c.Report == "":
+		return nil
+	case err != nil:
+		return fmt.Errorf("the report: %w", err)
+	case c.Report == c.Object || proof.IsRolloutRecord(c.Report):
+		return fmt.Errorf("the report needs an object of its own, not %q", c.Report)
+	case len(c.Report) > fleet.MaxReportName:
+		return fmt.Errorf("a report's name has at most %d bytes, and this one has %d", fleet.MaxReportName, len(c.Report))
+	case !who.CanWrite(c.Report):
+		return fmt.Errorf("%w: %s may not write the report %q: enroll it with --write for that name", ledgerlock.ErrDenied, who, c.Report)
+	}
+	return nil
+}
+
+// tell passes a version's outcome on, and never waits. The step and the error are empty if the version has been applied.
+func (r *reporter) tell(v Version, step string, err error) {
+	if r.Report == "" {
+		return
+	}
+	o := fleet.Outcome{Status: fleet.Applied, Version: v.Version, ID: v.ID, Hash: v.Hash, Epoch: v.Epoch}
+	if err != nil {
+		text := err.Error()
+		if failure, ok := errors.AsType[commandError](err); ok && failure.output != "" {
+			text += ": " + failure.output
+		}
+		o.Status, o.Step, o.Error = fleet.Failed, step, fleet.Clip(text)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.owed = append(slices.DeleteFunc(r.owed, func(older fleet.Outcome) bool { return older.Hash == o.Hash }), o)
+	r.owed = r.owed[max(len(r.owed)-maxOwed, 0):]
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *reporter) run(ctx context.Context) {
+	for pause := lookEvery; r.Report != ""; {
+		err := r.commit(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil {
+			pause = lookEvery
+			select {
+			case <-r.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if pause == lookEvery {
+			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
+		}
+		host.Sleep(ctx, host.Real, host.Jitter(pause))
+		r.ready, pause = false, min(2*pause, max(r.Heartbeat, 2*time.Second))
+	}
+}
+
+var errNoNews = errors.New("the report has all of that")
+
+// commit adds the owed outcomes to the report. It waits for the verdict, so reports never overtake each other.
+func (r *reporter) commit(ctx context.Context) error {
+	client := r.follower.client.Load()
+	if !r.ready {
+		if err := r.prepare(ctx, client); err != nil {
+			return err
+		}
+		r.ready = true
+	}
+	r.mu.Lock()
+	owed := slices.Clone(r.owed)
+	r.mu.Unlock()
+	if len(owed) == 0 {
+		return nil
+	}
+	v, err := client.Update(ctx, r.Report, []byte("report"), func(current ledgerlock.Value) ([]byte, error) {
+		contents, changed := current.Contents, false
+		for _, o := range owed {
+			if next := fleet.AddToReport(contents, r.Object, o); next != nil {
+				contents, changed = next, true
+			}
+		}
+		if !changed {
+			return nil, errNoNews
+		}
+		return contents, nil
+	})
+	if err == nil {
+		err = v.Err()
+	}
+	if err != nil && !errors.Is(err, errNoNews) {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.owed = slices.DeleteFunc(r.owed, func(o fleet.Outcome) bool { return slices.Contains(owed, o) })
+	return nil
+}
+
+// prepare creates the marker by which rollouts know the report. It also fences any report that an earlier agent left in
+// flight, which could otherwise commit after this one had found the head to be right.
+func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) error {
+	marker := fleet.ReportMarker(r.Report, r.Object)
+	head, err := r.headPastLoss(ctx, client, marker)
+	if err == nil && head.Version == 0 {
+		var v ledgerlock.Verdict
+		if v, err = client.Put(ctx, marker, []byte(r.Object)); err == nil {
+			err = v.Err()
+		}
+	}
+	if err == nil {
+		_, err = r.headPastLoss(ctx, client, r.Report)
+	}
+	if err == nil {
+		_, err = client.Open(ctx, r.Report)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// An agent may report to an object of any name. So that others can find it, the agent first creates a marker, whose
+// name is the report's, then reportMark, then a digest of the configuration's name. The rights to the report cover the
+// marker, ordinary listings pass it by, and in a full listing it comes right after its report.
+
+const (
+	reportFormat = 1
+	reportMark   = proof.RolloutRecordMark + "report/"
+	keyBytes     = 8
+	// MaxReportName leaves room for the rest of the marker's name.
+	MaxReportName = proof.MaxObjectName - len(reportMark) - 2*keyBytes
+	// maxOutcomes is how many versions a report remembers, so that a rollout's failures still show after its revert.
+	maxOutcomes = 8
+)
+
+// What an appliance has reported about a version.
+const (
+	Applied State = "applied"
+	Failed  State = "failed"
+	Silent  State = "silent"
+)
+
+// Outcome is what an agent has made of one version.
+type Outcome struct {
+	// Status is Applied or Failed.
+	Status  State         `json:"status"`
+	Version proof.Version `json:"version"`
+	ID      proof.ID      `json:"id"`
+	// Hash is the version's. Only those who may read the object can know it, so no other appliance can speak for this one.
+	Hash  proof.Hash `json:"hash"`
+	Epoch uint32     `json:"epoch"`
+	// Step is the one that failed: check, write or hook. Error says why.
+	Step  string `json:"step,omitzero"`
+	Error string `json:"error,omitzero"`
+}
+
+// AgentReport is the contents of a report object. Its own Outcome is that of the newest version.
+type AgentReport struct {
+	Format int    `json:"format"`
+	Object string `json:"object"`
+	Outcome
+	// Earlier holds the outcomes of the versions before, newest first.
+	Earlier []Outcome `json:"earlier,omitzero"`
+}
+
+// ParseReport returns the outcomes that some contents report for an object, newest first.
+// There are none if the contents are anything but such a report.
+func ParseReport(contents []byte, object string) []Outcome {
+	var r AgentReport
+	if json.Unmarshal(contents, &r) != nil || r.Format != reportFormat || r.Object != object || len(r.Earlier) >= maxOutcomes {
+		return nil
+	}
+	return append([]Outcome{r.Outcome}, r.Earlier...)
+}
+
+// AddToReport returns a report's next contents, or nil if the outcome is no news. The same failure in other words is none.
+func AddToReport(contents []byte, object string, news Outcome) []byte {
+	all := ParseReport(contents, object)
+	if slices.ContainsFunc(all, func(o Outcome) bool { return o.Hash == news.Hash && o.Status == news.Status && o.Step == news.Step }) {
+		return nil
+	}
+	all = slices.Insert(slices.DeleteFunc(all, func(o Outcome) bool { return o.Hash == news.Hash }), 0, news)
+	slices.SortStableFunc(all, func(a, b Outcome) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Version, a.Version))
+	})
+	if len(all) > maxOutcomes { // The news stays even if it is the oldest, as it may be after a restore.
+		oldest := len(all) - 1
+		if all[oldest] == news {
+			oldest--
+		}
+		all = slices.Delete(all, oldest, oldest+1)
+	}
+	next, _ := json.Marshal(AgentReport{reportFormat, object, all[0], all[1:]}) // It has no field that can fail.
+	return append(next, '\n')
+}
+
+// ReportMarker names the object whose existence says that a report is about a configuration.
+func ReportMarker(report, object string) string { return report + reportMark + reportKey(object) }
+
+func reportKey(object string) string {
+	sum := sha256.Sum256([]byte(object))
+	return hex.EncodeToString(sum[:keyBytes])
+}
+
+// cutMarker takes a marker's name apart.
+func cutMarker(name string) (report, key string, ok bool) { return strings.Cut(name, reportMark) }
+
+// Clip bounds the text of an outcome's error. It returns a copy, so that it keeps no long text in memory.
+func Clip(text string) string {
+	const limit = 1500
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), limit)], "\ufffd"))
+}

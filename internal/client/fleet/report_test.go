@@ -1,0 +1,48 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestReportKeepsTheLatestOutcomesInOrder(t *testing.T) {
+	var contents []byte
+	add := func(epoch uint32, version proof.Version, status State) (news bool) {
+		o := Outcome{Status: status, Version: version, Epoch: epoch, Hash: proof.Hash{byte(epoch), byte(version)}, ID: must.Get(proof.ParseID("0199c82c-c000-7000-8000-000000000001"))}
+		next := AddToReport(contents, "config", o)
+		if next != nil {
+			contents = next
+		}
+		return next != nil
+	}
+	versions := func() (text string) {
+		for _, o := range ParseReport(contents, "config") {
+			text += fmt.Sprintf("%d%c ", o.Version, o.Status[0])
+		}
+		return text
+	}
+	for version := range proof.Version(10) {
+		add(1, version+1, Failed)
+	}
+	must.Equal(t, add(1, 9, Failed), false)
+	must.Equal(t, add(1, 9, Applied), true)
+	must.Equal(t, versions(), "10f 9a 8f 7f 6f 5f 4f 3f ")
+	add(1, 1, Applied) // The disk was restored.
+	add(2, 2, Applied) // A loss was accepted.
+	must.Equal(t, versions(), "2a 10f 9a 8f 7f 6f 5f 4f ")
+	must.Equal(t, len(ParseReport(contents, "other")), 0)
+}
+
+func TestWaveSizes(t *testing.T) {
+	waves := must.Get(ParseWaves("0.1%, 5,7%,10%,100%"))
+	for objects, want := range map[int]string{1: "[1 1 1 1 1]", 30: "[1 5 3 3 30]", 100: "[1 5 7 10 100]", 60000: "[60 5 4200 6000 60000]"} {
+		var sizes []int
+		for _, w := range waves {
+			sizes = append(sizes, w.Size(objects))
+		}
+		must.Equal(t, fmt.Sprint(sizes), want)
+	}
+}

@@ -1,0 +1,206 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A run keeps nothing about its waves. Where it stands follows from how many objects have committed, and whether it may
+// go on follows from their reports. So a run on any machine takes up the same wave, and stops for the same failures.
+
+const (
+	// minPoll is the least pause between two counts of the reports. A count that took longer sets the pause.
+	minPoll = 200 * time.Millisecond
+	// checkEvery is how long a wave with a rate commits before it looks for failures.
+	checkEvery = 5 * time.Second
+)
+
+// Wave is how many of a rollout's objects have the change when the wave ends, with those of the waves before.
+// One field is set.
+type Wave struct {
+	Percent float64
+	Objects int
+}
+
+// Size returns the wave's number of objects. A share is rounded up, so that no wave is empty.
+func (w Wave) Size(objects int) int {
+	const roundingError = 1e-9
+	return min(max(w.Objects, int(math.Ceil(w.Percent*float64(objects)/100-roundingError)), 1), objects)
+}
+
+// ParseWaves reads a list such as "5,10%,100%".
+func ParseWaves(text string) ([]Wave, error) {
+	var waves []Wave
+	for item := range strings.SplitSeq(text, ",") {
+		var w Wave
+		var err error
+		if number, isShare := strings.CutSuffix(strings.TrimSpace(item), "%"); isShare {
+			w.Percent, err = strconv.ParseFloat(number, 64)
+		} else {
+			w.Objects, err = strconv.Atoi(number)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%q is neither a share, such as 10%%, nor a number of objects", item)
+		}
+		waves = append(waves, w)
+	}
+	return waves, checkWaves(waves, 0)
+}
+
+func checkWaves(waves []Wave, maxFailed int) error {
+	var most Wave
+	for _, w := range waves {
+		if !(w.Objects == 0 && w.Percent > most.Percent && w.Percent <= 100 || w.Percent == 0 && w.Objects > most.Objects && most.Percent < 100) {
+			return errors.New("each wave includes those before it, so they must rise, from above 0 up to 100%")
+		}
+		most = Wave{max(most.Percent, w.Percent), max(most.Objects, w.Objects)}
+	}
+	switch {
+	case len(waves) > 0 && most.Percent != 100:
+		return errors.New("the last wave must be 100%")
+	case maxFailed < 0 || maxFailed > 0 && len(waves) == 0:
+		return errors.New("a limit on failures needs waves, and can't be negative")
+	}
+	return nil
+}
+
+// Stop is why a rollout in waves has not gone on, or has not ended well.
+type Stop string
+
+// The library's root package describes these.
+const (
+	StopFailed     Stop = "failed"
+	StopSilent     Stop = "silent"
+	StopUnfinished Stop = "unfinished"
+)
+
+// errStopped is the cause for the objects that a stopped rollout has not reached.
+var errStopped = errors.New("the rollout has stopped before this object")
+
+// waves is a run that commits in waves.
+type waves struct {
+	*run
+	tally    *tally
+	statuses []Status // These are the committed objects, as of the last count.
+}
+
+func (r *run) commitInWaves(ctx context.Context) error {
+	w := &waves{run: r, tally: r.newTally()}
+	err := w.commitAll(ctx)
+	if err != nil && r.counts.Stopped == "" {
+		r.counts.Stopped = StopUnfinished
+	}
+	for _, s := range w.statuses {
+		r.plan.Reported(s)
+	}
+	return err
+}
+
+func (w *waves) commitAll(ctx context.Context) error {
+	for {
+		if w.reached() > 0 {
+			if err := w.await(ctx); err != nil {
+				return err
+			}
+		}
+		if len(w.rest()) == 0 {
+			return nil
+		}
+		if err := w.commitUpTo(ctx, w.plan.Waves[w.waveOf(w.reached()+1)].Size(len(w.plan.Objects))); err != nil {
+			return err
+		}
+	}
+}
+
+// reached counts the objects that have the change, or may have it. One that has moved is no canary, and does not count.
+func (w *waves) reached() int { return w.counts.Committed + w.counts.Unknown - w.counts.Unsent }
+
+// waveOf returns the index of the first wave that has so many objects.
+func (w *waves) waveOf(objects int) int {
+	return slices.IndexFunc(w.plan.Waves, func(wave Wave) bool { return wave.Size(len(w.plan.Objects)) >= objects })
+}
+
+func (w *waves) commitUpTo(ctx context.Context, size int) error {
+	w.counts.Wave = w.waveOf(size) + 1
+	batch := size
+	if w.plan.Rate > 0 {
+		batch = int(min(math.Ceil(w.plan.Rate*checkEvery.Seconds()), float64(size)))
+	}
+	for rest := w.rest(); ; {
+		n := min(size-w.reached(), batch, len(rest))
+		if err := w.commitSome(ctx, rest[:n]); err != nil {
+			return err
+		}
+		if rest = rest[n:]; len(rest) == 0 || w.reached() >= size {
+			return nil
+		}
+		if _, err := w.count(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// await returns nil once the rollout may go on. When its patience has run out, the silent count as failed,
+// since a bad configuration may have cut them off. With no report at all, it never goes on.
+func (w *waves) await(ctx context.Context) error {
+	c := &w.counts
+	c.Wave, c.Waiting = w.waveOf(w.reached())+1, true
+	defer func() { c.Waiting = false }()
+	for heard, reports := w.Runtime.Elapsed(), 0; ; {
+		began := w.Runtime.Elapsed()
+		awaited, err := w.count(ctx)
+		if err != nil {
+			return err
+		}
+		now := w.Runtime.Elapsed()
+		if c.Applied+c.Failed > reports {
+			heard, reports = now, c.Applied+c.Failed
+		}
+		if awaited == 0 || w.Patience > 0 && began-heard > w.Patience {
+			if reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
+				c.Stopped = StopSilent
+				return errStopped
+			}
+			return nil
+		}
+		if !host.Sleep(ctx, w.Runtime, max(minPoll, now-began)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// count reads the reports, and stops the rollout if too many have failed. It returns how many are still to come.
+// None is to come for a version that has been replaced, since an agent skips to the head.
+func (w *waves) count(ctx context.Context) (awaited int, err error) {
+	var statuses []Status
+	for i, a := range w.answers {
+		if a.State == Committed {
+			statuses = append(statuses, Status{Object: w.plan.Objects[i], State: Committed, Version: a.Version, hash: a.Hash})
+		}
+	}
+	if err := w.tally.count(ctx, statuses, nil); err != nil {
+		return 0, fmt.Errorf("reading the reports: %w", err)
+	}
+	byReport := map[State]int{}
+	for _, s := range statuses {
+		if byReport[s.Report]++; s.Report == Silent && !s.replaced {
+			awaited++
+		}
+	}
+	c := &w.counts
+	w.statuses, c.Applied, c.Failed, c.Silent = statuses, byReport[Applied], byReport[Failed], byReport[Silent]
+	w.progress(0)
+	if c.Failed > w.plan.MaxFailed {
+		c.Stopped = StopFailed
+		return awaited, errStopped
+	}
+	return awaited, nil
+}
