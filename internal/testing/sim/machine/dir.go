@@ -98,6 +98,7 @@ func (d dir) sync(name string, keep, lose func()) error {
 		queued = max(disk.nextSync-w.now, 0)
 		disk.nextSync = w.now + queued + time.Second/time.Duration(disk.SyncsPerSecond)
 	}
+	queued = max(queued, disk.readUntil-w.taskTime())
 	w.wait(context.Background(), queued+w.around(disk.SyncTime))
 	for disk.stalls > 0 {
 		d.waitStalled()
@@ -171,6 +172,7 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 	}
 	visible := h.file.visible
 	n := int(min(int64(len(b)), max(0, visible.size-offset)))
+	h.disk.ChargeRead(n)
 	clear(b[copy(b[:n], visible.data[min(offset, int64(len(visible.data))):]):n])
 	if n < len(b) {
 		return n, io.EOF

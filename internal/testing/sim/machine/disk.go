@@ -25,6 +25,10 @@ type Disk struct {
 	SyncTime time.Duration
 	// SyncsPerSecond caps their rate, as a cloud disk's IOPS do, unless it is 0.
 	SyncsPerSecond int
+	// ReadTime is how long a read takes, and many can be under way at once. But all of them together get only
+	// ReadRate bytes a second, and a sync waits behind them. Reads take no time while both are 0.
+	ReadTime time.Duration
+	ReadRate int
 	// FailNext makes the next write or sync fail.
 	FailNext Failure
 	// Full fails whatever needs more space.
@@ -32,16 +36,17 @@ type Disk struct {
 	// OnSync, if set, is called by the task that syncs: as it begins to wait, and once its writes are durable.
 	OnSync func(p *Process, durable bool)
 
-	capacity capacity
-	world    *World
-	files    map[string]*file // as a process sees them
-	durable  map[string]*file
-	moves    []move // from durable to files
-	moved    int    // moves that have left the list
-	nextSync time.Duration // This is when the cap lets the next one start.
-	stalls   int
-	stalled  []*task
-	holder   *Process // of the lock
+	capacity  capacity
+	world     *World
+	files     map[string]*file // as a process sees them
+	durable   map[string]*file
+	moves     []move        // from durable to files
+	moved     int           // moves that have left the list
+	nextSync  time.Duration // This is when the cap lets the next one start.
+	readUntil time.Duration // The reads so far keep the disk busy until then.
+	stalls    int
+	stalled   []*task
+	holder    *Process // of the lock
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.

@@ -74,7 +74,7 @@ func (p *Process) Now() time.Time { return Epoch.Add(p.Elapsed() + p.Machine.Ske
 
 // Elapsed implements host.Runtime.
 func (p *Process) Elapsed() time.Duration {
-	return time.Duration(float64(p.world.now) * p.Machine.Rate)
+	return time.Duration(float64(p.world.taskTime()) * p.Machine.Rate)
 }
 
 // Go implements host.Runtime.

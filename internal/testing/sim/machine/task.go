@@ -21,7 +21,9 @@ type task struct {
 	yield   func(struct{}) bool
 	timer   timer
 	waiting bool
-	ctx     context.Context // of its wait, if that can end
+	// readsEnd is when the reads that it has made are over. It does not run again before that.
+	readsEnd time.Duration
+	ctx      context.Context // of its wait, if that can end
 }
 
 // errKilled is the panic that unwinds the tasks of a killed process.
@@ -41,7 +43,7 @@ func (w *World) newTask(p *Process, body func()) *task {
 			}
 		})
 	}
-	t.process, t.body = p, body
+	t.process, t.body, t.readsEnd = p, body, 0
 	return t
 }
 
@@ -57,6 +59,9 @@ func (w *World) runBody(t *task) {
 	}()
 	if !p.dead {
 		t.body()
+		if t.readsEnd > w.now {
+			w.wait(context.Background(), 0)
+		}
 	}
 }
 
@@ -84,8 +89,12 @@ func (w *World) wait(ctx context.Context, timeout time.Duration) {
 			t.ctx = ctx
 		}
 		if timeout != host.Forever {
-			w.schedule(&t.timer, timeout)
+			w.schedule(&t.timer, timeout+w.taskTime()-w.now)
 		}
+		t.yield(struct{}{})
+	}
+	if t.readsEnd > w.now && !t.process.dead {
+		w.schedule(&t.timer, t.readsEnd-w.now)
 		t.yield(struct{}{})
 	}
 	if late := t.process.Machine.Lateness; late > 0 && !t.process.dead {

@@ -1,0 +1,28 @@
+package machine
+
+import "time"
+
+// A store reads its files while it holds locks, so a task can't be suspended in a read. Instead it goes on ahead of
+// the world: its clock shows when the read would have ended, and its next wait lasts at least until then.
+
+// ChargeRead makes the running task pay for a read of so many bytes. It is for files that share the disk, such as a store's.
+func (d *Disk) ChargeRead(size int) {
+	w := d.world
+	if d.ReadTime == 0 && d.ReadRate == 0 || w.current == nil {
+		return
+	}
+	end := w.taskTime()
+	if d.ReadRate > 0 {
+		d.readUntil = max(d.readUntil, end) + time.Duration(size)*time.Second/time.Duration(d.ReadRate)
+		end = d.readUntil
+	}
+	w.current.readsEnd = end + d.ReadTime
+}
+
+// taskTime is the true time as the running task has it.
+func (w *World) taskTime() time.Duration {
+	if w.current == nil {
+		return w.now
+	}
+	return max(w.now, w.current.readsEnd)
+}
