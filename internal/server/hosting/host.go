@@ -79,7 +79,7 @@ func New(c Config) *Host {
 func (h *Host) FollowMap() { h.learned.Notify() }
 
 // Usable reports whether the node can anchor its writes.
-func (h *Host) Usable() bool { return h.joined.Load() && h.Log.Waiting() < h.Timeout() }
+func (h *Host) Usable() bool { return h.joined.Load() && !h.Log.Overdue(h.Timeout()) }
 
 // DescribeReplicas adds the replicas to a node's status, with those that it should have and lacks.
 func (h *Host) DescribeReplicas(status *pb.NodeStatus) {
@@ -224,7 +224,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", g.Id), h.WAL.Pins(g.Id)
 	return g.Configure(replica.Config{
-		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Store: stores,
+		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
 		Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
 	})
 }

@@ -136,6 +136,7 @@ func Run(ctx context.Context, c Config) error {
 	n.shards.StartReaders()
 	n.Start(func() error { return n.hosting.Run(logs) })
 	n.Tasks.Go(n.MeasureLoad)
+	n.Tasks.Go(n.watchHealth)
 	n.Tasks.Go(n.cluster.Gossip)
 	n.Tasks.Go(n.time.Run)
 	n.Tasks.Go(n.shards.FinishSplits)

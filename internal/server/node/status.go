@@ -36,7 +36,7 @@ func (n *node) LeadingControl() *pb.ControlState { return n.shards.LeadingContro
 
 // health is the part of the status that says what is wrong. It is cheap however many clients there are.
 func (n *node) health() *pb.NodeStatus {
-	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.Clock.Skew().Milliseconds()}
+	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.Clock.Skew().Milliseconds(), Slowness: n.Health.Slowness()}
 	n.anchors.Describe(status)
 	if n.config.ReadOnly {
 		status.Problem = "its disk is read-only, so it only offers that for a salvage"
@@ -44,7 +44,7 @@ func (n *node) health() *pb.NodeStatus {
 	if n.removed() {
 		status.Problem = "it has been removed from the cluster, and can be switched off"
 	}
-	if waiting := n.log.Waiting(); waiting > n.Timeout() && status.Problem == "" {
+	if waiting := n.log.Waiting(); n.log.Overdue(n.Timeout()) && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
 	}
 	n.hosting.DescribeReplicas(status)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -26,6 +27,8 @@ type Env struct {
 	Map func() *pb.ClusterMap
 	// Election is the election time-out, which sets every other wait between machines.
 	Election time.Duration
+	// Health knows how quick the node and its peers are.
+	Health *health.Judge
 
 	// Ctx ends when Stop is called. The node then closes Conns, and waits for Tasks.
 	Ctx   context.Context
@@ -45,6 +48,7 @@ func New(id uint32, first *pb.ClusterMap, rt host.Runtime, network transport.Net
 		Election: time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
 		Tasks:    host.NewGroup(rt), Dialer: transport.NewPatient(rt, network),
 	}
+	e.Health = health.New(e.Election)
 	e.Ctx, e.Stop = context.WithCancelCause(context.Background())
 	return e
 }

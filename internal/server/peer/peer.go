@@ -182,11 +182,15 @@ func (p *Peer) watchRaft(conn *transport.Conn) error {
 	p.mu.Unlock()
 	_, err := conn.ReceiveHello()
 	for ; err == nil; err = conn.Receive(new(raftFrame), 0) {
-		p.mu.Lock()
-		p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
-		p.mu.Unlock()
+		p.raftAnswered()
 	}
 	return err
+}
+
+func (p *Peer) raftAnswered() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
 }
 
 // ReceiveRaft passes the peer's messages to their replicas. None is ever created for a message.
@@ -198,6 +202,10 @@ func (p *Peer) ReceiveRaft(conn *transport.Conn, replicaOf func(group uint32) *r
 		}
 		if f.message == nil {
 			conn.SendParts(f.parts...)
+		} else if f.group == HealthGroup {
+			if err := p.hearHealth(f.message.Context); err != nil {
+				return err
+			}
 		} else if r := replicaOf(f.group); r != nil {
 			r.Step(p.Id, f.message)
 		}

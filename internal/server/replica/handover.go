@@ -13,25 +13,34 @@ const (
 )
 
 // handover moves the leadership on purpose: to the group's preferred leader, which spreads the work
-// over the nodes, or away from a replica that is leaving or stopping. Calls wait meanwhile, so none is proposed twice.
+// over the nodes, or away from a replica that is leaving, stopping or slow. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
 	retiring  bool
 	keptUp    int    // ticks for which a successor has been fit; negative after a failed handover
 	successor uint64 // set while a handover is under way
 	ticksLeft int    // until it is given up
 	asked     bool   // Raft has been told
+	urgent    bool   // the leader is slow, so it doesn't wait for its own answers; those calls are proposed again
+	rest      int    // ticks until the next urgent one may begin
 }
 
 // balance runs on each tick.
 func (m *member) balance() {
-	if m.term == 0 {
+	if m.raft.BasicStatus().RaftState != raft.StateLeader {
 		m.handover = handover{retiring: m.retiring}
 		return
 	}
 	if m.successor != 0 {
+		m.asked = m.asked && !m.urgent // Over a slow network, Raft gives up too soon.
 		if m.ticksLeft--; m.ticksLeft == 0 {
-			m.handover = handover{retiring: m.retiring, keptUp: -10 * settleTicks}
+			m.handover = handover{retiring: m.retiring, keptUp: -10 * settleTicks, rest: 2 * electionTicks}
 		}
+		return
+	}
+	if m.rest = max(m.rest-1, 0); m.rest == 0 {
+		m.successor, m.ticksLeft = m.quickerSuccessor(), 2*electionTicks
+	}
+	if m.urgent = m.successor != 0; m.urgent || m.term == 0 {
 		return
 	}
 	successor := m.fitSuccessor()
@@ -54,7 +63,8 @@ func (m *member) fitSuccessor() (successor uint64) {
 		return 0
 	}
 	for _, id := range m.members.Voters {
-		wanted := id == preferred && (m.hasRoom(id) || m.mustGo()) || successor == 0 && m.relieves(id, short)
+		wanted := id == preferred && m.provedHealthy(id) && (m.hasRoom(id) || m.mustGo()) ||
+			(successor == 0 || m.isSlow(successor)) && m.relieves(id, short)
 		if id != m.id && wanted && m.keepsUp(id) {
 			successor = id
 		}
@@ -83,7 +93,7 @@ func (m *member) heardLately(replica uint64) bool {
 
 // advanceHandover tells Raft, once all that was proposed has been answered.
 func (m *member) advanceHandover() {
-	if m.successor != 0 && !m.asked && len(m.proposals) == 0 {
+	if m.successor != 0 && !m.asked && (m.urgent || len(m.proposals) == 0) {
 		m.asked = true
 		m.raft.TransferLeader(m.successor)
 	}

@@ -40,6 +40,7 @@ type Log struct {
 	mu          sync.Mutex
 	outstanding []*write // in order
 	anchored    uint64   // the counter of the newest record that a majority holds
+	timings
 }
 
 type write struct {
@@ -79,7 +80,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		if len(writes) == 0 {
 			continue
 		}
-		started := l.rt.Elapsed()
+		started := l.beginSync()
 		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
@@ -101,8 +102,9 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 			w.counter = counter
 		}
 		l.release()
-		l.mu.Unlock()
 		took := l.rt.Elapsed() - started
+		l.worstSync, l.syncingSince = max(l.worstSync, took), 0
+		l.mu.Unlock()
 		l.Syncs.Observe(took)
 		if rest := l.pace.Round() - took; rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
@@ -134,6 +136,9 @@ func (l *Log) release() {
 	for _, w := range l.outstanding {
 		if w.counter == 0 || w.counter > l.anchored {
 			break
+		}
+		if n == 0 { // It has waited the longest.
+			l.lastWrite, l.worstWrite = now-w.submitted, max(l.worstWrite, now-w.submitted)
 		}
 		l.Durable.Observe(now - w.submitted)
 		w.done(w)

@@ -45,10 +45,10 @@ type member struct {
 
 	writes []*write          // submitted, and not yet anchored
 	held   []*raftpb.Message // made in a term, or after a vote, that is not yet anchored
-	// stalled is set while the node's oldest write has waited an election time-out. The member then
-	// doesn't tick, so it neither leads nor campaigns, and healthy replicas take over.
+	// stalled is set while one of the node's writes is long overdue. The member then names no leader.
 	stalled     bool
-	probing     bool // an append without entries may be needed to find where a follower's log ends
+	votedAt     time.Duration // when its term or vote was last anchored
+	probing     bool          // an append without entries may be needed to find where a follower's log ends
 	appliedTerm uint64
 	heard       map[uint64]time.Duration // from each peer, last
 	behind      behindError              // set when the member must leave to catch up
@@ -144,6 +144,9 @@ func (m *member) handle(e event) error {
 	case e.message != nil:
 		m.step(e.message)
 	case e.anchored != nil:
+		if p := e.anchored.Promise; p.Term != m.promise.Term || p.Vote != m.promise.Vote {
+			m.votedAt = m.Runtime.Elapsed()
+		}
 		m.noteAnchored(e.anchored)
 		m.writes = slices.Delete(m.writes, 0, 1)
 		m.deliver(e.anchored.responses)
@@ -191,11 +194,12 @@ func (m *member) step(message *raftpb.Message) {
 }
 
 func (m *member) tick() {
-	if m.stalled = m.Log.Waiting() > m.Timeout(); !m.stalled {
-		m.raft.Tick()
-		m.balance()
+	m.tickRaft()
+	m.balance()
+	if m.stalled = m.Log.Overdue(stallAfter * m.Timeout()); !m.stalled {
 		m.reconcile()
 		m.hasten()
+		m.probe()
 	}
 	m.Sizes = m.Share()
 	m.noteLeader()
@@ -279,13 +283,17 @@ func (m *member) release() {
 		return
 	}
 	sent := max(len(m.held)-maxHeld, 0) // or dropped, which Raft allows for
-	if state := m.tail.state; state.term == m.promise.Term && state.vote == m.promise.Vote {
+	if m.voteAnchored() {
 		for _, message := range m.held {
 			m.send(message)
 		}
 		sent = len(m.held)
 	}
 	m.held = slices.Delete(m.held, 0, sent)
+}
+
+func (m *member) voteAnchored() bool {
+	return m.tail.state.term == m.promise.Term && m.tail.state.vote == m.promise.Vote
 }
 
 func (m *member) send(message *raftpb.Message) {

@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -54,6 +55,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// Timeout is ElectionTimeout, or more while the node is overloaded. Raft ticks by it.
 	Timeout func() time.Duration
+	// Health knows how quick this node and its peers are.
+	Health *health.Judge
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
 	// Drop takes back a call that this replica won't answer. Its request may still take effect.

@@ -14,7 +14,7 @@ import (
 // the log in memory, and leave to copy a store, just when its group can least spare it. So the leader stops proposing while
 // such a follower lacks more than its peers keep. Two rules stop a dead or really slow follower from holding the shard up:
 //
-//   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, short of space, or given up.
+//   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, slow, short of space, or given up.
 //   - It waits only on credit. It earns credit while it has full entries under way, and spends it at all other times.
 //     So a leader with time to spare never waits, and an overloaded one is idle for at most a quarter of the time.
 //     When the credit runs out, it gives the follower up.
@@ -90,7 +90,7 @@ func (m *member) reviewFollowers() {
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		inStep := false
 		switch {
-		case id == m.id || p.IsLearner || m.short[id] || m.Runtime.Elapsed()-m.heard[id] > m.Timeout():
+		case id == m.id || p.IsLearner || m.short[id] || m.isSlow(id) || m.Runtime.Elapsed()-m.heard[id] > m.Timeout():
 		case slices.Contains(before, id):
 			inStep = m.credit > 0 || !m.tooFarBehind(p.Match)
 		default:

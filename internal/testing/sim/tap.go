@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/peer"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -53,6 +55,9 @@ func (s *sim) tap(out *machine.Pipe) {
 	}
 	l := new(link)
 	s.frames(out, func(hello *pb.Hello) { l.purpose = hello.Purpose }, func(frame []byte) {
+		if group, _ := binary.Uvarint(frame); group == peer.HealthGroup {
+			return // It carries no promise, and so many would crowd out the frames that are worth repeating.
+		}
 		if l.purpose != pb.Hello_TRANSFER && len(frame) > 0 && !s.calm {
 			s.recorded = append(s.recorded, recording{dialer.member, listener.member, l.purpose, frame})
 		}

@@ -1,0 +1,173 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	// IntervalsPerElection is how often a node should call Observe, and send its reports, in an election time-out.
+	IntervalsPerElection = 3
+	// confirmations is for how many intervals in a row a node must be the slower. Trouble that strikes
+	// all nodes at once shows in its own figures before their reports can.
+	confirmations = 5
+
+	// A slow node must be quick again for a probation, which is in election time-outs. It doubles with each relapse.
+	probation, maxProbation = 32, 2000
+	// A node that is short of processor time looks better as soon as it has given its work away, so it waits this much longer.
+	starvedProbation = 4
+)
+
+// Sample is what a node has measured in one interval.
+type Sample struct {
+	// These are the worst of the interval, finished or not. They are 0 if there was no write.
+	Write, Sync time.Duration
+	// Lateness is how long a task has waited for a processor.
+	Lateness time.Duration
+	// These are as in Condition.
+	Waiting, LastWrite time.Duration
+	// Cores is how many the process has lately kept busy, of the MaxCores that it may use.
+	Cores, MaxCores float64
+}
+
+// Peer is a node that shares a group with this one.
+type Peer struct {
+	ID          uint32
+	SameAnchors bool
+}
+
+// Judge is one node's view of its own speed, and of its peers'.
+type Judge struct {
+	election time.Duration
+	// shunned is read for each reply, so it takes no lock.
+	shunned atomic.Bool
+
+	mu                    sync.Mutex
+	write, sync, lateness window
+	peers                 map[uint32]*peer
+	own                   *pb.HealthReport
+
+	slowerFor int           // This counts the intervals in a row in which the node was the slower.
+	slowness  *pb.Slowness  // Invariant: this is nil unless own.Slow is set. It is replaced, never changed.
+	until     time.Duration // This is when the probation ends, or the last one ended.
+	relapses  int
+}
+
+// New returns the judge of a node that has measured nothing. All its times are in proportion to the election time-out.
+func New(election time.Duration) *Judge {
+	return &Judge{election: election, peers: map[uint32]*peer{}, own: new(pb.HealthReport)}
+}
+
+// Slower reports whether one machine's delay is so much above another's that callers would gain by the other.
+// With the default time-out, that is twice as much and 15 ms more. If the other takes over 100 ms, both are slow.
+func Slower(delay, other, election time.Duration) bool {
+	return delay > 2*other+election/20 && other < election/3
+}
+
+// Observe ends an interval, and judges the node against the peers that have reported lately.
+func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.write.add(s.Write)
+	j.sync.add(s.Sync)
+	j.lateness.add(max(s.Lateness, 1))
+
+	var heard []Peer
+	var trip, trustedTrip time.Duration
+	for _, info := range peers {
+		if p := j.lately(info.ID, now); p != nil {
+			p.roundTrips.add(p.worstTrip)
+			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || p.roundTrips.figure < trip) {
+				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted()
+			}
+			heard = append(heard, info)
+		}
+	}
+	j.own = &pb.HealthReport{
+		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
+		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
+	}
+	j.decide(now, j.compare(j.write.trusted()+trustedTrip, s, heard))
+	j.own.Slow = j.slowness != nil
+}
+
+// compare returns why the node is slower than most of its peers, or nil if it isn't.
+func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slowness {
+	if len(peers) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(delayOf(j.peers[a.ID].report), delayOf(j.peers[b.ID].report)) })
+	middle := j.peers[peers[len(peers)/2].ID].report
+	usual := delayOf(middle)
+	if j.slowness != nil {
+		usual = usual * 3 / 4 // A node on the border would otherwise come and go.
+	}
+	if !Slower(delay, usual, j.election) {
+		return nil
+	}
+	quickWithSameAnchors := slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors })
+	cause := causeOf(j.own, middle, quickWithSameAnchors)
+	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores/2 && s.Cores > middle.Cores*3/4 {
+		return nil // It is only busy, and its work would make a peer just as late.
+	}
+	return &pb.Slowness{Cause: cause, DelayUs: delay.Microseconds(), PeerDelayUs: delayOf(middle).Microseconds()}
+}
+
+// causeOf finds the part of a node's delay that accounts for its excess over a peer's.
+// A write may wait for two syncs, and a commit for a processor many times.
+func causeOf(own, peer *pb.HealthReport, anchorsAreQuick bool) pb.Slowness_Cause {
+	excess := (delayOf(own) - delayOf(peer)).Microseconds()
+	sync, lateness := own.SyncUs-peer.SyncUs, own.LatenessUs-peer.LatenessUs
+	switch {
+	case sync > excess/4 && sync > 4*lateness:
+		return pb.Slowness_DISK
+	case lateness > excess/16:
+		return pb.Slowness_PROCESSOR
+	case anchorsAreQuick || own.RoundTripUs-peer.RoundTripUs > excess/8:
+		return pb.Slowness_NETWORK
+	}
+	return pb.Slowness_ANCHORS
+}
+
+// decide moves between healthy, slow and recovering, given what the latest comparison has found.
+func (j *Judge) decide(now time.Duration, found *pb.Slowness) {
+	if j.slowerFor++; found == nil {
+		j.slowerFor = 0
+	}
+	switch was := j.slowness; {
+	case j.slowerFor >= confirmations:
+		if was == nil {
+			if j.relapses++; j.until == 0 || now-j.until > maxProbation*j.election {
+				j.relapses = 0
+			}
+		}
+		elections := probation << min(j.relapses, 8)
+		if found.Cause == pb.Slowness_PROCESSOR {
+			elections *= starvedProbation
+		}
+		j.slowness, j.until = found, max(j.until, now+time.Duration(min(elections, maxProbation))*j.election)
+	case was == nil:
+	case now >= j.until:
+		j.slowness = nil
+	case !was.Recovering:
+		j.slowness = was.CloneVT()
+		j.slowness.Recovering = true
+	}
+	cause := j.slowness.GetCause()
+	j.shunned.Store(j.slowerFor >= confirmations && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
+}
+
+// Slowness says why the node is passed over, or is nil. The caller must not change it.
+func (j *Judge) Slowness() *pb.Slowness {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.slowness
+}
+
+// DelaysClients reports whether the node slows even the calls that it only forwards. A slow disk does not.
+func (j *Judge) DelaysClients() bool { return j.shunned.Load() }

@@ -1,0 +1,96 @@
+package health
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// reportLife is how long a report counts, in election time-outs.
+const reportLife = 3
+
+// Condition is what is known of a node's speed. The zero value stands for a node that does not report, as an older release.
+type Condition struct {
+	// Slow is set from when the node finds itself much slower than its peers, until it has proved healthy.
+	Slow bool
+	// Delay is what it would add to its slower commits, if it led.
+	Delay time.Duration
+	// Waiting is how long its oldest write has waited, and LastWrite how long the latest finished one took.
+	Waiting, LastWrite time.Duration
+}
+
+func conditionOf(r *pb.HealthReport) Condition {
+	return Condition{Slow: r.GetSlow(), Delay: delayOf(r), Waiting: micros(r.GetWaitingUs()), LastWrite: micros(r.GetLastWriteUs())}
+}
+
+func delayOf(r *pb.HealthReport) time.Duration { return micros(r.GetWriteUs() + r.GetRoundTripUs()) }
+
+func micros(n int64) time.Duration { return time.Duration(n) * time.Microsecond }
+
+// peer is what a node has heard from another.
+type peer struct {
+	report  *pb.HealthReport // This is the latest,
+	heardAt time.Duration    // which came then.
+
+	// Each report echoes the oldest one that awaits that, so a round trip includes the wait for a lost packet.
+	unechoed   int64
+	unechoedAt time.Duration
+	worstTrip  time.Duration // This is of the current interval.
+	roundTrips window
+}
+
+// Hear takes a peer's report, and reports whether it shows that one of this node's has arrived there.
+func (j *Judge) Hear(from uint32, report *pb.HealthReport, now time.Duration) (echoed bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := j.peers[from]
+	if p == nil {
+		p = new(peer)
+		j.peers[from] = p
+	}
+	p.report, p.heardAt = report, now
+	if p.unechoed == 0 {
+		p.unechoed, p.unechoedAt = report.SentUs, now
+	}
+	if report.EchoUs != 0 {
+		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs+report.HeldUs))
+	}
+	return report.EchoUs != 0
+}
+
+// ReportFor returns what to send a peer now.
+func (j *Judge) ReportFor(to uint32, now time.Duration) *pb.HealthReport {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	report := j.own.CloneVT()
+	report.SentUs = now.Microseconds()
+	if p := j.peers[to]; p != nil && p.unechoed != 0 {
+		report.EchoUs, report.HeldUs, p.unechoed = p.unechoed, (now - p.unechoedAt).Microseconds(), 0
+	}
+	return report
+}
+
+// Own returns this node's condition.
+func (j *Judge) Own() Condition {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return conditionOf(j.own)
+}
+
+// Of returns a peer's condition, and whether it has reported lately.
+func (j *Judge) Of(node uint32, now time.Duration) (_ Condition, reported bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if p := j.lately(node, now); p != nil {
+		return conditionOf(p.report), true
+	}
+	return Condition{}, false
+}
+
+// lately returns a peer if its report still counts, and otherwise nil.
+func (j *Judge) lately(node uint32, now time.Duration) *peer {
+	if p := j.peers[node]; p != nil && now-p.heardAt < reportLife*j.election {
+		return p
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// watchHealth brings this node's measurements to its judge, and its reports to its peers, until the node stops.
+func (n *node) watchHealth() {
+	var known *pb.ClusterMap
+	var peers []health.Peer
+	var processor processorUse
+	for {
+		// The interval varies, or it could keep in step with the periods of a processor quota.
+		pause, began := host.Jitter(n.Election/health.IntervalsPerElection*4/3), n.Runtime.Elapsed()
+		if !n.Sleep(pause) {
+			return
+		}
+		runtime.Gosched() // A timer's task jumps the queue.
+		now, sample := n.Runtime.Elapsed(), n.log.Sample()
+		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
+			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+		}
+		if m := n.Map(); m != known {
+			known, peers = m, groupMates(m, n.ID)
+		}
+		n.Health.Observe(now, sample, peers)
+		for _, mate := range peers {
+			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
+				p.SendHealth()
+			}
+		}
+	}
+}
+
+// groupMates lists the nodes that share a group with one.
+func groupMates(m *pb.ClusterMap, id uint32) (mates []health.Peer) {
+	for _, shard := range m.Shards {
+		for _, member := range shard.Members {
+			if member.Node != id && shard.MemberOn(id) != nil {
+				mates = append(mates, health.Peer{ID: member.Node, SameAnchors: slices.Equal(m.Node(id).GetAnchors(), m.Node(member.Node).GetAnchors())})
+			}
+		}
+	}
+	slices.SortFunc(mates, func(a, b health.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.Compact(mates)
+}
+
+// processorUse measures how many cores the process keeps busy, over half a second or more.
+type processorUse struct {
+	used, at time.Duration
+	cores    float64
+}
+
+func (u *processorUse) measure(now time.Duration) (cores float64) {
+	if now-u.at >= time.Second/2 {
+		used, _ := host.Usage()
+		*u = processorUse{used: used, at: now, cores: float64(used-u.used) / float64(now-u.at)}
+	}
+	return u.cores
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
+)
+
+// timings is how long a log's writes have lately taken. The log's lock guards it.
+type timings struct {
+	worstWrite, worstSync time.Duration // These are since the last sample.
+	lastWrite             time.Duration
+	syncingSince          time.Duration // This is 0 between syncs.
+}
+
+// A write is expected to take up to lateRatio times as long as the one before, but never more than maxExpected.
+const lateRatio, maxExpected = 8, 20 * time.Second
+
+// Sample returns the log's part of a node's measurements, and begins the next interval.
+func (l *Log) Sample() health.Sample {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := health.Sample{Write: max(l.worstWrite, l.Waiting()), Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
+	if l.syncingSince != 0 {
+		s.Sync = max(s.Sync, l.rt.Elapsed()-l.syncingSince)
+	}
+	l.worstWrite, l.worstSync = 0, 0
+	return s
+}
+
+// Expected is how long a write may take on this node, as slow as its disk and anchors have lately been.
+func (l *Log) Expected() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(lateRatio*l.lastWrite, maxExpected)
+}
+
+// Overdue reports whether a write has waited longer than expected, by more than a time-out.
+func (l *Log) Overdue(timeout time.Duration) bool {
+	waiting := l.Waiting()
+	return waiting > timeout && waiting > timeout+l.Expected()
+}
+
+func (l *Log) beginSync() (started time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.syncingSince = l.rt.Elapsed()
+	return l.syncingSince
+}
