@@ -37,6 +37,7 @@ type write struct {
 	attempts int  // This is the most that it may make.
 
 	plain    []byte   // These are the contents, or an Update's description of its change.
+	deletion bool     // It deletes the object, and has no contents.
 	expected Head     // Every kind but a Put has one.
 	session  *Session // This is nil if each transaction is a session of its own.
 	prepared *Request // This stands in for plain, in a Submit. It is the result of a Prepare.
@@ -187,6 +188,9 @@ func (w *write) computed(r result) action {
 
 func (w *write) freshenKeys() action {
 	switch w.provisional.under = 0; {
+	case w.deletion && !w.takesDeletions.Load():
+		w.stale = false
+		return action{do: doTask, task: (*write).askToDelete, then: (*write).askedToDelete}
 	case !w.stale && w.hasFreshKeys():
 	case !w.stale && w.maySealProvisionally():
 		w.provisional.under = w.view.keys.Next

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
@@ -22,6 +23,8 @@ type Audit struct {
 	Progress func(AuditCounts)
 	// Each, if set, gets every finding, one call at a time.
 	Each func(Finding)
+	// EachVersion, if set, gets the verdict of every version that is checked, with its Author. It takes turns with Each.
+	EachVersion func(Verdict)
 }
 
 // AuditCounts say how much an audit has checked. Only one with no error and no Findings has shown that all is sound.
@@ -54,13 +57,23 @@ func (c *Client) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 
 // audit also writes what it reads to out, unless that is nil.
 func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (AuditCounts, error) {
+	var turn sync.Mutex
+	checked := func(receipt *fact) {
+		if out.receipt(receipt); plan.EachVersion != nil {
+			turn.Lock()
+			defer turn.Unlock()
+			plan.EachVersion(receipt.verdict())
+		}
+	}
+	authors := out != nil || plan.EachVersion != nil
 	counts, err := c.fleet(plan.Patience).Audit(ctx, fleet.Audit{
 		Objects: plan.Objects,
 		Read: func(ctx context.Context, object string, from Version, limit int) (fleet.Page, error) {
 			if err := out.failure(); err != nil {
 				return fleet.Page{}, err
 			}
-			return c.auditPage(ctx, object, &pb.Read{From: uint64(from), Limit: uint32(limit), Contents: !plan.SkipContents, Rotations: true}, out)
+			read := &pb.Read{From: uint64(from), Limit: uint32(limit), Contents: !plan.SkipContents, Rotations: true, Authors: authors}
+			return c.auditPage(ctx, object, read, out, checked)
 		},
 		Progress: func(counts fleet.AuditCounts) {
 			if plan.Progress != nil {
@@ -69,6 +82,8 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 		},
 		Each: func(object string, version Version, problem error) {
 			if plan.Each != nil {
+				turn.Lock()
+				defer turn.Unlock()
 				plan.Each(Finding{object, version, problem.Error()})
 			}
 		},
@@ -77,7 +92,7 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 }
 
 // auditPage makes a read, and returns its verified facts in the form that package fleet judges.
-func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, out *historyWriter) (fleet.Page, error) {
+func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, out *historyWriter, checked func(receipt *fact)) (fleet.Page, error) {
 	k, err := c.begin(ctx, object)
 	if err != nil {
 		return fleet.Page{}, err
@@ -102,10 +117,13 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 		page.Rotations = append(page.Rotations, statement(&p.rotations[i]))
 	}
 	for i := range p.receipts {
-		page.Receipts = append(page.Receipts, fleet.Fact{Statement: &p.receipts[i].Statement, Export: func() { out.receipt(&p.receipts[i]) }})
+		page.Receipts = append(page.Receipts, fleet.Fact{Statement: &p.receipts[i].Statement, Export: func() { checked(&p.receipts[i]) }})
 	}
 	if read.Contents {
 		page.Open = func(i int) (dropped bool, err error) {
+			if p.receipts[i].Deletes() {
+				return false, nil
+			}
 			value, err := k.value(p, i)
 			if err == nil {
 				out.contents(value.Contents)

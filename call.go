@@ -33,6 +33,8 @@ type fact struct {
 	proof    *pb.Proof
 	verifier *proof.Verifier
 	secret   seal.ObjectSecret // gives the salt; zero if the proof carries its own
+
+	authorship *pb.Proof // of a receipt's Author, if that was asked for
 }
 
 func (c *Client) begin(ctx context.Context, object string) (call, error) {
@@ -145,8 +147,8 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if k.oldKey = nil; len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
 		k.oldKey = reply.Contents[0].GetKey()
 	}
-	facts := make([]fact, len(reply.Proofs))
-	for i, p := range reply.Proofs {
+	facts := make([]fact, 0, len(reply.Proofs))
+	for _, p := range reply.Proofs {
 		statement, err := k.verifier.Verify(p)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
@@ -154,7 +156,12 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 		if statement.Object != k.object {
 			return nil, fmt.Errorf("%w: it is about %q, not %q", ErrBadProof, statement.Object, k.object)
 		}
-		facts[i] = fact{statement, p, k.verifier, k.view.keys.Secret}
+		f := fact{Statement: statement, proof: p, verifier: k.verifier, secret: k.view.keys.Secret}
+		if f.Kind != proof.Authorship || len(facts) == 0 {
+			facts = append(facts, f)
+		} else if err := facts[len(facts)-1].attribute(&f); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+		}
 	}
 	if len(facts) > 0 {
 		first := &facts[0]

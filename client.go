@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/ledgerlock/ledgerlock/admin"
@@ -31,6 +32,8 @@ type Client struct {
 	state    *intent.Directory
 	intents  IntentStore
 	ids      idClock
+	// takesDeletions is set once the cluster has said so. That never changes back.
+	takesDeletions atomic.Bool
 
 	sharesState bool // The directory is another client's to close.
 }

@@ -10,6 +10,11 @@ import (
 //
 // It asks the cluster only if the object has intents, whose digests can't be compared without the object's keys.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
+	return c.inDoubt(ctx, object, func(k *call, id ID) Hash { return k.view.keys.Secret.Salt(object, id).Digest(contents) })
+}
+
+// inDoubt returns the unsettled requests that have the digest which a change would have under their IDs.
+func (c *Client) inDoubt(ctx context.Context, object string, digest func(*call, ID) Hash) ([]*Request, error) {
 	k, err := c.beginWrite(ctx, object)
 	if err != nil {
 		return nil, err
@@ -27,7 +32,7 @@ func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([
 		if err != nil {
 			return nil, err
 		}
-		if saved != nil && saved.contents.change.IsZero() && saved.contents.digest == k.view.keys.Secret.Salt(object, id).Digest(contents) {
+		if saved != nil && saved.contents.change.IsZero() && saved.contents.digest == digest(&k, id) {
 			same = append(same, saved)
 		}
 	}

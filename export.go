@@ -14,6 +14,7 @@ import (
 )
 
 // An exported history is JSON, a value a line: the statement of the head, and then each version's verdict, oldest first.
+// A verdict includes its author, with the proof of that.
 // The rotations of a key generation come before its first verdict. A verdict may be followed by its contents.
 // A horizon stands in for versions that a retention has dropped. Its format is numbered by the proofs in it.
 
@@ -85,7 +86,7 @@ func (h *historyWriter) receipt(f *fact) {
 		return
 	}
 	if !h.withContents && f.Head.Version != h.head {
-		f = &fact{Statement: f.Statement, proof: f.verifier.Export(f.proof, nil), verifier: f.verifier}
+		f = &fact{Statement: f.Statement, proof: f.verifier.Export(f.proof, nil), verifier: f.verifier, authorship: f.authorship}
 	}
 	h.err = cmp.Or(h.err, h.lines.Encode(f.verdict()))
 }

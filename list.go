@@ -20,28 +20,43 @@ type Entry struct {
 	// Head is at least as new as any commit that was confirmed before the listing began.
 	Head             Head             `json:"head"`
 	WriterGeneration WriterGeneration `json:"writer_generation"` // the object's fence
+	// Deleted is set if the head is a deletion. Only [Client.ListWithDeleted] yields such objects.
+	Deleted bool `json:"deleted,omitempty"`
 }
 
 // List yields the objects whose names have a prefix, and that the profile may read, once each and in the order of their
-// names' bytes. It misses none whose first commit was confirmed before it began. An error ends it.
+// names' bytes. It misses none whose first commit was confirmed before it began. It passes deleted objects by.
+// An error ends it.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
 	return c.ListAfter(ctx, prefix, "")
 }
 
 // ListAfter is List for the names above a given one, so that a caller can go on where it stopped.
 func (c *Client) ListAfter(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
-	return c.list(ctx, prefix, after, false)
+	return c.listing(ctx, prefix, after, &pb.List{})
 }
 
-// list is ListAfter, and can also yield the objects that hold the records of rollouts.
-func (c *Client) list(ctx context.Context, prefix, after string, records bool) iter.Seq2[Entry, error] {
+// ListWithDeleted is ListAfter, and also yields the deleted objects.
+func (c *Client) ListWithDeleted(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return c.listing(ctx, prefix, after, &pb.List{Deleted: true})
+}
+
+// list is ListAfter, and can also yield everything else: deleted objects, and those that hold the records of rollouts.
+func (c *Client) list(ctx context.Context, prefix, after string, everything bool) iter.Seq2[Entry, error] {
+	return c.listing(ctx, prefix, after, &pb.List{RolloutRecords: everything, Deleted: everything})
+}
+
+// listing is ListAfter for the kinds of objects that a call would ask for.
+func (c *Client) listing(ctx context.Context, prefix, after string, kinds *pb.List) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		prefixes, err := c.readable(prefix)
 		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
 			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
 		}
 		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
-			more, err = c.merge(ctx, &pb.List{Prefix: []byte(prefixes[0]), After: after, Last: math.MaxUint64, RolloutRecords: records}, yield)
+			all := part(kinds, after, 0, math.MaxUint64)
+			all.Prefix = []byte(prefixes[0])
+			more, err = c.merge(ctx, all, yield)
 		}
 		if err != nil {
 			yield(Entry{}, err)
@@ -79,7 +94,7 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 			s, e := ready[0], ready[0].entries[0]
 			head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
 			hidden := !all.RolloutRecords && proof.IsRolloutRecord(e.Object) // an older node lists these to everyone
-			if !hidden && !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer)}, nil) {
+			if !hidden && !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer), e.Deleted}, nil) {
 				return false, nil
 			}
 			s.entries, ready, unsorted = s.entries[1:], slices.Delete(ready, 0, 1), append(unsorted, s)
@@ -119,10 +134,17 @@ func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error
 		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", transport.ErrProtocol)
 	}
 	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
-		s.rest = &pb.List{Prefix: asked.Prefix, After: page.Next, First: asked.First, Last: page.Last, RolloutRecords: asked.RolloutRecords}
+		s.rest = part(asked, page.Next, asked.First, page.Last)
 	}
 	if page.Last < asked.Last {
-		beyond = &span{rest: &pb.List{Prefix: asked.Prefix, After: asked.After, First: page.Last + 1, Last: asked.Last, RolloutRecords: asked.RolloutRecords}}
+		beyond = &span{rest: part(asked, asked.After, page.Last+1, asked.Last)}
 	}
 	return beyond, nil
+}
+
+// part returns the same call for the names above one, in a range of hashes.
+func part(list *pb.List, after string, first, last uint64) *pb.List {
+	p := list.CloneVT()
+	p.After, p.First, p.Last = after, first, last
+	return p
 }

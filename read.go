@@ -22,19 +22,19 @@ type Value struct {
 // Head is the value's place in its chain: what a Commit on top of it expects.
 func (v Value) Head() Head { return v.Verdict.Receipt.Head() }
 
-// Head returns the object's head now. One that does not exist is at version 0.
+// Head returns the object's head now. One that never had a version is at version 0, and a deleted one at its deletion.
 func (c *Client) Head(ctx context.Context, object string) (Head, error) {
 	head, _, err := c.newRead(ctx, object).runRead(ctx)
 	return head, err
 }
 
-// Get returns the object's newest version, or ErrNotFound.
+// Get returns the object's newest version, or ErrNotFound. For a deleted object, that also matches ErrDeleted.
 func (c *Client) Get(ctx context.Context, object string) (Value, error) {
 	_, value, err := c.newGet(ctx, object, 0).runRead(ctx)
 	return value, err
 }
 
-// GetVersion returns one version of the object, or ErrNotFound.
+// GetVersion returns one version of the object, or ErrNotFound. For a deletion, that also matches ErrDeleted.
 func (c *Client) GetVersion(ctx context.Context, object string, version Version) (Value, error) {
 	w := c.newGet(ctx, object, version)
 	if w.err == nil && version == 0 {
@@ -48,13 +48,21 @@ func (c *Client) GetVersion(ctx context.Context, object string, version Version)
 // when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError].
 // Version 0 stands for the oldest that is kept.
 func (c *Client) History(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
+	return c.history(ctx, object, from, false)
+}
+
+func (c *Client) history(ctx context.Context, object string, from Version, authors bool) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
 		if from == 0 {
 			yield = fromOldest(yield)
 		}
 		k, err := c.begin(ctx, object)
+		read := k.read
+		if authors {
+			read = askingForAuthors(read)
+		}
 		if err == nil {
-			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, k.read, yield)
+			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, read, yield)
 		}
 		if err != nil {
 			yield(Verdict{}, err)
@@ -134,11 +142,18 @@ func (k *call) firstValue(p page, version Version) (Value, error) {
 	case len(p.receipts) == 0:
 		return Value{}, fmt.Errorf("%w: %q has no version %d, since its head is %d", ErrNotFound, k.object, version, p.head.Version)
 	}
-	return k.value(p, 0)
+	value, err := k.value(p, 0)
+	if p.receipts[0].Deletes() {
+		err = fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	return value, err
 }
 
 // value opens the contents of one of a page's receipts.
 func (k *call) value(p page, i int) (Value, error) {
+	if receipt := &p.receipts[i]; receipt.Deletes() {
+		return Value{Verdict: receipt.verdict()}, fmt.Errorf("version %d of %q: %w", receipt.Head.Version, k.object, ErrDeleted)
+	}
 	if i >= len(p.sealed) {
 		return Value{}, fmt.Errorf("%w: it came without its contents", ErrBadProof)
 	}

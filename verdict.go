@@ -73,6 +73,9 @@ type Verdict struct {
 	Closure *Closure `json:"closure,omitempty"`
 	// Rehearsal is the tag of the rehearsed restore that gave the verdict. It is empty for a real cluster.
 	Rehearsal string `json:"rehearsal,omitempty"`
+	// Author is the enrolled name that committed the version, as the cluster attests it. It comes only on request: see
+	// [Client.HistoryWithAuthors] and [WithAuthors]. A version that the first release committed has none.
+	Author string `json:"author,omitempty"`
 	// Cause is why the outcome is Unknown, or the error for which an Update was closed.
 	Cause error `json:"-"`
 	// Earlier reports that a write's verdict was made for another request with its ID: one that was sealed
@@ -88,6 +91,8 @@ type Receipt struct {
 	Version  Version `json:"version"`
 	Hash     Hash    `json:"hash"`
 	Previous Hash    `json:"previous"` // the hash of the version before
+	// Deleted is set if the version deletes its object, and so has no contents.
+	Deleted bool `json:"deleted,omitempty"`
 	Decision
 }
 
@@ -130,7 +135,7 @@ func (f *fact) verdict() Verdict {
 	}
 	switch f.Kind {
 	case proof.Receipt:
-		v.Outcome, v.Receipt = Committed, &Receipt{f.Head.Version, f.Head.Hash, f.Previous, d}
+		v.Outcome, v.Author, v.Receipt = Committed, f.Author, &Receipt{f.Head.Version, f.Head.Hash, f.Previous, f.Deletes(), d}
 	case proof.Closure:
 		v.Outcome, v.Closure = Closed, &Closure{Reason(f.Reason.String()), f.Head, d}
 	}
@@ -184,9 +189,10 @@ func (v Verdict) Matches(contents []byte) bool {
 // verdictJSON is a verdict with the fields that only its JSON has.
 type verdictJSON struct {
 	verdictFields
-	Cause    string        `json:"cause,omitempty"`
-	Rejected *rejectedJSON `json:"rejected,omitempty"`
-	Proof    []byte        `json:"proof,omitempty"`
+	Cause       string        `json:"cause,omitempty"`
+	Rejected    *rejectedJSON `json:"rejected,omitempty"`
+	Proof       []byte        `json:"proof,omitempty"`
+	AuthorProof []byte        `json:"author_proof,omitempty"`
 }
 
 type verdictFields Verdict
@@ -199,7 +205,7 @@ type rejectedJSON struct {
 
 // MarshalJSON writes the verdict with its proof, or with its cause if it has none.
 func (v Verdict) MarshalJSON() ([]byte, error) {
-	out := verdictJSON{verdictFields: verdictFields(v), Proof: v.Proof()}
+	out := verdictJSON{verdictFields: verdictFields(v), Proof: v.Proof(), AuthorProof: v.fact.exportAuthorship()}
 	if v.Outcome == Unknown && v.Cause != nil {
 		out.Cause = v.Cause.Error()
 	}
@@ -218,6 +224,8 @@ func (v Verdict) String() string {
 		text += ", which belongs to other contents"
 	}
 	switch {
+	case v.Receipt != nil && v.Receipt.Deleted:
+		return fmt.Sprintf("%s, version %d, a deletion", text, v.Receipt.Version)
 	case v.Receipt != nil:
 		return fmt.Sprintf("%s, version %d", text, v.Receipt.Version)
 	case v.Closure != nil:

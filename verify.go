@@ -59,9 +59,22 @@ func exportedFact(exported []byte, verifier *proof.Verifier) (*fact, error) {
 	return f, err
 }
 
+// attributedFact is exportedFact for a proof that may come with that of its author.
+func attributedFact(exported, authorship []byte, verifier *proof.Verifier) (*fact, error) {
+	f, err := exportedFact(exported, verifier)
+	if err != nil || authorship == nil {
+		return f, err
+	}
+	author, err := exportedFact(authorship, verifier)
+	if err != nil {
+		return nil, fmt.Errorf("the proof of its author: %w", err)
+	}
+	return f, f.attribute(author)
+}
+
 // proven returns the verdict that the proof supports.
 func (v *verdictJSON) proven(verifier *proof.Verifier) (Verdict, error) {
-	f, err := exportedFact(v.Proof, verifier)
+	f, err := attributedFact(v.Proof, v.AuthorProof, verifier)
 	if err != nil {
 		return Verdict{}, err
 	}

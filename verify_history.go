@@ -74,14 +74,17 @@ type historyReader struct {
 }
 
 func (h *historyReader) take(value []byte) error {
-	var shown struct{ Proof, Contents []byte }
+	var shown struct {
+		Proof, Contents []byte
+		AuthorProof     []byte `json:"author_proof"`
+	}
 	if err := json.Unmarshal(value, &shown); err != nil {
 		return err
 	}
 	if shown.Contents != nil {
 		return cmp.Or(h.takeContents(shown.Contents), showsOnly(value, contentsJSON{shown.Contents}))
 	}
-	f, err := exportedFact(shown.Proof, h.verifier)
+	f, err := attributedFact(shown.Proof, shown.AuthorProof, h.verifier)
 	switch {
 	case err != nil:
 		return err

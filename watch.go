@@ -52,6 +52,8 @@ func OnTrouble(report func(cause error)) WatchOption { return func(w *watch) { w
 //
 // A caller may take as long over a value as it likes. If a retention overtakes it, it is told with ErrDropped, and
 // may go on: that comes with the verdict of a version whose contents are gone, or as a [DroppedError].
+// A deletion comes with ErrDeleted, so that nobody takes it for empty contents, and the caller may go on after that too.
+// A watch WithoutContents has no error for it.
 func (c *Client) Watch(ctx context.Context, object string, after Head, opts ...WatchOption) iter.Seq2[Value, error] {
 	return func(yield func(Value, error) bool) {
 		w := &watch{at: after, yield: yield, contents: true, heartbeat: DefaultHeartbeat, report: func(error) {}}
@@ -76,6 +78,7 @@ type outage struct{ error }
 type watch struct {
 	call
 	contents, newest bool
+	authors          bool
 	heartbeat        time.Duration
 	report           func(error)
 	yield            func(Value, error) bool
@@ -151,7 +154,7 @@ func (w *watch) next(ctx context.Context) error {
 	at, start := w.at.Message(), w.rt.Elapsed()
 	_, w.seenEpoch = w.known.heads.Seen()
 	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Call: &pb.Request_Watch{Watch: &pb.Watch{
-		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest,
+		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest, Authors: w.authors,
 	}}}, w.heartbeat)
 	if w.rt.Elapsed()-start > 4*contactTimeout {
 		w.failures = 0
@@ -189,7 +192,7 @@ func (w *watch) readOn(ctx context.Context) error {
 			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
 		}
 	}
-	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents}
+	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents, Authors: w.authors}
 	if w.newest {
 		read.From = 0
 	}
@@ -240,7 +243,7 @@ func (w *watch) show(ctx context.Context, p page, i int) (err error) {
 		return context.Cause(ctx)
 	case dropped && w.newest:
 		return nil // so it is no longer the newest
-	case err != nil && !dropped:
+	case err != nil && !dropped && !r.Deletes():
 		return err
 	}
 	if value.Verdict = r.verdict(); !w.yield(value, err) {

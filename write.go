@@ -34,7 +34,7 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 }
 
 // Update reads the object, and commits what next makes of it, again and again until no other writer gets between.
-// An object that does not exist is a Value with no contents, at version 0.
+// An object that does not exist is a Value with no contents, at version 0. One that is deleted has none at the deletion's version.
 //
 // Each attempt has other contents, so change stands for them: it describes the change, such as "add 5", and an ID
 // is reused if it comes with another description. If the ID already has a verdict, next is not called.
@@ -159,7 +159,11 @@ func (w *write) build() *Request {
 	}
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
-	w.sealingKeys().Seal(&t, w.object, contents, scratch)
+	if w.deletion {
+		w.sealingKeys().SealDeletion(&t, w.object, scratch)
+	} else {
+		w.sealingKeys().Seal(&t, w.object, contents, scratch)
+	}
 	if w.sending != nil { // The store has an earlier request until this one replaces it.
 		return newRequest(nil, w.cluster, w.object, &t)
 	}
@@ -179,6 +183,9 @@ func (w *write) identify(secret seal.ObjectSecret) contents {
 		return w.prepared.contents
 	case kindUpdate:
 		return contents{change: secret.Salt(w.object, w.id).ChangeDigest(w.plain)}
+	}
+	if w.deletion {
+		return contents{digest: proof.DeletionDigest}
 	}
 	return contents{digest: secret.Salt(w.object, w.id).Digest(w.plain)}
 }

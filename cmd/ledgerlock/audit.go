@@ -13,13 +13,16 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
+const versionsFlag = "versions"
+
 func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit [PREFIX]",
 		Short: "Verify whole chains, and the key generation of each version",
 		Long: `Verify every version of every object under PREFIX: its proof, its link to the version before, that its key
 generation was the active one at its place in the shard's log, and that its contents open under that generation.
-It prints each finding, and then the counts. It exits 0 only if it finished and found nothing.
+It prints each finding, and then the authors and the counts. It exits 0 only if it finished and found nothing.
+Deleted objects are included.
 
 With --export, the argument is one OBJECT, whose history is also written to a file that "ledgerlock verify" checks offline.`,
 		Args: cobra.MaximumNArgs(1),
@@ -28,6 +31,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 	skip := flags.Bool("skip-contents", false, "check the signed statements alone, and fetch no contents")
 	export := flags.String("export", "", "write the object's history to this `file`")
 	withContents := flags.Bool("with-contents", false, "put each version's contents in the export, unsealed")
+	flags.Bool(versionsFlag, false, "also print each version, with its author")
 	cmd.MarkFlagsMutuallyExclusive("skip-contents", "with-contents")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
@@ -49,7 +53,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 				})
 			}
 			prefix := append(args, "")[0]
-			if plan.Objects, err = c.objectsUnder(prefix); err != nil {
+			if plan.Objects, err = c.names(c.ListWithDeleted(c.ctx, prefix, "")); err != nil {
 				return err
 			}
 			if len(plan.Objects) == 0 && prefix != "" {
@@ -70,6 +74,16 @@ func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (
 		bar.clear()
 		unprinted = cmp.Or(unprinted, c.print(c.cmd, finding, finding.String()))
 	}
+	authors := authorCounts{}
+	listVersions, _ := c.cmd.Flags().GetBool(versionsFlag)
+	plan.EachVersion = func(v ledgerlock.Verdict) {
+		if v.Author != "" {
+			authors[v.Author]++
+		}
+		if listVersions {
+			unprinted = cmp.Or(unprinted, c.print(c.cmd, v, quote(v.Object)+"  "+versionLine(v)))
+		}
+	}
 	n, err := run(plan)
 	bar.clear()
 	result := "sound"
@@ -84,6 +98,9 @@ func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (
 	}{result, n}
 	text := fmt.Sprintf("%s: %s, %s, %s",
 		result, plural(n.Objects, "object"), versionsChecked(n.Versions, n.Opened, n.Dropped), plural(n.Findings, "finding"))
+	if len(authors) > 0 {
+		text = fmt.Sprintf("authors: %s\n%s", authors, text)
+	}
 	if err = cmp.Or(err, unprinted, c.print(c.cmd, summary, text)); err == nil && n.Findings > 0 {
 		return exitError
 	}

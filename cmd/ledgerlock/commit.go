@@ -22,39 +22,59 @@ Without --id, a commit resumes an earlier one of the same contents to the same o
 directory has one whose verdict was never printed.`,
 		Args: arguments("OBJECT", "FILE"),
 	}
-	f, input := addClientFlags(cmd), addContentsFlags(cmd)
-	idText := cmd.Flags().String("id", "", "the change's `ID` (default: a new one)")
-	expect := cmd.Flags().Uint64("expect", 0, "commit only on this `version`; 0 creates (default: on whatever the head is)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		ch := change{object: args[0]}
-		if cmd.Flags().Changed("id") {
-			if ch.id, err = parseID(*idText); err != nil {
-				return err
-			}
-		}
-		if cmd.Flags().Changed("expect") {
-			ch.expect = new(ledgerlock.Version(*expect))
+	f, input, naming := addClientFlags(cmd), addContentsFlags(cmd), addChangeFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ch, err := naming.change(cmd, args[0])
+		if err != nil {
+			return err
 		}
 		if ch.contents, err = input.read(cmd, args[1]); err != nil {
 			return err
 		}
-		return f.converse(cmd, func(c *conversation) error {
-			c.directory.Hold()
-			if ch.id != (ledgerlock.ID{}) {
-				return c.commit(ch)
-			}
-			return c.commitOnce(ch)
-		})
+		return f.converse(cmd, func(c *conversation) error { return c.change(ch) })
 	}
 	return cmd
 }
 
-// change is what a commit line asks for.
+// changeFlags belong to a command that changes one object.
+type changeFlags struct {
+	id     string
+	expect uint64
+}
+
+func addChangeFlags(cmd *cobra.Command) *changeFlags {
+	f := new(changeFlags)
+	cmd.Flags().StringVar(&f.id, "id", "", "the change's `ID` (default: a new one)")
+	cmd.Flags().Uint64Var(&f.expect, "expect", 0, "commit only on this `version`; 0 creates (default: on whatever the head is)")
+	return f
+}
+
+func (f *changeFlags) change(cmd *cobra.Command, object string) (ch change, err error) {
+	if ch.object = object; cmd.Flags().Changed("expect") {
+		ch.expect = new(ledgerlock.Version(f.expect))
+	}
+	if cmd.Flags().Changed("id") {
+		ch.id, err = parseID(f.id)
+	}
+	return ch, err
+}
+
+// change is what a commit or delete line asks for.
 type change struct {
 	object   string
 	contents []byte
+	deletion bool                // It has no contents.
 	id       ledgerlock.ID       // zero if the library is to mint one
 	expect   *ledgerlock.Version // nil if any head will do
+}
+
+// change makes a change, and prints its verdict.
+func (c *conversation) change(ch change) error {
+	c.directory.Hold()
+	if ch.id != (ledgerlock.ID{}) {
+		return c.commit(ch)
+	}
+	return c.commitOnce(ch)
 }
 
 func (c *conversation) commit(ch change) error {
@@ -70,9 +90,12 @@ func (c *conversation) send(ch change) (v ledgerlock.Verdict, err error) {
 	if ch.id != (ledgerlock.ID{}) {
 		options = append(options, ledgerlock.WithID(ch.id))
 	}
-	if ch.expect != nil {
+	switch {
+	case ch.deletion:
+		v, err = c.sendDeletion(ch, options)
+	case ch.expect != nil:
 		v, err = c.Commit(c.ctx, ch.object, ledgerlock.Head{Version: *ch.expect}, ch.contents, options...)
-	} else {
+	default:
 		v, err = c.Put(c.ctx, ch.object, ch.contents, options...)
 	}
 	if err != nil {
@@ -84,12 +107,15 @@ func (c *conversation) send(ch change) (v ledgerlock.Verdict, err error) {
 func (c *conversation) concludeCommit(ch change, v ledgerlock.Verdict) error {
 	if v.Outcome == ledgerlock.Unknown {
 		again := append([]string{"--id", v.ID.String()}, givenFlags(c.cmd, "expect")...)
-		if len(ch.contents) == 0 {
+		how := ", with the same contents"
+		if ch.deletion {
+			how = ""
+		} else if len(ch.contents) == 0 {
 			again = append(again, "--allow-empty")
 		}
-		defer advise(c.cmd, v, "it may have committed, or may still. To keep trying, with the same contents:\n  %s\n"+
+		defer advise(c.cmd, v, "it may have committed, or may still. To keep trying%s:\n  %s\n"+
 			"To get its verdict, and close it if it has none:\n  %s",
-			suggest(c.cmd, "commit", c.cmd.Flags().Args(), again...), suggestResolve(c.cmd, v))
+			how, suggest(c.cmd, c.cmd.Name(), c.cmd.Flags().Args(), again...), suggestResolve(c.cmd, v))
 	}
 	return c.concludeWrite(v)
 }

@@ -46,17 +46,24 @@ func getCommand() *cobra.Command {
 // versionLine describes a committed version.
 func versionLine(v ledgerlock.Verdict) string {
 	r := v.Receipt
-	return fmt.Sprintf("version %d  %s  ID %s  key generation %d  writer generation %d  hash %.12s",
+	line := fmt.Sprintf("version %d  %s  ID %s  key generation %d  writer generation %d  hash %.12s",
 		r.Version, r.Time.UTC().Format(time.RFC3339), v.ID, r.KeyGeneration, r.WriterGeneration, r.Hash)
+	if v.Author != "" {
+		line += "  author " + quote(v.Author)
+	}
+	if r.Deleted {
+		line += "  deleted"
+	}
+	return line
 }
 
 func logCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "log OBJECT", Short: "Print an object's verified history, oldest first", Args: arguments("OBJECT")}
+	cmd := &cobra.Command{Use: "log OBJECT", Short: "Print an object's verified history, with its authors", Args: arguments("OBJECT")}
 	f := addClientFlags(cmd)
 	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.converse(cmd, func(c *conversation) error {
-			for v, err := range c.History(c.ctx, args[0], ledgerlock.Version(*from)) {
+			for v, err := range c.HistoryWithAuthors(c.ctx, args[0], ledgerlock.Version(*from)) {
 				if passGap(cmd, err) {
 					continue
 				}

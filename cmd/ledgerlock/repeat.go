@@ -10,13 +10,13 @@ import (
 // commitOnce commits a change that has no ID. An intent for its object and contents means that an earlier command
 // never printed its verdict, so this one is a repeat. A new ID is minted only with proof that every such ID is closed.
 func (c *conversation) commitOnce(ch change) error {
-	earlier, err := c.InDoubt(c.ctx, ch.object, ch.contents)
+	earlier, err := c.inDoubt(ch)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if len(earlier) == 1 && ch.expectsAs(earlier[0]) {
 		ch.id = earlier[0].ID()
-		note(c.cmd, "resuming the ID %s, an earlier commit of these contents whose verdict was never printed", ch.id)
+		note(c.cmd, "resuming the ID %s, an earlier %s whose verdict was never printed", ch.id, ch.kind())
 		v, err := c.send(ch)
 		if err != nil {
 			v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // the earlier command may have sent it
@@ -29,7 +29,7 @@ func (c *conversation) commitOnce(ch change) error {
 	var request *ledgerlock.Request // the one with that outcome
 	for _, r := range earlier {
 		v, _ := c.Resolve(c.ctx, ch.object, r.ID()) // an error is also the cause of an unknown verdict
-		note(c.cmd, "an earlier commit of these contents was in doubt, and is %s", v)
+		note(c.cmd, "an earlier %s was in doubt, and is %s", ch.kind(), v)
 		if v.Outcome == ledgerlock.Unknown {
 			return c.concludeRepeat(ch, r, v)
 		}
@@ -41,6 +41,21 @@ func (c *conversation) commitOnce(ch change) error {
 		return c.concludeRepeat(ch, request, outcome)
 	}
 	return c.commit(ch)
+}
+
+// inDoubt returns the unsettled requests that make the same change.
+func (c *conversation) inDoubt(ch change) ([]*ledgerlock.Request, error) {
+	if ch.deletion {
+		return c.DeletionsInDoubt(c.ctx, ch.object)
+	}
+	return c.InDoubt(c.ctx, ch.object, ch.contents)
+}
+
+func (ch change) kind() string {
+	if ch.deletion {
+		return "deletion"
+	}
+	return "commit of these contents"
 }
 
 // expectsAs reports whether a request puts the same condition on the head as the change does.
@@ -67,6 +82,8 @@ func (c *conversation) concludeRepeat(ch change, r *ledgerlock.Request, v ledger
 	switch head, err := c.Head(c.ctx, ch.object); {
 	case err != nil:
 		note(c.cmd, "cannot tell whether version %d is still the head: %v", v.Receipt.Version, err)
+	case head != v.Receipt.Head() && ch.deletion:
+		note(c.cmd, "the head has moved since, to version %d. To delete that too, run this again", head.Version)
 	case head != v.Receipt.Head():
 		note(c.cmd, "the head has moved since, to version %d. To put these contents on top of that, commit them again", head.Version)
 	}

@@ -35,7 +35,9 @@ after being out of touch for so long. A signal ends it with exit code 0.`,
 			}
 			c.timer.Stop()
 			after, printed := ledgerlock.Head{Version: cmp.Or(ledgerlock.Version(*from), head.Version, 1) - 1}, uint(0)
-			options := []ledgerlock.WatchOption{ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(c.trouble)}
+			options := []ledgerlock.WatchOption{
+				ledgerlock.WithoutContents(), ledgerlock.WithAuthors(), ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(c.trouble),
+			}
 			for value, err := range c.Watch(c.ctx, args[0], after, options...) {
 				if passGap(cmd, err) {
 					continue

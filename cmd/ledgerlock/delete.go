@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+func deleteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "delete OBJECT",
+		Short: "Commit a deletion as an object's next version",
+		Long: `Commit a deletion as the object's next version, and print the verified verdict. "get" then finds nothing,
+and "list" and "rollout" pass the object by. Its history stays, and a later commit takes the next version number.
+
+The exit codes are those of "commit", and repeating it is as safe. If the object has no version,
+or is deleted already, it sends nothing and exits 1.`,
+		Args: arguments("OBJECT"),
+	}
+	f, naming := addClientFlags(cmd), addChangeFlags(cmd)
+	cmd.Flag("expect").Usage = "delete only if the head is this `version` (default: whatever the head is)"
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ch, err := naming.change(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		ch.deletion = true
+		return f.converse(cmd, func(c *conversation) error { return c.change(ch) })
+	}
+	return cmd
+}
+
+func (c *conversation) sendDeletion(ch change, options []ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+	if err := c.checkDeletable(ch); err != nil {
+		return ledgerlock.Verdict{}, err
+	}
+	if ch.expect != nil {
+		return c.DeleteIf(c.ctx, ch.object, ledgerlock.Head{Version: *ch.expect}, options...)
+	}
+	return c.Delete(c.ctx, ch.object, options...)
+}
+
+// checkDeletable refuses a new deletion of an object that is not there, since "committed" for a misspelt name would
+// be read as the end of the object that was meant. An ID with a past always gets its verdict, and so does a wrong --expect.
+func (c *conversation) checkDeletable(ch change) error {
+	value, absent := c.Get(c.ctx, ch.object)
+	switch head := value.Head().Version; {
+	case !errors.Is(absent, ledgerlock.ErrNotFound):
+		return absent
+	case ch.expect != nil && head > 0 && *ch.expect != head:
+		return nil
+	case ch.id == (ledgerlock.ID{}):
+		return absent
+	}
+	earlier, err := c.DeletionsInDoubt(c.ctx, ch.object)
+	for _, r := range earlier {
+		if r.ID() == ch.id {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	switch v, err := c.Lookup(c.ctx, ch.object, ch.id); {
+	case v.Outcome != ledgerlock.Unknown || errors.Is(err, ledgerlock.ErrTooOld):
+		return nil
+	case err != nil:
+		return fmt.Errorf("cannot tell whether the ID has a verdict: %w", err)
+	}
+	return absent
+}

@@ -1,0 +1,67 @@
+package ledgerlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// ErrDeleted means that a version is a deletion, and has no contents. The Value that comes with it has that version's verdict.
+var ErrDeleted = errors.New("the object was deleted")
+
+// Delete commits a deletion on whatever the object's head is, as [Client.Put] commits contents.
+//
+// The deletion is the object's next version, with an ordinary receipt. Get then finds nothing, and List passes the
+// object by. Its history, verdicts and fence stay, and a later commit takes the next version number.
+func (c *Client) Delete(ctx context.Context, object string, opts ...WriteOption) (Verdict, error) {
+	return c.Put(ctx, object, nil, deleting(opts)...)
+}
+
+// DeleteIf is [Client.Delete] if the object's head is the expected one, and closes the ID if not, as [Client.Commit] does.
+func (c *Client) DeleteIf(ctx context.Context, object string, expected Head, opts ...WriteOption) (Verdict, error) {
+	return c.Commit(ctx, object, expected, nil, deleting(opts)...)
+}
+
+// Delete is [Session.Commit] for a deletion. The session goes on.
+func (s *Session) Delete(ctx context.Context, expected Head, opts ...WriteOption) (Verdict, error) {
+	return s.Commit(ctx, expected, nil, deleting(opts)...)
+}
+
+// Delete starts a [Client.Delete].
+func (p *Pipeline) Delete(ctx context.Context, object string, done func(Verdict, error), opts ...WriteOption) error {
+	return p.Put(ctx, object, nil, done, deleting(opts)...)
+}
+
+// DeletionsInDoubt is [Client.InDoubt] for the requests that would delete the object.
+func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Request, error) {
+	return c.inDoubt(ctx, object, func(*call, ID) Hash { return proof.DeletionDigest })
+}
+
+// deleting returns the options of a write that deletes its object.
+func deleting(opts []WriteOption) []WriteOption {
+	return append([]WriteOption{func(w *write) { w.deletion = true }}, opts...)
+}
+
+// askToDelete comes before a client's first deletion. A cluster that is being upgraded would refuse that,
+// and a refusal of a request that has been sent is no verdict.
+func (w *write) askToDelete(ctx context.Context) error {
+	reply, _, err := w.ask(ctx, &pb.Request{Call: &pb.Request_Prepare{Prepare: &pb.Prepare{Deletion: true}}})
+	if err != nil {
+		return err
+	}
+	if !reply.TakesDeletions {
+		return fmt.Errorf("%w: nothing can be deleted yet: upgrade every node first", ErrInvalid)
+	}
+	w.takesDeletions.Store(true)
+	return nil
+}
+
+func (w *write) askedToDelete(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	return w.freshenKeys()
+}
