@@ -28,4 +28,17 @@ The simulator draws budgets as small as one call, and found two ways to starve:
 An independent check showed that the figure is Go's own memory, and that a plain build failed too, in 2 runs of 8.
 A read is charged a guess of its reply, at first 8 KiB. When a loop lagged, the disk's readers built hundreds of 1 MiB replies before it charged the first.
 Built replies now count against the name at once, and the readers refuse more. With a first form of that fix, 0 runs of 11 failed, against 5 of 11 without it.
-The exemption is gone. The test catches this fault only in some runs, and a deterministic one is still wanted.
+The exemption is gone. That test catches the fault only in some runs, so `frontend/built_test.go` holds the loops still while replies are built. It found three gaps in that fix:
+
+- Listings, and replies that another node had built, were not counted. Every reply that is larger than its call's charge now is, where the call ends.
+- A reply that had been built was kept however many waited. It is now dropped at once.
+- The node's limit refused everybody, so 16 names could get all others refused. Now a name with nothing waiting may have one large reply, until half of the node's budget is built, and a reply within its charge always gets through.
+
+**One shard's outage held up the others.** A call that finds no leader is parked for 2.1 s, and keeps its credit. With 3,000 commits for a leaderless shard on one connection,
+a commit to a healthy one took 508 ms of simulated time. The simulator missed it because it checks progress only after the faults have ended.
+
+| Option | |
+|---|---|
+| Give parked calls their credit back | They still take memory, which a flooder could then hold without limit. |
+| Park nothing beyond a share of the credit | A rotation or a handover parks all of a gateway's calls for a moment, and a refusal costs them a pause. |
+| **The same, once the shard has served nobody for an election time-out** | Chosen. The share is half of a connection's credit for each name, and an eighth of the node's budget in all. That commit now takes under 100 ms. |

@@ -44,8 +44,8 @@ const (
 // budget is shared by a node's loops.
 type budget struct {
 	Limits
-	held  atomic.Int64 // This is the sum of the clients' accounts, and of the news that is queued.
-	built atomic.Int64 // This is the sum of what has been built for the clients' accounts.
+	held    atomic.Int64 // This is the sum of the clients' accounts, and of the news that is queued.
+	backlog              // This is the sum of the clients' backlogs.
 
 	mu       sync.Mutex
 	accounts map[accountKey]*account
@@ -59,8 +59,8 @@ type accountKey struct {
 // account is what one name holds. It lasts while any of the name's connections is open or has a call under way,
 // so reconnecting earns no credit.
 type account struct {
-	held   atomic.Int64
-	built  atomic.Int64 // This is the size of the replies with history that their loops have yet to charge.
+	held atomic.Int64
+	backlog
 	shares int
 	key    accountKey
 	conns  int // The budget's lock guards this.
@@ -127,20 +127,6 @@ func (c *Conn) settle() {
 		c.loop.budget.close(c.account)
 		c.account = nil
 	}
-}
-
-// countBuilt notes a reply that waits for its loop, or no longer does. Any task may call it, for a call that is under way.
-func (c *Conn) countBuilt(size int) {
-	if c.account.built.Add(int64(size)); c.account.limited() {
-		c.loop.budget.built.Add(int64(size))
-	}
-}
-
-// builtTooMuch reports whether the disk's readers are far ahead of the loops. A call is charged only a guess of its reply,
-// so without this they could build a hundred times the credit before a loop saw the first.
-func (c *Conn) builtTooMuch() bool {
-	b, a := &c.loop.budget, c.account
-	return int(a.built.Load()) > a.shares*b.Name || a.limited() && int(b.built.Load()) > b.Node/4
 }
 
 // chargeOf is what a call holds until its reply is made. A forwarded call has been charged in full by the node that its client spoke to.

@@ -37,7 +37,8 @@ type Call struct {
 	done   func(*pb.Reply) // This takes the answer of a call of the node's own.
 	stage  stage
 	charge int
-	built  int   // This is the size of a reply with history that waits for the loop.
+	built  int   // This is the size of a large reply that waits for the loop.
+	parked bool  // Its charge is in its name's backlog of calls that found no leader.
 	next   *Call // This links a connection's replies within a round.
 
 	// These are the storage of Request and Reply.
@@ -73,16 +74,14 @@ func (c *Call) Answer(reply *pb.Reply) {
 		return
 	}
 	c.Reply = reply
+	c.countReply()
 	c.advance(answered)
 	c.loop.returned.Put(c)
 }
 
 // Attest ends the call with its Reply, whose statements the loop signs. They must all be of committed entries.
 func (c *Call) Attest() {
-	if c.Conn != nil && bringsHistory(c.Request) {
-		c.built = c.Reply.SizeVT()
-		c.Conn.countBuilt(c.built)
-	}
+	c.countReply()
 	c.advance(unsigned)
 	c.loop.returned.Put(c)
 }
@@ -103,7 +102,10 @@ func (c *Call) advance(to stage) {
 	if c.stage != underWay {
 		panic("a call was answered twice")
 	}
-	c.stage = to
+	if c.stage = to; c.parked {
+		c.parked = false
+		c.Conn.countParked(-c.charge)
+	}
 }
 
 // NewReply gives the call an empty Reply, which needs no allocation.

@@ -30,6 +30,7 @@ type rig struct {
 	calls    chan *frontend.Call
 	accepted chan *frontend.Conn
 	closed   atomic.Int64
+	hold     sync.RWMutex // While this is locked, a loop stops after it has passed on a call.
 }
 
 var small = frontend.Limits{Conn: 64 << 10, Name: 96 << 10, Node: 256 << 10, Floor: 4 << 10, Stall: time.Hour}
@@ -78,7 +79,14 @@ func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller transpor
 	return r
 }
 
-func (r *rig) Handle(c *frontend.Call) { r.calls <- c }
+func (r *rig) Handle(c *frontend.Call) {
+	held := !r.hold.TryRLock()
+	if r.calls <- c; held {
+		r.hold.RLock()
+	}
+	r.hold.RUnlock()
+}
+
 func (r *rig) Flush()                  {}
 func (r *rig) Replying(*frontend.Call) {}
 func (r *rig) Closed(*frontend.Conn)   { r.closed.Add(1) }

@@ -105,7 +105,7 @@ func (c *Conn) admitReply(call *Call) {
 	c.replyGuess = max(size, c.replyGuess/4*3)
 	refused := size > call.charge && !c.affords(size)
 	if c.overdrawn.Store(refused); refused {
-		call.Reply = busy("the connection has too many replies to read")
+		call.Reply = busy(tooManyReplies)
 	}
 }
 

@@ -59,6 +59,7 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 		return
 	}
 	r.routed.Add(-int64(c.Weight()))
+	g.noteServed()
 	g.guess.Store(p.Id)
 	g.served.Store(p.Id)
 	info := g.Info()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -29,6 +30,9 @@ type Group struct {
 	guess  atomic.Uint32 // This is the node to try next.
 	served atomic.Uint32 // This node last answered a forwarded call.
 	named  atomic.Uint32 // The last node that said it wasn't the leader named this one, or 0 if it knew none.
+
+	// parkedSince is when a call first found no leader, or 0 if one has been served since.
+	parkedSince atomic.Int64
 }
 
 func (r *Router) newGroup(info *pb.ShardInfo) *Group {
@@ -70,6 +74,22 @@ func (g *Group) leaderless(within time.Duration) bool {
 	}
 	named := g.named.Load()
 	return inReach > len(members)/2 && (named == 0 || answers(named))
+}
+
+// crowdsOthers counts a call that has found no leader, and reports whether it should be refused so that it holds up
+// no calls to other groups. None is refused during an ordinary change of leader.
+func (g *Group) crowdsOthers(c *frontend.Call) bool {
+	now := g.router.Runtime.Elapsed()
+	g.parkedSince.CompareAndSwap(0, int64(now))
+	crowded := c.NoteParked()
+	since := time.Duration(g.parkedSince.Load())
+	return crowded && since != 0 && now-since > g.router.Election
+}
+
+func (g *Group) noteServed() {
+	if g.parkedSince.Load() != 0 { // Every call comes here, so it seldom writes.
+		g.parkedSince.Store(0)
+	}
 }
 
 // Hosted reports whether the map gives this node a replica of the group.

@@ -120,6 +120,7 @@ func (r *Router) route(c *frontend.Call, b Batch) {
 	g := r.groupOf(c)
 	switch {
 	case g.Leads():
+		g.noteServed()
 		b.Submit(g, c)
 	case c.Deadline == 0:
 		r.Park(c)
@@ -145,7 +146,7 @@ func (r *Router) Park(c *frontend.Call) {
 	switch {
 	case c.Deadline == 0:
 		c.Answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.local.Leader(), Shard: g.Id}})
-	case r.Runtime.Elapsed() > c.Deadline, r.outlastedElection(c) && r.CutOff():
+	case r.Runtime.Elapsed() > c.Deadline, r.outlastedElection(c) && r.CutOff(), g.crowdsOthers(c):
 		if g.leaderless(r.RouteTimeout()) && !r.CutOff() {
 			c.Unavailable("shard %d has no leader", g.Id)
 		} else {

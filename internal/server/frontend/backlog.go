@@ -1,0 +1,65 @@
+package frontend
+
+import "sync/atomic"
+
+// backlog counts two things that other tasks know before a connection's loop does. Any task may change it, for a call that is under way.
+type backlog struct {
+	// built is the size of the large replies that wait for their loops. A call is charged only a guess of its reply,
+	// so without a limit on these the disk's readers could build a hundred times the credit before a loop saw the first.
+	built atomic.Int64
+	// parked is the charge of the calls that have found no leader. Without a limit on these,
+	// one shard's outage would use up the credit for calls to all the others.
+	parked atomic.Int64
+}
+
+// tooManyReplies is the detail of a reply that is refused for its size.
+const tooManyReplies = "the connection has too many replies to read"
+
+func (c *Conn) countBuilt(size int) {
+	if c.account.built.Add(int64(size)); c.account.limited() {
+		c.loop.budget.built.Add(int64(size))
+	}
+}
+
+// builtTooMuch reports whether the name has had its share. Once a quarter of the node's budget has been built, that is one reply.
+func (c *Conn) builtTooMuch() bool {
+	b, a := &c.loop.budget, c.account
+	built := int(a.built.Load())
+	return built > a.shares*b.Name || built > 0 && a.limited() && int(b.built.Load()) > b.Node/4
+}
+
+// countReply counts a reply that is larger than its call was charged for, or refuses it. One within the charge always gets through.
+func (c *Call) countReply() {
+	if c.Conn == nil || c.Reply == nil || !bringsHistory(c.Request) {
+		return
+	}
+	size, b := c.Reply.SizeVT(), &c.loop.budget
+	switch {
+	case size <= c.charge:
+	case c.Conn.builtTooMuch(), c.Conn.account.limited() && int(b.built.Load()) > b.Node/2:
+		c.Reply = busy(tooManyReplies)
+	default:
+		c.built = size
+		c.Conn.countBuilt(size)
+	}
+}
+
+func (c *Conn) countParked(charge int) {
+	if c.account.parked.Add(int64(charge)); c.account.limited() {
+		c.loop.budget.parked.Add(int64(charge))
+	}
+}
+
+// NoteParked says that the call has found no leader. It reports whether other such calls already
+// hold half of a connection's credit for its name, or an eighth of the node's.
+func (c *Call) NoteParked() (crowded bool) {
+	if c.Conn == nil {
+		return false
+	}
+	if !c.parked {
+		c.parked = true
+		c.Conn.countParked(c.charge)
+	}
+	b, a := &c.loop.budget, c.Conn.account
+	return int(a.parked.Load())-c.charge > a.shares*b.Conn/2 || a.limited() && int(b.parked.Load())-c.charge > b.Node/8
+}
