@@ -107,6 +107,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 		return err
 	}
 	c.all.served.Add(1)
+	c.all.noteArrival(hello)
 	c.keys.warnsTwice = hello.Level > 0
 	served := loops.NewConn(stream, c)
 	c.served.Store(served)

@@ -10,12 +10,15 @@ import (
 )
 
 // A client whose requests are forwarded to this node may ask to connect to it. The node gives each a time of its own,
-// so however many ask, they come no faster than it has handshakes to spare. See journal/moving-to-the-leader.md.
+// so however many ask, they come no faster than it has handshakes to spare. Clients that come uninvited have no other node,
+// and use up the same allowance. See journal/moving-to-the-leader.md.
 
 const (
 	// No client is asked to come sooner than soonestMove, so a command that makes one commit has ended by then.
-	// None is asked to come later than latestMove, since the load may have changed by then.
-	soonestMove, latestMove = 250 * time.Millisecond, 2 * time.Second
+	// None is asked to come later than latestMove, since a crowd may have come by then.
+	soonestMove, latestMove = 250 * time.Millisecond, time.Second
+	// Invitations resume at most this long after a crowd has stopped coming.
+	maxInvitationPause = time.Second
 	// A node that is busy enough to gather its work into rounds invites this many times fewer.
 	busySlowdown = 10
 	// A node that is short of processor time slows down as much as it has stretched its time-outs, and stops beyond this.
@@ -40,6 +43,20 @@ func (i *invitations) next(now, interval time.Duration, room int) (after time.Du
 	}
 	i.last = now + after
 	return after, true
+}
+
+// displace takes a time away, for a client that has come without one.
+func (i *invitations) displace(now, interval time.Duration) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.last = min(max(i.last, now)+interval, now+latestMove+maxInvitationPause)
+}
+
+// noteArrival counts a new connection against the invitations, unless it has followed one. Only such a Hello names a generation.
+func (s *Clients) noteArrival(hello *pb.Hello) {
+	if hello.KeyGeneration == 0 {
+		s.invitations.displace(s.Runtime.Elapsed(), time.Second/time.Duration(s.listener.SpareHandshakes()))
+	}
 }
 
 // invite adds an invitation to the reply to a forwarded call, if its client wants one and this node can take it.
