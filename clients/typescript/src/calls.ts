@@ -2,15 +2,16 @@
 import { randomBytes } from "node:crypto";
 import { type Bytes, equal } from "./bytes.js";
 import type { RequestInit } from "./connection.js";
-import { LossError, check } from "./errors.js";
+import { LossError, StatusError, check } from "./errors.js";
 import { type Keys, type Reply, Reply_Status as Status, type Transaction } from "./gen/client_pb.js";
 import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
-import { saltOf } from "./seal.js";
+import { firstKeyOf, isProvisional, saltOf } from "./seal.js";
 import { type Head, type Kind, sameHead } from "./statement.js";
 import type { Deadline } from "./time.js";
 import type { Proven, Trust } from "./trust.js";
+import type { HeldView, Hints } from "./views.js";
 
 type Call = RequestInit["call"];
 
@@ -25,7 +26,13 @@ export interface Answer extends Proven {
   readonly reply: Reply;
 }
 
-/** It lasts for one of the client's operations, so its keys are always fresh. */
+/** A shard has answered a provisional transaction with no verdict, since it has another active key. */
+export interface TurnedBack {
+  /** This opens the first wrap, which the shard's keys may no longer do. */
+  readonly oldKey: Bytes | undefined;
+}
+
+/** It lasts for one of the client's operations. */
 export class Calls {
   #keys: Keys | undefined;
 
@@ -43,16 +50,43 @@ export class Calls {
     return this.#keys;
   }
 
-  prepare(): Promise<Reply> {
-    return this.#call(() => ({ case: "prepare", value: {} }), (reply) => reply);
+  /** Gets what a commit starts from. That costs a round trip only if the connection has not brought it already. */
+  async view(expect: bigint | undefined): Promise<HeldView> {
+    const held = this.cluster.nodes.views?.held(this.object);
+    // There is no second attempt on an expected version, so a fence that went with another head won't do.
+    if (held && (expect === undefined || expect === held.head?.version)) {
+      this.#keys = held.keys;
+      return held;
+    }
+    const { head, fence } = await this.prepare();
+    return { head, fence, keys: this.keys, provisional: false };
   }
 
-  commit(transaction: Transaction): Promise<Answer> {
-    return this.#decide({ case: "commit", value: transaction }, transaction.id, ["receipt", "closure", "refusal"]);
+  prepare(): Promise<Reply> {
+    return this.#call(() => ({ case: "prepare", value: {} }), (reply) => {
+      this.#keep(reply);
+      return reply;
+    });
+  }
+
+  async commit(transaction: Transaction): Promise<Answer | TurnedBack> {
+    const provisional = isProvisional(transaction);
+    const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
+    try {
+      return await this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
+        provisional && reply.proofs.length === 0
+          ? { oldKey: reply.contents[0]?.key ?? ownKey }
+          : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]));
+    } catch (error) {
+      if (!provisional || !(error instanceof StatusError) || error.status !== "INVALID") throw error;
+      // A leader of the first release says only that the wrap does not open.
+      await this.prepare();
+      return { oldKey: ownKey };
+    }
   }
 
   resolve(id: Bytes): Promise<Answer> {
-    return this.#decide({ case: "resolve", value: { id } }, id, ["receipt", "closure"]);
+    return this.#call(() => ({ case: "resolve", value: { id } }), (reply, seen) => this.#decision(reply, seen, id, ["receipt", "closure"]));
   }
 
   /** Gets a fresh state. With `from`, that version and its contents follow in the reply. */
@@ -68,6 +102,8 @@ export class Calls {
       const { head } = state.statement;
       if (seen && head.version <= seen.statement.head.version && !sameHead(head, seen.statement.head)) return undefined;
       this.cluster.heads.note(state, seen);
+      // A read does not show that this client may write the object, so it only renews a view.
+      if (this.cluster.nodes.views?.has(this.object)) this.#keep(state.statement);
       return { ...state, reply };
     });
   }
@@ -88,12 +124,15 @@ export class Calls {
     return { statement, proof: { ...proof, salt: saltOf(this.keys.secret, statement) } };
   }
 
-  #decide(call: Call, id: Bytes, kinds: Kind[]): Promise<Answer> {
-    return this.#call(() => call, (reply, seen) => {
-      const proven = this.proven(reply, 0, kinds, id);
-      this.cluster.heads.note(proven, seen);
-      return { ...this.salted(proven), reply };
-    });
+  #decision(reply: Reply, seen: Proven | undefined, id: Bytes, kinds: Kind[]): Answer {
+    const proven = this.proven(reply, 0, kinds, id);
+    this.cluster.heads.note(proven, seen);
+    this.#keep(reply.head ? reply : proven.statement);
+    return { ...this.salted(proven), reply };
+  }
+
+  #keep({ head, fence }: Hints): void {
+    this.cluster.nodes.views?.keep(this.object, { keys: this.keys, head, fence });
   }
 
   /** `accept` takes an OK reply, and returns nothing if that contradicts the request's seen head. */

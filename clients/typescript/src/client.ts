@@ -66,9 +66,9 @@ export class Client {
     const copy = Buffer.from(contents); // The caller may reuse its buffer between our attempts.
     if (copy.length > MAX_CONTENTS_BYTES) throw new RangeError(`contents of ${copy.length} bytes are over the limit of 1 MiB`);
     const given = options.id === undefined ? undefined : parseId(options.id);
-    const prepared = given ? undefined : await calls.prepare();
+    const view = given ? undefined : await calls.view(expect);
     const id = given ?? mintId(this.#cluster.nodes.clock.now());
-    return orUnknown(object, id, commit(calls, this.#intents, { id, contents: copy, expect }, prepared));
+    return orUnknown(object, id, commit(calls, this.#intents, { id, contents: copy, expect }, view));
   }
 
   /** Gets an ID's verdict, and closes the ID if it has none. It throws only for a bad argument. */

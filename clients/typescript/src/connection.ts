@@ -31,13 +31,17 @@ export class Connection {
   /** Each of these is called with its reply, or with nothing if the connection ends. */
   readonly #awaited = new Map<bigint, (reply?: Reply) => void>();
   readonly #greeted: Promise<true>;
+  /** This is called for notices too. */
+  readonly #onReply: (reply: Reply) => void;
   #lastTag = 0n;
 
   constructor(
     readonly address: string,
     profile: Profile,
     onHello: (hello: Hello) => void,
+    onReply: (reply: Reply) => void,
   ) {
+    this.#onReply = onReply;
     // OpenSSL would check dates and host names. #receive checks the certificate in its place.
     this.#socket = connect({ ...parseAddress(address), secureContext: profile.identity, rejectUnauthorized: false });
     this.#socket.setNoDelay().on("error", (error) => {
@@ -106,7 +110,7 @@ export class Connection {
     const certificate = this.#socket.getPeerX509Certificate();
     check(certificate, "the node has no certificate");
     profile.trust.checkCertificate(certificate, "node");
-    this.#socket.write(frame(HelloSchema, { wireFormat: 1 }));
+    this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1 }));
 
     let hello: Hello | undefined;
     for await (const message of messages(this.#socket)) {
@@ -129,6 +133,7 @@ export class Connection {
       proof.certificate = this.#certificates.get(proof.signer) ?? proof.certificate;
       proof.format = 1;
     }
+    this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
   }
 }

@@ -4,6 +4,7 @@ import { StatusError } from "./errors.js";
 import { type Hello, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
 import { type Profile, parseAddress } from "./profile.js";
 import { AuthorityClock, type Deadline } from "./time.js";
+import { Views } from "./views.js";
 
 const FIRST_PATIENCE_MS = 1000;
 const MOST_PATIENCE_MS = 16_000;
@@ -19,11 +20,17 @@ export class Nodes {
   #addresses: readonly string[];
   #edition = 0n;
   #connection: Connection | undefined;
+  #views = new Views();
   #closed = false;
 
   constructor(profile: Profile) {
     this.#profile = profile;
     this.#addresses = profile.addresses;
+  }
+
+  /** Those of the connection, unless it has ended. */
+  get views(): Views | undefined {
+    return this.#connection?.failure ? undefined : this.#views;
   }
 
   /** Returns the first reply whose status doesn't ask for the request to be sent again. */
@@ -36,7 +43,6 @@ export class Nodes {
       const started = performance.now();
       const reply = await connection.ask(request, deadline, patienceMs);
       if (reply) {
-        this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
         if (reply.status !== Status.BUSY && reply.status !== Status.UNAVAILABLE) return reply;
         const error = statusError(reply);
         trouble = error.message;
@@ -65,8 +71,14 @@ export class Nodes {
     if (last && !last.failure) return last;
     const next = last ? this.#addresses.indexOf(last.address) + 1 : Math.floor(Math.random() * this.#addresses.length);
     const address = this.#addresses[next % this.#addresses.length] ?? "";
-    this.#connection = new Connection(address, this.#profile, (hello) => {
+    const views = (this.#views = new Views());
+    const onHello = (hello: Hello): void => {
+      views.announcesTwice = hello.level > 0;
       this.#learn(hello, address);
+    };
+    this.#connection = new Connection(address, this.#profile, onHello, (reply) => {
+      this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
+      views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
     return this.#connection;
   }

@@ -9,6 +9,8 @@ import type { Statement } from "./statement.js";
 const CIPHER = "chacha20-poly1305";
 const NONCE_BYTES = 12;
 const TAG_BYTES = 16;
+const KEY_BYTES = 32;
+const BLANK_WRAP = Buffer.alloc(NONCE_BYTES + KEY_BYTES + TAG_BYTES);
 
 /** One change to one object. */
 export interface Subject {
@@ -31,20 +33,42 @@ export function seal(
   contents: Bytes,
   random: (length: number) => Bytes = randomBytes,
 ): Pick<Transaction, "digest" | "ciphertext" | "wraps"> {
-  const encrypt = (key: Bytes, generation: bigint, plain: Bytes): Bytes => {
-    const nonce = random(NONCE_BYTES);
-    const cipher = createCipheriv(CIPHER, key, nonce, { authTagLength: TAG_BYTES });
-    cipher.setAAD(additionalData(generation, subject), { plaintextLength: plain.length });
-    return concat(nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag());
-  };
-  const dataKey = random(32);
-  const wrap = (key: Bytes, generation: bigint): Wrap =>
-    create(WrapSchema, { generation, dataKey: encrypt(key, generation, dataKey) });
+  const dataKey = random(KEY_BYTES);
   return {
     digest: digestOf(saltOf(keys.secret, subject), contents),
-    ciphertext: encrypt(dataKey, 0n, contents),
-    wraps: [wrap(keys.activeKey, keys.active), wrap(keys.nextKey, keys.next)],
+    ciphertext: encrypt(dataKey, additionalData(0n, subject), contents, random(NONCE_BYTES)),
+    wraps: wrapsOf(keys, subject, dataKey, random),
   };
+}
+
+function wrapsOf(keys: Keys, subject: Subject, dataKey: Bytes, random: (length: number) => Bytes): Wrap[] {
+  const wrap = (key: Bytes, generation: bigint): Wrap =>
+    create(WrapSchema, { generation, dataKey: encrypt(key, additionalData(generation, subject), dataKey, random(NONCE_BYTES)) });
+  return [wrap(keys.activeKey, keys.active), wrap(keys.nextKey, keys.next)];
+}
+
+/** Turns the wraps for these keys into provisional ones, for when the next generation has become the active one. */
+export function provisionalWraps(keys: Keys, wraps: Wrap[]): Wrap[] {
+  return [...wraps.slice(1), create(WrapSchema, { generation: keys.next + 1n, dataKey: BLANK_WRAP })];
+}
+
+export function isProvisional({ wraps: [, second] }: Transaction): boolean {
+  return second !== undefined && equal(second.dataKey, BLANK_WRAP);
+}
+
+/** Returns the key of a transaction's first wrap, if it is one of these. */
+export function firstKeyOf({ wraps: [first] }: Transaction, keys: Keys): Bytes | undefined {
+  if (first?.generation === keys.active) return keys.activeKey;
+  return first?.generation === keys.next ? keys.nextKey : undefined;
+}
+
+/** Wraps a transaction's data key for other keys. It returns nothing unless those or `oldKey` have the key of its first wrap. */
+export function rewrap(keys: Keys, subject: Subject, transaction: Transaction, oldKey: Bytes | undefined): Transaction | undefined {
+  const [first] = transaction.wraps;
+  const key = firstKeyOf(transaction, keys) ?? oldKey;
+  if (!first || !key) return undefined;
+  const dataKey = decrypt(key, additionalData(first.generation, subject), first.dataKey);
+  return { ...transaction, wraps: wrapsOf(keys, subject, dataKey, randomBytes) };
 }
 
 /** Returns a stored transaction's contents, if they are the receipt's. */
@@ -84,6 +108,12 @@ function writerBytes(writer: Writer | undefined): Bytes {
 
 function additionalData(generation: bigint, { object, id }: Subject): Bytes {
   return concat(u64(generation), id, object);
+}
+
+function encrypt(key: Bytes, additional: Bytes, plain: Bytes, nonce: Bytes): Bytes {
+  const cipher = createCipheriv(CIPHER, key, nonce, { authTagLength: TAG_BYTES });
+  cipher.setAAD(additional, { plaintextLength: plain.length });
+  return concat(nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag());
 }
 
 function decrypt(key: Bytes, additional: Bytes, sealed: Bytes): Buffer {

@@ -44,6 +44,11 @@ export class AuthorityClock {
     this.#earliestMs = Math.max(this.#earliestMs, Number(earliestMs));
   }
 
+  /** Only an accepted loss puts the floor of IDs so far ahead. */
+  isLossFloor(earliestMs: bigint): boolean {
+    return Number(earliestMs) > this.#offsetMs + performance.now() + 60_000;
+  }
+
   now(): number {
     return Math.max(Math.floor(this.#offsetMs + performance.now()), this.#earliestMs);
   }

@@ -4,11 +4,12 @@ import { create } from "@bufbuild/protobuf";
 import { type Bytes, EMPTY } from "./bytes.js";
 import type { Answer, Calls } from "./calls.js";
 import { check } from "./errors.js";
-import { type Reply, type Transaction, TransactionSchema } from "./gen/client_pb.js";
+import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
 import type { Intents } from "./intents.js";
-import { digestOf, seal } from "./seal.js";
-import { type Digests, type Fence, type Head, concerns } from "./statement.js";
+import { digestOf, provisionalWraps, rewrap, seal } from "./seal.js";
+import { type Digests, concerns } from "./statement.js";
 import { type ProvenVerdict, judge } from "./verdict.js";
+import type { HeldView, Hints } from "./views.js";
 
 export interface Change {
   readonly id: Bytes;
@@ -16,16 +17,11 @@ export interface Change {
   readonly expect: bigint | undefined;
 }
 
-interface Hints {
-  readonly head?: Head | undefined;
-  readonly fence?: Fence | undefined;
-}
-
-/** `prepared` saves a round trip if the caller has only just sent `prepare`. */
-export async function commit(calls: Calls, intents: Intents, change: Change, prepared?: Reply): Promise<ProvenVerdict> {
+/** `view` is there if the caller has only just got one. */
+export async function commit(calls: Calls, intents: Intents, change: Change, view?: HeldView): Promise<ProvenVerdict> {
   const { id, contents, expect } = change;
   const subject = { object: calls.object, id };
-  const intend = async (attempt: number, { head, fence }: Hints): Promise<Transaction> => {
+  const intend = async (attempt: number, { head, fence }: Hints, provisional = false): Promise<Transaction> => {
     const { epoch = 0, number = 0n, nonce = 0n } = fence ?? {};
     const transaction = create(TransactionSchema, {
       id,
@@ -35,19 +31,21 @@ export async function commit(calls: Calls, intents: Intents, change: Change, pre
       writer: { epoch, number: number + 1n, nonce: randomBytes(8).readBigUInt64BE() },
       ...seal(calls.keys, subject, contents),
     });
+    if (provisional) transaction.wraps = provisionalWraps(calls.keys, transaction.wraps);
     await intents.save({ object: calls.object, transaction });
     return transaction;
   };
 
   let transaction = (await intents.find(subject))?.transaction;
   if (!transaction) {
-    let hints: Hints = prepared ?? (await calls.prepare());
+    view ??= await calls.view(expect);
+    let hints: Hints = view;
     if (expect !== undefined && (hints.head?.version ?? 0n) < expect) hints = (await calls.read()).statement;
-    transaction = await intend(expect === undefined ? 1 : 0, hints);
+    transaction = await intend(expect === undefined ? 1 : 0, hints, view.provisional);
   }
 
   for (let refusals = 1; ; refusals++) {
-    const answer = await calls.commit(transaction);
+    const answer = await send(calls, intents, transaction);
     // Not the transaction's digest: a stored intent may be for other contents than the caller's.
     const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
     if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(intents, answer, ours);
@@ -58,6 +56,17 @@ export async function commit(calls: Calls, intents: Intents, change: Change, pre
     if (refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
     transaction = await intend(statement.attempt + 1, { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence });
   }
+}
+
+/** A provisional transaction that is turned back is sent again with new wraps. Either copy may commit, but not both. */
+async function send(calls: Calls, intents: Intents, transaction: Transaction): Promise<Answer> {
+  const answer = await calls.commit(transaction);
+  if ("statement" in answer) return answer;
+  const { object } = calls;
+  const rewrapped = rewrap(calls.keys, { object, id: transaction.id }, transaction, answer.oldKey);
+  if (!rewrapped) return calls.resolve(transaction.id);
+  await intents.save({ object, transaction: rewrapped });
+  return send(calls, intents, rewrapped);
 }
 
 export async function resolve(calls: Calls, intents: Intents, id: Bytes): Promise<ProvenVerdict> {

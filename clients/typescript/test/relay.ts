@@ -47,6 +47,8 @@ export class Relay {
   profile = "";
   /** Counts the frames from clients, Hellos included. */
   frames = 0;
+  /** Counts the notices of rotations. */
+  notices = 0;
   onHello: ((hello: Hello) => void) | undefined;
   /** The request goes on once this has finished. */
   onRequest: ((request: Request) => unknown) | undefined;
@@ -119,6 +121,7 @@ export class Relay {
     for await (const message of messages(node)) {
       if (greeted) {
         const reply = fromBinary(ReplySchema, message);
+        if (reply.tag === 0n && reply.keyGeneration > 0n) this.notices++;
         const request = requests.get(reply.tag);
         const lost = request && this.onReply?.(reply, request) === "lose";
         // A connection carries each certificate only once, so those outlive a lost reply, under a tag that nobody awaits.
