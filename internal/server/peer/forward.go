@@ -47,19 +47,47 @@ func (p *Peer) silent(now time.Duration) bool {
 	return p.requests.pinged && now-p.requests.heard > p.env.Timeout()/2
 }
 
-// recall takes back the calls that wait for a silent peer, if abandon says so.
-// The peer may only be slow, and sending them all again would make it slower. So until then it takes
-// one of each group's, which goes round the other members and finds out. The caller holds the lock.
-func (p *Peer) recall(now time.Duration, abandon func(*frontend.Call) bool) (recalled []*frontend.Call, silent bool) {
+// recall takes back the calls that wait for a silent peer, if abandon says so. The others stay, since the peer or its link
+// may only be slow, and a call that is sent again would meet the same. It names each of their shards once in a silence,
+// so that the router can find out whether that has another leader. The caller holds the lock.
+func (p *Peer) recall(now time.Duration, abandon func(*frontend.Call) bool) (recalled []*frontend.Call, doubted []uint32) {
 	if !p.silent(now) {
-		clear(p.scouted)
-		return nil, false
+		clear(p.doubted)
+		return nil, nil
 	}
-	return p.takeForwarded(func(c *frontend.Call) bool {
-		scout := !p.scouted[c.Shard]
-		p.scouted[c.Shard] = true
-		return scout || abandon(c)
-	}), true
+	recalled = p.takeForwarded(func(c *frontend.Call) bool {
+		if abandon(c) {
+			return true
+		}
+		if !p.doubted[c.Shard] {
+			p.doubted[c.Shard], doubted = true, append(doubted, c.Shard)
+		}
+		return false
+	})
+	return recalled, doubted
+}
+
+// maxSlowLinks bounds the wait for a pong behind a large call, at 64 times the usual.
+const maxSlowLinks = 3
+
+// givesUp reports whether a link should be closed, whose ping has gone unanswered for longer than is usual. A large request
+// or reply may be holding up the pong, so each link that is closed with one makes the next wait four times as long. The caller holds the lock.
+func (p *Peer) givesUp(l *link, silence, usual time.Duration) bool {
+	if l != &p.requests || !slices.ContainsFunc(slices.Collect(maps.Values(p.forwarded)), mayBeLarge) {
+		return true
+	}
+	if silence <= usual<<(2*p.slowLinks) {
+		return false
+	}
+	p.slowLinks = min(p.slowLinks+1, maxSlowLinks)
+	return true
+}
+
+// largeFrame is the size, in bytes, above which a frame may hold up a ping for long.
+const largeFrame = 64 << 10
+
+func mayBeLarge(c *frontend.Call) bool {
+	return c.Size > largeFrame || c.Request.GetRead().GetLimit() > 0 || c.Request.GetList() != nil
 }
 
 func (p *Peer) takeForwarded(wanted func(*frontend.Call) bool) (calls []*frontend.Call) {
@@ -90,6 +118,9 @@ func (p *Peer) receiveReplies(conn *transport.Conn) error {
 		p.mu.Lock()
 		c := p.forwarded[reply.Tag]
 		delete(p.forwarded, reply.Tag)
+		if p.slowLinks > 0 && c != nil && !p.requests.pinged && max(c.Size, reply.SizeVT()) > largeFrame {
+			p.slowLinks = 0
+		}
 		p.requests.owed, p.requests.pinged, p.requests.heard = len(p.forwarded) > 0, false, e.Runtime.Elapsed()
 		p.answered = p.requests.heard
 		p.mu.Unlock()

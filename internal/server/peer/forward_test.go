@@ -9,24 +9,25 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func TestOneCallOfEachShardIsRecalledFromASilentPeer(t *testing.T) {
+func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
 		p := New(r.Env, r.Map().Node(2), nil, nil)
 		for tag, shard := range []uint32{1, 1, 2, 2, 2} {
 			p.forwarded[uint64(tag)] = &frontend.Call{Shard: shard}
 		}
-		recall := func(abandoned uint32) (shards []uint32) {
-			calls, _ := p.CheckSilence(func(c *frontend.Call) bool { return c.Shard == abandoned })
+		recall := func(abandoned uint32) string {
+			var shards []uint32
+			calls, doubted := p.CheckSilence(func(c *frontend.Call) bool { return c.Shard == abandoned })
 			for _, c := range calls {
 				shards = append(shards, c.Shard)
 			}
-			return shards
+			return fmt.Sprint(shards, doubted)
 		}
 		p.requests.pinged, p.requests.heard = true, r.Runtime.Elapsed()
-		must.Equal(t, fmt.Sprint(recall(1)), "[]")
+		must.Equal(t, recall(1), "[] []")
 		r.Sleep(r.Timeout())
-		must.Equal(t, fmt.Sprint(recall(0)), "[1 2]")
-		must.Equal(t, fmt.Sprint(recall(0)), "[]")
-		must.Equal(t, fmt.Sprint(recall(2)), "[2 2]")
+		must.Equal(t, recall(0), "[] [1 2]")
+		must.Equal(t, recall(0), "[] []")
+		must.Equal(t, recall(2), "[2 2 2] []")
 	})
 }

@@ -39,13 +39,14 @@ type Peer struct {
 	requests  link
 	forwarded map[uint64]*frontend.Call // These are keyed by their tags on requests.
 	tag       uint64
-	scouted   map[uint32]bool // A call for each of these shards has been recalled during this silence.
+	doubted   map[uint32]bool // The router has been told of these shards during this silence.
+	slowLinks int             // This many links for requests were closed behind a large call, since one was last answered in time.
 	answered  time.Duration   // This is the last answer on either link, or 0 if there was none.
 }
 
 // New returns a peer that has not been dialed yet.
 func New(env *nodeenv.Env, info *pb.NodeInfo, handler Handler, verifier *proof.Verifier) *Peer {
-	return &Peer{NodeInfo: info, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, scouted: map[uint32]bool{}}
+	return &Peer{NodeInfo: info, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, doubted: map[uint32]bool{}}
 }
 
 // link is one connection to a peer.
@@ -128,7 +129,7 @@ func (l *link) expect(now time.Duration) {
 
 // CheckSilence closes a link whose peer is paused or cut off, or whose connection died without a word.
 // It also takes back calls that wait for a silent peer, as recall says.
-func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*frontend.Call, silent bool) {
+func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*frontend.Call, doubted []uint32) {
 	e := p.env
 	now := e.Runtime.Elapsed()
 	p.mu.Lock()
@@ -143,7 +144,7 @@ func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*fron
 			} else {
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
 			}
-		case l.pinged && silence > 3*e.Timeout():
+		case l.pinged && silence > 3*e.Timeout() && p.givesUp(l, silence, 3*e.Timeout()):
 			l.conn.CloseWith(errSilent)
 		}
 	}

@@ -21,15 +21,19 @@ func (r *Router) forward(p *peer.Peer, c *frontend.Call) bool {
 }
 
 // recall parks the calls that wait for a silent peer, once their group has another leader. They stay counted as routed.
+// A probe goes round the group's other members, and finds out.
 func (r *Router) recall() {
 	cutOff := r.CutOff()
 	for _, p := range r.layout.Load().peers {
-		calls, silent := p.CheckSilence(func(c *frontend.Call) bool {
+		calls, doubted := p.CheckSilence(func(c *frontend.Call) bool {
 			g := r.groupOf(c)
 			return cutOff || cmp.Or(g.local.Leader(), g.served.Load(), p.Id) != p.Id
 		})
-		if silent {
+		if len(calls) > 0 {
 			r.parked.Put(calls...)
+		}
+		for _, shard := range doubted {
+			r.Ask(&pb.Request{Shard: shard, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, func(*pb.Reply) {})
 		}
 	}
 }
