@@ -122,7 +122,7 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 
 	statements := v.statements(receipt, update)
 	proofs := v.attest(statements...)
-	return fields{
+	return v.addAuthorsAndDeletion(fields{
 		"certificates": c, "cluster": v.cluster.String(), "signer_id": fmt.Sprint(proofs[0].Signer),
 		"hello_frame":      frame(&pb.Hello{WireFormat: transport.Format}),
 		"node_hello_frame": frame(&pb.Hello{WireFormat: transport.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
@@ -131,7 +131,7 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 		"sealings":         sealings, "statements": v.describe(withBareLosses(statements)), "bad_statements": v.badStatements(receipt),
 		"proofs": v.goodProofs(append(proofs, v.attest(receipt)...)), "bad_proofs": v.badProofs(proofs[2]),
 		"verdicts": v.goodVerdicts(proofs), "bad_verdicts": v.badVerdicts(proofs),
-	}
+	}, receipt, second)
 }
 
 func frame(m interface{ MarshalVT() ([]byte, error) }) string {
@@ -247,6 +247,9 @@ func (v vectors) describe(statements []proof.Statement) (all []fields) {
 			"fence": fields{"epoch": s.Fence.Epoch, "number": fmt.Sprint(s.Fence.Number), "nonce": fmt.Sprint(s.Fence.Nonce)},
 			"shard": s.Shard, "epoch": s.Epoch, "index": fmt.Sprint(s.Index), "time_ms": fmt.Sprint(s.TimeMillis),
 		})
+		if s.Kind == proof.Authorship {
+			all[len(all)-1]["author"] = s.Author
+		}
 	}
 	return all
 }
@@ -338,20 +341,22 @@ func (v vectors) goodVerdicts(proofs []*pb.Proof) (all []fields) {
 		v.fact(proofs[0]).verdict(), v.fact(proofs[1]).verdict(), v.fact(proofs[2]).verdict(), v.fact(proofs[3]).verdict(),
 		v.fact(proofs[0]).verdictOn(other), v.fact(proofs[4]).verdictOn(other), shifted.verdict(),
 	} {
-		text := must.Get(json.Marshal(verdict))
-		verified := must.Get(Verify(text, []byte(v.certificates.CA)))
-		all = append(all, fields{"json": string(text), "outcome": verified.Outcome, "matches_first_sealing": verified.Matches([]byte(vectorContents))})
+		all = append(all, v.goodVerdict(verdict))
 	}
 	return all
 }
 
+func (v vectors) badVerdict(flaw string, verdict Verdict, from, to string) fields {
+	text := bytes.Replace(must.Get(json.Marshal(verdict)), []byte(from), []byte(to), 1)
+	if _, err := Verify(text, []byte(v.certificates.CA)); err == nil {
+		v.Errorf("a verdict with %s is accepted", flaw)
+	}
+	return fields{"flaw": flaw, "json": string(text)}
+}
+
 func (v vectors) badVerdicts(proofs []*pb.Proof) (all []fields) {
 	add := func(flaw string, verdict Verdict, from, to string) {
-		text := bytes.Replace(must.Get(json.Marshal(verdict)), []byte(from), []byte(to), 1)
-		if _, err := Verify(text, []byte(v.certificates.CA)); err == nil {
-			v.Errorf("a verdict with %s is accepted", flaw)
-		}
-		all = append(all, fields{"flaw": flaw, "json": string(text)})
+		all = append(all, v.badVerdict(flaw, verdict, from, to))
 	}
 	committed := v.fact(proofs[0]).verdict()
 	add("a changed field", committed, `"version":1`, `"version":2`)

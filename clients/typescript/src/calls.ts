@@ -51,19 +51,20 @@ export class Calls {
   }
 
   /** Gets what a commit starts from. That costs a round trip only if the connection has not brought it already. */
-  async view(expect: bigint | undefined): Promise<HeldView> {
+  async view(expect: bigint | undefined, deletion: boolean): Promise<HeldView> {
     const held = this.cluster.nodes.views?.held(this.object);
     // There is no second attempt on an expected version, so a fence that went with another head won't do.
-    if (held && (expect === undefined || expect === held.head?.version)) {
+    if (held && !deletion && (expect === undefined || expect === held.head?.version)) {
       this.#keys = held.keys;
       return held;
     }
-    const { head, fence } = await this.prepare();
+    const { head, fence, takesDeletions } = await this.prepare(deletion);
+    if (deletion && !takesDeletions) throw new StatusError("INVALID", "nothing can be deleted yet: upgrade every node first");
     return { head, fence, keys: this.keys, provisional: false };
   }
 
-  prepare(): Promise<Reply> {
-    return this.#call(() => ({ case: "prepare", value: {} }), (reply) => {
+  prepare(deletion = false): Promise<Reply> {
+    return this.#call(() => ({ case: "prepare", value: { deletion } }), (reply) => {
       this.#keep(reply);
       return reply;
     });
@@ -90,8 +91,8 @@ export class Calls {
   }
 
   /** Gets a fresh state. With `from`, that version and its contents follow in the reply. */
-  read(from?: bigint): Promise<Answer> {
-    const range = from === undefined ? {} : { from, limit: 1, contents: true };
+  read(from?: bigint, authors = false): Promise<Answer> {
+    const range = from === undefined ? {} : { from, limit: 1, contents: true, authors };
     let nonce: Bytes;
     const next = (): Call => {
       nonce = randomBytes(16);

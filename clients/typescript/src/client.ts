@@ -8,6 +8,7 @@ import { formatId, mintId, parseId } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { readProfile } from "./profile.js";
 import { type Version, get } from "./read.js";
+import type { Contents } from "./seal.js";
 import { Deadline } from "./time.js";
 import type { ProvenVerdict, Verdict } from "./verdict.js";
 import { commit, resolve } from "./write.js";
@@ -29,6 +30,8 @@ export interface CommitOptions extends CallOptions {
 export interface GetOptions extends CallOptions {
   /** From 1. The default is the head. */
   readonly version?: bigint;
+  /** Also get the version's author, if it has one. */
+  readonly author?: boolean;
 }
 
 export class Client {
@@ -60,15 +63,24 @@ export class Client {
    * has no ID and can't mint one. Any other failure is the outcome `unknown`.
    */
   async commit(object: string, contents: Uint8Array, options: CommitOptions = {}): Promise<Verdict> {
+    const copy = Buffer.from(contents); // The caller may reuse its buffer between our attempts.
+    if (copy.length > MAX_CONTENTS_BYTES) throw new RangeError(`contents of ${copy.length} bytes are over the limit of 1 MiB`);
+    return this.#change(object, copy, options);
+  }
+
+  /** Commits a deletion as the object's next version, as `commit` does contents. The object's history stays. */
+  async delete(object: string, options: CommitOptions = {}): Promise<Verdict> {
+    return this.#change(object, null, options);
+  }
+
+  async #change(object: string, contents: Contents, options: CommitOptions): Promise<Verdict> {
     const calls = this.#calls(object, options);
     const { expect } = options;
     checkVersion("expect", expect, 0n);
-    const copy = Buffer.from(contents); // The caller may reuse its buffer between our attempts.
-    if (copy.length > MAX_CONTENTS_BYTES) throw new RangeError(`contents of ${copy.length} bytes are over the limit of 1 MiB`);
     const given = options.id === undefined ? undefined : parseId(options.id);
-    const view = given ? undefined : await calls.view(expect);
+    const view = given ? undefined : await calls.view(expect, contents === null);
     const id = given ?? mintId(this.#cluster.nodes.clock.now());
-    return orUnknown(object, id, commit(calls, this.#intents, { id, contents: copy, expect }, view));
+    return orUnknown(object, id, commit(calls, this.#intents, { id, contents, expect }, view));
   }
 
   /** Gets an ID's verdict, and closes the ID if it has none. It throws only for a bad argument. */
@@ -80,7 +92,7 @@ export class Client {
   /** Gets a version's verified contents. */
   async get(object: string, options: GetOptions = {}): Promise<Version> {
     checkVersion("version", options.version, 1n);
-    return get(this.#calls(object, options), options.version ?? 0n);
+    return get(this.#calls(object, options), options.version ?? 0n, options.author);
   }
 
   /** Lists the changes that have an intent in the state directory, and so no known verdict. */

@@ -5,7 +5,7 @@ import { type Bytes, EMPTY } from "./bytes.js";
 import { VerificationError, check, messageOf } from "./errors.js";
 import { ProofSchema } from "./gen/client_pb.js";
 import { Trust } from "./trust.js";
-import { type ProvenVerdict, type Verdict, judge } from "./verdict.js";
+import { type ProvenVerdict, type Verdict, attribute, judge } from "./verdict.js";
 
 const MAX_JSON_LENGTH = 1 << 20;
 
@@ -28,7 +28,13 @@ export function verify(json: string, caPem: string): ProvenVerdict {
     const verdict = judge(proven, rejected && { digest: hashIn(rejected, "digest"), change: hashIn(rejected, "change") });
     check(verdict, "a refusal is no verdict");
     // Protobuf has many spellings of one proof, so only its base64 has to be canonical.
-    const expected = { ...verdict, proof: Buffer.from(proof.value, "base64").toString("base64") };
+    let expected = { ...verdict, proof: Buffer.from(proof.value, "base64").toString("base64") };
+    const authorProof = member(root, "author_proof");
+    if (authorProof?.type === "String" && expected.outcome === "committed") {
+      const exported = Buffer.from(authorProof.value, "base64");
+      const authorship = trust.verify(fromBinary(ProofSchema, exported));
+      expected = { ...attribute(expected, proven.statement, authorship), author_proof: exported.toString("base64") };
+    }
     compare(text, root, expected, "verdict");
     return expected;
   } catch (cause) {

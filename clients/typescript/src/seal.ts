@@ -1,7 +1,7 @@
 // Digests, encryption and bindings.
 import { createCipheriv, createDecipheriv, createHmac, randomBytes } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
-import { type Bytes, concat, equal, field, sha256, u64, unsigned } from "./bytes.js";
+import { type Bytes, EMPTY, concat, equal, field, sha256, u64, unsigned } from "./bytes.js";
 import { VerificationError, check } from "./errors.js";
 import { type Keys, type Transaction, type Wrap, WrapSchema, type Writer } from "./gen/client_pb.js";
 import type { Statement } from "./statement.js";
@@ -22,21 +22,26 @@ export function saltOf(secret: Bytes, { object, id }: Subject): Bytes {
   return createHmac("sha256", "ledgerlock/1/salt").update(secret).update(id).update(object).digest();
 }
 
-export function digestOf(salt: Bytes, contents: Bytes): Bytes {
-  return sha256("ledgerlock/1/contents\0", salt, contents);
+/** A change's contents, or `null` for a deletion. */
+export type Contents = Bytes | null;
+
+export const DELETION_DIGEST = sha256("ledgerlock/1/deletion\0");
+
+export function digestOf(salt: Bytes, contents: Contents): Bytes {
+  return contents === null ? DELETION_DIGEST : sha256("ledgerlock/1/contents\0", salt, contents);
 }
 
 /** Only the test vectors replace `random`. */
 export function seal(
   keys: Keys,
   subject: Subject,
-  contents: Bytes,
+  contents: Contents,
   random: (length: number) => Bytes = randomBytes,
 ): Pick<Transaction, "digest" | "ciphertext" | "wraps"> {
   const dataKey = random(KEY_BYTES);
   return {
     digest: digestOf(saltOf(keys.secret, subject), contents),
-    ciphertext: encrypt(dataKey, additionalData(0n, subject), contents, random(NONCE_BYTES)),
+    ciphertext: encrypt(dataKey, additionalData(0n, subject), contents ?? EMPTY, random(NONCE_BYTES)),
     wraps: wrapsOf(keys, subject, dataKey, random),
   };
 }

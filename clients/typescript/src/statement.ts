@@ -14,6 +14,7 @@ export const KINDS = new Map([
   [8, "possible loss"],
   [9, "activation"],
   [10, "retirement"],
+  [11, "authorship"],
 ] as const);
 export const REASONS = [undefined, "fenced", "key_retired", "head_moved", "resolved"] as const;
 
@@ -50,6 +51,8 @@ export interface Statement {
   readonly epoch: number;
   readonly index: bigint;
   readonly timeMs: bigint;
+  /** Only in an authorship. */
+  readonly author?: string;
 }
 
 class Reader {
@@ -113,6 +116,7 @@ export function parseStatement(encoded: Bytes, cluster: Bytes): Statement {
   const epoch = Number(reader.varint(32n));
   const index = reader.varint(64n);
   const timeMs = reader.varint(64n);
+  const named = kind === "authorship" && { author: reader.take(Number(reader.varint(32n))).toString() };
   const object = reader.rest.toString();
   check(isObjectName(object) && equal(concat(object), reader.rest), "the statement names no valid object");
 
@@ -122,7 +126,7 @@ export function parseStatement(encoded: Bytes, cluster: Bytes): Statement {
       ? sha256("ledgerlock/1/version\0", inFull(link), u64(version), u64(keyGeneration), id, inFull(binding), inFull(digest))
       : link;
   const head = { version, hash };
-  return { kind, reason, object, id, binding, digest, change, previous, attempt, head, fence, keyGeneration, shard, epoch, index, timeMs };
+  return { kind, reason, object, id, binding, digest, change, previous, attempt, head, fence, keyGeneration, shard, epoch, index, timeMs, ...named };
 }
 
 export function sameHead(a: Head, b: Head): boolean {

@@ -1,11 +1,11 @@
 // Verdicts as values. Their fields are those of the JSON form.
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { type Bytes, hex, inFull } from "./bytes.js";
+import { type Bytes, equal, hex, inFull } from "./bytes.js";
 import { check } from "./errors.js";
-import { ProofSchema } from "./gen/client_pb.js";
+import { type Proof, ProofSchema } from "./gen/client_pb.js";
 import { formatId } from "./names.js";
-import { digestOf } from "./seal.js";
-import { type Digests, type Reason, type Statement, concerns } from "./statement.js";
+import { DELETION_DIGEST, digestOf } from "./seal.js";
+import { type Digests, type Reason, type Statement, concerns, sameHead } from "./statement.js";
 import type { Proven } from "./trust.js";
 
 /** Hashes are in hexadecimal. */
@@ -25,6 +25,8 @@ export interface Receipt extends Decision {
   readonly version: bigint;
   readonly hash: string;
   readonly previous: string;
+  /** Present if the version deletes its object. */
+  readonly deleted?: true;
 }
 
 export interface Closure extends Decision {
@@ -41,7 +43,10 @@ interface Change {
 export interface Committed extends Change {
   readonly outcome: "committed";
   readonly receipt: Receipt;
+  /** The enrolled name that committed the version. It comes only on request, with its proof. */
+  readonly author?: string;
   readonly proof: string;
+  readonly author_proof?: string;
 }
 
 /** The change didn't happen, and never can. */
@@ -74,9 +79,10 @@ export function judge({ statement, proof }: Proven, ours?: Digests): ProvenVerdi
   const { kind, reason, head } = statement;
   check(kind === "receipt" || reason, `a ${kind} decides no ID`);
   const change = { object: statement.object, id: formatId(statement.id) };
-  const exported = Buffer.from(toBinary(ProofSchema, proof)).toString("base64");
+  const exported = exportProof(proof);
   const position = { version: head.version, hash: hex(inFull(head.hash)) };
-  const receipt = kind === "receipt" && { ...position, previous: hex(inFull(statement.previous)), ...decision(statement) };
+  const deletion = equal(statement.digest, DELETION_DIGEST) && { deleted: true as const };
+  const receipt = kind === "receipt" && { ...position, previous: hex(inFull(statement.previous)), ...deletion, ...decision(statement) };
   const closure = kind === "closure" && reason && { reason, head: position, ...decision(statement) };
 
   if (ours && !concerns(statement, ours)) {
@@ -86,6 +92,17 @@ export function judge({ statement, proof }: Proven, ours?: Digests): ProvenVerdi
   if (receipt) return { outcome: "committed", ...change, receipt, proof: exported };
   if (closure) return { outcome: "closed", ...change, closure, proof: exported };
   return undefined;
+}
+
+/** Gives the verdict of a receipt the author that a statement names. */
+export function attribute({ proof, ...verdict }: Committed, receipt: Statement, authorship: Proven): Committed {
+  const { author, object, id, head } = authorship.statement;
+  check(author !== undefined && object === receipt.object && equal(id, receipt.id) && sameHead(head, receipt.head), "the author is another version's");
+  return { ...verdict, author, proof, author_proof: exportProof(authorship.proof) };
+}
+
+function exportProof(proof: Proof): string {
+  return Buffer.from(toBinary(ProofSchema, proof)).toString("base64");
 }
 
 /** Says whether the statement of a verdict, from `verify` or a `Client`, is about these contents. */

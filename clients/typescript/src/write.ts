@@ -6,14 +6,14 @@ import type { Answer, Calls } from "./calls.js";
 import { check } from "./errors.js";
 import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
 import type { Intents } from "./intents.js";
-import { digestOf, provisionalWraps, rewrap, seal } from "./seal.js";
+import { type Contents, digestOf, provisionalWraps, rewrap, seal } from "./seal.js";
 import { type Digests, concerns } from "./statement.js";
 import { type ProvenVerdict, judge } from "./verdict.js";
 import type { HeldView, Hints } from "./views.js";
 
 export interface Change {
   readonly id: Bytes;
-  readonly contents: Bytes;
+  readonly contents: Contents;
   readonly expect: bigint | undefined;
 }
 
@@ -38,7 +38,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
 
   let transaction = (await intents.find(subject))?.transaction;
   if (!transaction) {
-    view ??= await calls.view(expect);
+    view ??= await calls.view(expect, contents === null);
     let hints: Hints = view;
     if (expect !== undefined && (hints.head?.version ?? 0n) < expect) hints = (await calls.read()).statement;
     transaction = await intend(expect === undefined ? 1 : 0, hints, view.provisional);

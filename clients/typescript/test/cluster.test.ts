@@ -67,6 +67,27 @@ async function interrupt(client: Client, object: string, reached: Promise<unknow
   return expectOutcome(await committing, "unknown").id;
 }
 
+test("deletes an object, and gets authors", async (t) => {
+  const client = await openClient(t, cluster.profile);
+  const object = "app/deleted";
+  await cluster.run(["commit", object, newFile(ONE)]);
+  await proven(client.delete(object, { expect: 7n }), "closed");
+  const { id, receipt } = await proven(client.delete(object), "committed");
+  assert.ok(receipt.deleted && receipt.version === 2n);
+  await proven(client.commit(object, Buffer.alloc(0), { id }), "reused");
+  await cluster.run(["get", object], 1);
+
+  const head = await client.get(object, { author: true });
+  assert.ok(head.status === "absent" && head.verdict);
+  assert.equal((await proven(Promise.resolve(head.verdict), "committed")).author, "app");
+  const [first = ""] = (await cluster.run(["log", object, "--json"])).toString().split("\n");
+  assert.equal(expectOutcome(verify(first, caOf(cluster)), "committed").author, "admin");
+
+  await proven(client.commit(object, TWO), "committed");
+  assert.deepEqual((await proven(client.delete(object, { id }), "committed")).receipt, receipt);
+  await expectHead(client, object, 3n, TWO);
+});
+
 test("commits on any head, and on an expected version", async (t) => {
   const client = await openClient(t, cluster.profile);
   const object = "app/caf\u00e9 <&> \u{1f512}";

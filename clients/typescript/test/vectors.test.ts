@@ -17,7 +17,7 @@ import { VerificationError, matchesContents, stringify, verify } from "../src/in
 import { parseId } from "../src/names.js";
 import type { Nodes } from "../src/nodes.js";
 import { get } from "../src/read.js";
-import { bindingOf, saltOf, seal, unseal } from "../src/seal.js";
+import { DELETION_DIGEST, bindingOf, saltOf, seal, unseal } from "../src/seal.js";
 import { KINDS, REASONS, parseStatement } from "../src/statement.js";
 import { Deadline } from "../src/time.js";
 import { Trust, certificateId } from "../src/trust.js";
@@ -31,6 +31,7 @@ interface Vectors {
   certificates: Strings<"ca" | "signer" | "client" | "foreign_signer">;
   cluster: string;
   signer_id: string;
+  deletion_digest: string;
   hello_frame: string;
   node_hello_frame: string;
   read: Strings<"request_frame" | "reply_frame" | "contents">;
@@ -131,6 +132,10 @@ each("sealing", vectors.sealings, (vector) => {
   assert.throws(() => unseal(trust.cluster, receipt, stored, key, key), /contents are not the receipt's/);
 });
 
+test("the digest of a deletion", () => {
+  assert.equal(hex(DELETION_DIGEST), vectors.deletion_digest);
+});
+
 test("a read", async (t) => {
   const { tag, object, call } = fromBinary(RequestSchema, bytes(vectors.read.request_frame).subarray(4));
   assert.ok(call.case === "read");
@@ -157,7 +162,7 @@ test("a read", async (t) => {
 });
 
 test("no kind of vector goes untested", () => {
-  const tested = ["certificates", "cluster", "signer_id", "hello_frame", "node_hello_frame", "locate", "sealings", "read"];
+  const tested = ["certificates", "cluster", "signer_id", "hello_frame", "node_hello_frame", "locate", "sealings", "read", "deletion_digest"];
   const pairs = ["statements", "proofs", "verdicts"].flatMap((name) => [name, `bad_${name}`]);
   assert.deepEqual(Object.keys(vectors).sort(), [...tested, ...pairs].sort());
 });
@@ -182,6 +187,7 @@ each("statement", vectors.statements, ({ encoded, ...expected }) => {
     epoch: parsed.epoch,
     index: String(parsed.index),
     time_ms: String(parsed.timeMs),
+    ...(parsed.author !== undefined && { author: parsed.author }),
   };
   assert.deepEqual(actual, expected);
 });

@@ -21,6 +21,7 @@ const (
 	OneChain    Rule = "an object has one chain"
 	Durable     Rule = "every success is in the final chain"
 	Exact       Rule = "a version is exactly what a client sent"
+	Authored    Rule = "a version's author is the client that committed it"
 	AtMostOnce  Rule = "a change takes effect at most once"
 	Fence       Rule = "nothing from an older writer commits"
 	ActiveKey   Rule = "a commit is under the active key generation"
@@ -124,12 +125,13 @@ type checker struct {
 	latest  map[uint64]LatestCommit // by key generation
 
 	retentions []Event
-	losses     []Event // by rising Epoch
+	losses     []Event           // by rising Epoch
+	names      map[uint32]uint64 // by client
 }
 
 func newChecker(o Options) *checker {
 	return &checker{
-		Options: o, keys: map[shardKey]*keySpan{}, latest: map[uint64]LatestCommit{},
+		Options: o, keys: map[shardKey]*keySpan{}, latest: map[uint64]LatestCommit{}, names: map[uint32]uint64{},
 		report: Report{Outcomes: map[Outcome]int{}, Broken: map[Rule]int{}},
 	}
 }
@@ -147,6 +149,8 @@ func (c *checker) history(h *History) {
 			c.retired = append(c.retired, e)
 		case Accepted:
 			c.losses = append(c.losses, e)
+		case Named:
+			c.names[e.Client] = e.Request
 		case Retained:
 			c.retentions = append(c.retentions, e)
 		}
@@ -199,6 +203,7 @@ func (c *checker) safety(events []*Event) ([]*transaction, []link) {
 	ids := transactions(events)
 	for _, t := range ids {
 		c.verdicts(t)
+		c.authors(t)
 	}
 	chain := c.chain(events, ids)
 	c.fences(events, chain)

@@ -40,6 +40,8 @@ const (
 	Retained
 	// Accepted says that between Start and End an admin accepted a loss. See [AcceptedLoss].
 	Accepted
+	// Named says that Request is the enrolled name of the Client.
+	Named
 )
 
 // Outcome is how a call ended.
@@ -83,6 +85,8 @@ const (
 	Loss
 	BareLoss     // it names no kept version
 	PossibleLoss // nor is it sure
+
+	authorship Kind = 11 // It is no event's, since it goes with a receipt.
 )
 
 // Reason is why an ID was closed. Its values are those of the proof format.
@@ -109,6 +113,7 @@ type Event struct {
 	// Start and End bound the call, in nanoseconds on a clock that all recorders share.
 	Start, End int64
 	// Request is what an Offer or Write binds to its ID: the contents, or an Update's change.
+	// In a Learn it is the version's author, if that was given.
 	Request uint64
 	// Contents are those offered, or those read with a receipt.
 	Contents uint64
@@ -156,7 +161,7 @@ func (e *Event) IsVerdict() bool { return e.Kind == Receipt || e.Kind == Closure
 func (e *Event) readsHead() bool { return e.Outcome == Answered }
 
 func (o Op) String() string {
-	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained", "accepted")
+	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained", "accepted", "named")
 }
 
 func (o Outcome) String() string {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -31,7 +32,7 @@ func NewProofs(ca *x509.Certificate) *Proofs {
 // attested is a verified statement.
 type attested struct {
 	Statement
-	object         string
+	object, author string
 	id             [16]byte
 	digest, change [sha256.Size]byte
 	salt           []byte
@@ -41,6 +42,9 @@ func hashOf(parts ...[]byte) [sha256.Size]byte { return sha256.Sum256(slices.Con
 
 // hasContents reports whether the statement is about these contents.
 func (a *attested) hasContents(contents []byte) bool {
+	if bytes.Equal(contents, Deletion) {
+		return a.digest == deletionDigest
+	}
 	return a.digest == hashOf([]byte("ledgerlock/1/contents\x00"), a.salt, contents)
 }
 
@@ -152,6 +156,9 @@ func (p *Proofs) decode(encoded []byte) (*attested, error) {
 	a.Writer, a.Key, a.Shard = r.number(), r.number(), uint32(r.number())
 	a.Epoch, a.Index = r.number(), r.number()
 	r.number() // the time
+	if a.Kind == authorship {
+		a.author = string(r.bytes(int(min(r.number(), 1<<10))))
+	}
 	a.object = string(r.rest)
 	if r.short {
 		return nil, errors.New("the statement is cut short")

@@ -62,7 +62,9 @@ func (c *Client) answer(e Event, v ledgerlock.Verdict, err error, own func(*atte
 	e.End = c.witness.Now()
 	if err == nil && v.Outcome != ledgerlock.Unknown {
 		e.Outcome = [...]Outcome{ledgerlock.Committed: Committed, ledgerlock.Closed: Closed, ledgerlock.Reused: Reused}[v.Outcome]
-		e.Flaw = c.witness.Proofs.judge(&e, v, own)
+		if e.Flaw = c.witness.Proofs.judge(&e, v, own); e.Flaw == "" && v.Author != "" {
+			e.Flaw = c.witness.Proofs.judgeAuthor(&e, v)
+		}
 	} else if e.Outcome = failure(errors.Join(err, v.Cause)); err != nil && e.Op == Write && e.Outcome == Unknown {
 		e.Outcome = NotSent
 	}
@@ -81,7 +83,7 @@ func (p *Proofs) judge(e *Event, v ledgerlock.Verdict, own func(*attested) bool)
 	e.Statement = a.Statement
 	switch r := v.Receipt; {
 	case (r != nil) != (a.Kind == Receipt) || (v.Closure != nil) != (a.Kind == Closure),
-		r != nil && (uint64(r.Version) != a.Version || cut(r.Hash[:]) != a.Hash ||
+		r != nil && (uint64(r.Version) != a.Version || cut(r.Hash[:]) != a.Hash || r.Deleted != (a.digest == deletionDigest) ||
 			uint64(r.KeyGeneration) != a.Key || uint64(r.WriterGeneration) != a.Writer):
 		return "the verdict shows other values than its statement"
 	case own == nil:
@@ -118,8 +120,13 @@ func (c *Client) write(e Event, change Change, send func(ledgerlock.WriteOption)
 // Put records the library's.
 func (c *Client) Put(ctx context.Context, change Change) (ledgerlock.Verdict, error) {
 	return c.write(c.offer(change, Statement{}), change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
-		if p := c.pipelined; p != nil {
+		switch p := c.pipelined; {
+		case p != nil && change.deletes():
+			return p.await(func(done done) error { return p.Delete(ctx, change.Object, done, id) })
+		case p != nil:
 			return p.await(func(done done) error { return p.Put(ctx, change.Object, change.Contents, done, id) })
+		case change.deletes():
+			return c.library.Delete(ctx, change.Object, id)
 		}
 		return c.library.Put(ctx, change.Object, change.Contents, id)
 	})
@@ -129,6 +136,9 @@ func (c *Client) Put(ctx context.Context, change Change) (ledgerlock.Verdict, er
 func (c *Client) Commit(ctx context.Context, expected ledgerlock.Head, change Change) (ledgerlock.Verdict, error) {
 	e := c.offer(change, Statement{Version: uint64(expected.Version) + 1})
 	return c.write(e, change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+		if change.deletes() {
+			return c.library.DeleteIf(ctx, change.Object, expected, id)
+		}
 		if p := c.pipelined; p != nil {
 			return p.await(func(done done) error { return p.Commit(ctx, change.Object, expected, change.Contents, done, id) })
 		}
@@ -210,12 +220,19 @@ func (s *Session) MissedSince(ctx context.Context, applied ledgerlock.Head, visi
 }
 
 func (s *Session) offer(expected ledgerlock.Head, change Change) Event {
-	return s.client.offer(change, Statement{Version: uint64(expected.Version) + 1, Writer: uint64(s.library.Generation())})
+	return s.client.offer(change, s.wants(expected))
+}
+
+func (s *Session) wants(expected ledgerlock.Head) Statement {
+	return Statement{Version: uint64(expected.Version) + 1, Writer: uint64(s.library.Generation())}
 }
 
 // Commit records the library's.
 func (s *Session) Commit(ctx context.Context, expected ledgerlock.Head, change Change) (ledgerlock.Verdict, error) {
 	return s.client.write(s.offer(expected, change), change, func(id ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+		if change.deletes() {
+			return s.library.Delete(ctx, expected, id)
+		}
 		if p := s.client.pipelined; p != nil {
 			return p.await(func(done done) error { return p.SessionCommit(ctx, s.library, expected, change.Contents, done, id) })
 		}
@@ -227,6 +244,7 @@ func (s *Session) Commit(ctx context.Context, expected ledgerlock.Head, change C
 type Request struct {
 	change Change
 	saved  []byte
+	wanted Statement
 }
 
 // Prepare records an offer, since anyone may submit the request from now on.
@@ -237,18 +255,16 @@ func (s *Session) Prepare(ctx context.Context, expected ledgerlock.Head, change 
 	}
 	s.offer(expected, change)
 	saved, err := r.MarshalBinary()
-	return &Request{change, saved}, err
+	return &Request{change, saved, s.wants(expected)}, err
 }
 
-// Submit records the library's.
+// Submit records the library's, with an offer of its own, since this client may become the author.
 func (c *Client) Submit(ctx context.Context, r *Request) (ledgerlock.Verdict, error) {
 	var request ledgerlock.Request
 	if err := request.UnmarshalBinary(r.saved); err != nil {
 		return ledgerlock.Verdict{}, err
 	}
-	e := c.begin(Write, r.change.Object, r.change.ID)
-	e.Request = Fingerprint(r.change.Contents)
-	return c.write(e, r.change, func(ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+	return c.write(c.offer(r.change, r.wanted), r.change, func(ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
 		return c.library.Submit(ctx, &request)
 	})
 }

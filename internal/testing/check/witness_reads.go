@@ -24,8 +24,8 @@ func (c *Client) learn(object string, start int64, v ledgerlock.Verdict) {
 // learnValue records a version with its contents. Version 0 has neither.
 func (c *Client) learnValue(object string, start int64, v ledgerlock.Value) {
 	if v.Verdict.Outcome != ledgerlock.Unknown {
-		e := Event{Op: Learn, Client: c.number, Object: object, ID: v.Verdict.ID, Start: start, Contents: Fingerprint(v.Contents)}
-		c.answer(e, v.Verdict, nil, func(a *attested) bool { return a.hasContents(v.Contents) })
+		e := Event{Op: Learn, Client: c.number, Object: object, ID: v.Verdict.ID, Start: start, Contents: Fingerprint(contentsOf(v))}
+		c.answer(e, v.Verdict, nil, func(a *attested) bool { return a.hasContents(contentsOf(v)) })
 	}
 }
 
@@ -76,7 +76,7 @@ func (c *Client) Head(ctx context.Context, object string) (ledgerlock.Head, erro
 	return head, err
 }
 
-// Get records the library's. An object that is not found was read at version 0.
+// Get records the library's. An object that is not found was read at version 0, or at its deletion.
 func (c *Client) Get(ctx context.Context, object string) (ledgerlock.Value, error) {
 	e := c.begin(Read, object, ledgerlock.ID{})
 	read := c.library.Get
@@ -85,7 +85,7 @@ func (c *Client) Get(ctx context.Context, object string) (ledgerlock.Value, erro
 	}
 	v, err := read(ctx, object)
 	if errors.Is(err, ledgerlock.ErrNotFound) {
-		c.read(e, ledgerlock.Head{}, nil)
+		c.read(e, v.Head(), nil)
 	} else {
 		c.read(e, v.Head(), err)
 	}
@@ -104,7 +104,7 @@ func (c *Client) GetVersion(ctx context.Context, object string, version ledgerlo
 
 // History records all that the library's yields, and shows each verdict to visit unless that is nil.
 func (c *Client) History(ctx context.Context, object string, from ledgerlock.Version, visit func(ledgerlock.Verdict)) error {
-	return c.learnAll(object, c.library.History(ctx, object, from), visit)
+	return c.learnAll(object, c.library.HistoryWithAuthors(ctx, object, from), visit)
 }
 
 // Audit records an object's final head and its whole chain. Nothing may write to it any more.
@@ -121,7 +121,7 @@ func (c *Client) Audit(ctx context.Context, object string, most ledgerlock.Versi
 	}
 	stride := (head.Version-1)/most + 1
 	for version := head.Version; version > 0; version -= min(version, stride) {
-		if _, err := c.GetVersion(ctx, object, version); err != nil && !errors.Is(err, ledgerlock.ErrDropped) {
+		if _, err := c.GetVersion(ctx, object, version); err != nil && !errors.Is(err, ledgerlock.ErrDropped) && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err
 		}
 	}

@@ -25,6 +25,11 @@ func (c *Client) Watch(ctx context.Context, object string, after ledgerlock.Head
 			last = gap.Through.Version
 			continue
 		}
+		if errors.Is(err, ledgerlock.ErrDeleted) {
+			err = nil
+		} else if r := v.Verdict.Receipt; r != nil && r.Deleted {
+			return fmt.Errorf("%w: the deletion of %q came as if it had contents", ledgerlock.ErrBadProof, object)
+		}
 		if err != nil && (v.Verdict.Receipt == nil || skips) {
 			return err
 		}

@@ -80,7 +80,7 @@ func TestNobodyGivesWayWhenAllAreSlow(t *testing.T) {
 
 func TestSlowNodesElectALeader(t *testing.T) {
 	for name, trouble := range map[string]func(*cluster){
-		"after a kill":    func(c *cluster) { c.a.kill() },
+		"after a kill":      func(c *cluster) { c.a.kill() },
 		"after a power cut": func(c *cluster) { each(c.nodes, (*server).losePower) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,7 +29,9 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	s.must(err)
 	s.callers++
 	s.log.Info("client", "number", s.callers, "on", process.Machine.Name)
-	return &caller{s.witness.Client(s.callers, library), library, process, map[string]*check.Session{}}
+	witness := s.witness.Client(s.callers, library)
+	witness.IsNamed(credentials.Identity.Name)
+	return &caller{witness, library, process, map[string]*check.Session{}}
 }
 
 // within makes a call that may take up to d.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,7 @@ func (s *sim) startFollowers(c *caller) (finish func()) {
 // follow is sometimes slow, and sometimes withdraws its watch and makes another.
 func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 	skips, heartbeat := s.Chance(0.25), ledgerlock.WithHeartbeat(pick(s, time.Second, 4*time.Second))
+	options := pick(s, []ledgerlock.WatchOption{heartbeat}, []ledgerlock.WatchOption{heartbeat, ledgerlock.WithAuthors()})
 	for alive.Err() == nil {
 		ctx, withdraw := context.WithCancel(alive)
 		if lifetime := s.patience(); !s.calm {
@@ -57,7 +59,7 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 			f.at = v.Head()
 			s.counts["versions watched"]++
 			return s.calm || s.Chance(0.9) || host.Sleep(ctx, c.process, s.elections(0.1, 4))
-		}, heartbeat)
+		}, options...)
 		withdraw()
 		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) {
 			s.failf("%s: %w", c.process.Machine.Name, err)
@@ -70,22 +72,28 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 // list checks that a listing is in order, and no older than any commit that was confirmed before it began.
 func (s *sim) list(ctx context.Context, c *caller) {
 	prefix, missing := pick(s, "", objectPrefix, pick(s, s.names...)), map[string]ledgerlock.Version{}
+	list, withDeleted := c.library.ListAfter, s.Chance(0.5)
+	if withDeleted {
+		list = c.library.ListWithDeleted
+	}
 	for _, object := range s.names {
 		if version := s.heads[object].Version; version > 0 && !s.losing && strings.HasPrefix(object, prefix) {
 			missing[object] = version
 		}
 	}
 	last := ""
-	for entry, err := range c.library.List(ctx, prefix) {
+	for entry, err := range list(ctx, prefix, "") {
 		if s.judge(c, err); err != nil {
 			return
 		}
 		if entry.Object <= last || !slices.Contains(s.names, entry.Object) || entry.Head.Version < max(missing[entry.Object], 1) {
 			s.failf("after %q a listing has %+v, and version %d was confirmed before it", last, entry, missing[entry.Object])
 		}
+		s.checkListed(entry, withDeleted)
 		delete(missing, entry.Object)
 		last = entry.Object
 	}
+	maps.DeleteFunc(missing, func(object string, _ ledgerlock.Version) bool { return !withDeleted && s.mayBeDeleted[object] })
 	if s.counts["listings"]++; len(missing) > 0 {
 		s.failf("a listing of %q lacks %v", prefix, missing)
 	}

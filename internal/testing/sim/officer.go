@@ -114,7 +114,8 @@ func (s *sim) giveUpRoots(c *caller) bool {
 				head, err = c.library.Head(ctx, object)
 			}
 			for v := ledgerlock.Version(1); err == nil && v <= head.Version; v++ {
-				if _, err = c.library.GetVersion(ctx, object, v); errors.Is(err, ledgerlock.ErrDropped) && (s.retention != 0 || s.keepHistory != 0) {
+				if _, err = c.library.GetVersion(ctx, object, v); errors.Is(err, ledgerlock.ErrDeleted) ||
+					errors.Is(err, ledgerlock.ErrDropped) && (s.retention != 0 || s.keepHistory != 0) {
 					err = nil
 				}
 			}

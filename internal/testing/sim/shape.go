@@ -86,6 +86,9 @@ func (s *sim) build() {
 		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
 	}}
 	s.retain(s.cluster.Settings)
+	if s.levelFromStart = s.Chance(0.5); s.levelFromStart {
+		s.cluster.Values = pb.FirstValues()
+	}
 	for range s.setCount {
 		s.cluster.Anchors = append(s.cluster.Anchors, s.newAnchorSet()...)
 	}

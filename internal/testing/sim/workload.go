@@ -26,6 +26,7 @@ type workload struct {
 	heads   map[string]ledgerlock.Head // the last that anyone heard of
 	applied map[application]ledgerlock.Head
 	callers uint32
+	deletions
 }
 
 type call func(*sim, context.Context, *caller)
@@ -44,6 +45,7 @@ type change struct {
 func (s *sim) drawWorkload() {
 	s.heads, s.writes = map[string]ledgerlock.Head{}, map[ledgerlock.ID]int{}
 	s.applied = map[application]ledgerlock.Head{}
+	s.mayBeDeleted, s.isDeletion = map[string]bool{}, map[ledgerlock.Head]bool{}
 	for i := range s.objects {
 		s.names = append(s.names, fmt.Sprint(objectPrefix, i))
 	}
@@ -76,6 +78,7 @@ func (s *sim) newChange(ctx context.Context, c *caller, object string) *change {
 func (s *sim) write(ctx context.Context, c *caller) {
 	if made := s.newChange(ctx, c, pick(s, s.names...)); made != nil {
 		made.update = s.Chance(0.25)
+		s.mayDelete(made)
 		s.send(ctx, c, made)
 	}
 }
@@ -91,6 +94,7 @@ func (s *sim) reuse(ctx context.Context, c *caller) {
 	if len(s.changes) > 0 {
 		other := *recent(s, s.changes)
 		other.Contents, other.Once, other.update = pick(s, other.Contents, s.contents()), 0, s.Chance(0.3)
+		s.mayDelete(&other)
 		s.send(ctx, c, &other)
 	}
 }
@@ -121,7 +125,7 @@ func (s *sim) send(ctx context.Context, c *caller, made *change) {
 	}
 	s.judge(c, errors.Join(err, v.Cause))
 	if v.Outcome == ledgerlock.Committed {
-		s.heads[made.Object] = v.Receipt.Head()
+		s.heads[made.Object], s.isDeletion[v.Receipt.Head()] = v.Receipt.Head(), v.Receipt.Deleted
 	}
 	if v.Outcome == ledgerlock.Closed && made.Once != 0 && !made.moved {
 		made.moved = true
@@ -192,11 +196,15 @@ func (s *sim) submit(ctx context.Context, c *caller) {
 
 func (s *sim) read(ctx context.Context, c *caller) {
 	var err error
-	switch object := pick(s, s.names...); s.Rand.IntN(4) {
+	switch object := pick(s, s.names...); s.Rand.IntN(5) {
 	case 0:
 		_, err = c.GetVersion(ctx, object, 1+ledgerlock.Version(s.Rand.IntN(int(s.heads[object].Version)+1)))
 	case 1:
 		_, err = c.Get(ctx, object)
+	case 2:
+		if err = c.History(ctx, object, max(s.heads[object].Version, 3)-2, nil); errors.Is(err, ledgerlock.ErrDropped) {
+			return // The checker judges the horizon.
+		}
 	default:
 		_, err = c.Head(ctx, object)
 	}
