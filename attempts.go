@@ -12,8 +12,8 @@ import (
 
 const (
 	defaultAttempts = 1000
-	// A refusal brings the head at the moment when the winner learns it too, so the attempt right after one has
-	// an even chance, and one after a pause has little. A writer makes this many in a row before it pauses.
+	// Where the leader gives no turns, the attempt right after a refusal has an even chance, and one after a pause has little.
+	// A writer then makes this many in a row before it pauses.
 	attemptsPerPause = 3
 	maxPause         = time.Second
 	// Larger contents take several round trips to send, so it is worth one to ask whether their ID has a verdict.
@@ -243,7 +243,9 @@ func (w *write) seal(r result) action {
 // send makes a request durable, and then sends it.
 // One that came from the store is saved again, since whoever wrote it may have died before the sync.
 func (w *write) send(r *Request) action {
-	w.sending = r
+	if w.sending = r; r.attempt > 0 {
+		w.prepareToLose(len(r.saved))
+	}
 	return action{do: doSave, then: (*write).durable}
 }
 
@@ -275,7 +277,7 @@ func (w *write) answered(r result) action {
 		return action{do: doSettle, then: (*write).next}
 	case f.Attempt < w.sent.attempt:
 		return w.fail(fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, w.sent.attempt))
-	case w.made > 0 && w.made%attemptsPerPause == 0:
+	case !w.turn.taken && w.made > 0 && w.made%attemptsPerPause == 0:
 		took := max(w.rt.Elapsed()-w.began, time.Millisecond)
 		w.stale = true
 		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*write).next}

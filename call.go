@@ -25,6 +25,7 @@ type call struct {
 	seenEpoch uint32 // the latest that was then known to have it
 	hinted    bool   // the last reply gave the head and fence beside its proofs
 	oldKey    []byte // the last reply turned a provisional request back, and this opens its wrap
+	turn      turn
 }
 
 // fact is a statement whose proof has been verified.
@@ -68,7 +69,7 @@ func (k *call) complete(request *pb.Request) *pb.Request {
 	if k.seen, k.seenEpoch = k.known.heads.Seen(); k.seen.Version > 0 {
 		request.Seen = k.seen.Message()
 	}
-	request.SeenEpoch = k.seenEpoch
+	request.SeenEpoch, request.TurnToken, request.TurnMs = k.seenEpoch, k.turn.token, k.turn.millis
 	return request
 }
 
@@ -172,7 +173,7 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 			k.view.head, k.view.fence = first.Head, first.Fence
 		}
 	}
-	if k.hinted = reply.Head != nil; k.hinted {
+	if k.hinted, k.turn.taken = reply.Head != nil, reply.Turn; k.hinted {
 		k.view.head, k.view.fence = proof.HeadOf(reply.Head), proof.WriterOf(reply.Fence)
 	}
 	k.known.put(&k.view)

@@ -59,6 +59,7 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 		}
 	}
 	for try := 0; ; try++ {
+		k.askForTurn(0, try, 0)
 		writer := successor(k.view.fence)
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}
 		_, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})

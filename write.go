@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -42,6 +43,7 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 func (c *Client) Update(ctx context.Context, object string, change []byte, next func(current Value) ([]byte, error), opts ...WriteOption) (Verdict, error) {
 	w := c.newWrite(ctx, object, nil, opts)
 	w.kind, w.plain, w.update = kindUpdate, change, &update{next: next}
+	w.turn.token = host.Random() | 1
 	return w.run(ctx)
 }
 
@@ -49,17 +51,26 @@ func (c *Client) Update(ctx context.Context, object string, change []byte, next 
 type update struct {
 	next     func(current Value) ([]byte, error)
 	contents []byte
+	took     time.Duration // The last read and call of the function took so long.
 }
 
 // compute reads the object, and makes the contents of an Update's next attempt.
 func (w *write) compute(ctx context.Context) error {
+	w.prepareToLose(len(w.update.contents))
 	current, err := w.get(ctx, 0)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	w.expected = current.Head()
+	start := w.began
+	if w.turn.taken { // The read has waited in line.
+		start = w.rt.Elapsed()
+	}
 	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {
 		w.cause = checkSize(w.update.contents)
+	}
+	if w.update.took = w.rt.Elapsed() - start; w.cause != nil && w.sent == nil {
+		w.giveUpTurn(ctx)
 	}
 	return w.cause
 }

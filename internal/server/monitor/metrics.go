@@ -52,6 +52,8 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 		s.with("reason", c.Name).counter("closures_total", "IDs that were closed.", c.Count)
 	}
 	s.counter("refusals_total", "Attempts that were refused, and which their client may follow with another.", f.Refusals)
+	s.counter("turns_total", "Turns that were given to the writers of busy objects.", f.Turns)
+	s.counter("lapsed_turns_total", "Turns that ran out unused, while other writers may have waited.", f.LapsedTurns)
 	s.counter("repeats_total", "Requests that were answered from their ID's record.", f.Repeats)
 	for _, c := range f.Failures {
 		s.with("status", c.Name).counter("failures_total", "Replies to clients that carried no statement.", c.Count)

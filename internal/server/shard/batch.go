@@ -27,7 +27,7 @@ const maxBatch = 512 << 10
 func (*Set) NewBatch() route.Batch { return new(Batch) }
 
 // Submit admits a call for a group that this node leads.
-func (b *Batch) Submit(g *route.Group, c *frontend.Call) { Of(g).submit(c, b) }
+func (b *Batch) Submit(g *route.Group, c *frontend.Call) { Of(g).submitInTurn(c, b) }
 
 func (b *Batch) add(g *Shard, c *frontend.Call) {
 	i := 0

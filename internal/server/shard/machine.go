@@ -143,6 +143,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		c.Attest()
 	default:
 		m.decided(&m.result, at.Index)
+		s.turns.Decided(c, &m.result)
 		c.Result, m.answers = m.result, append(m.answers, c)
 	}
 	return nil

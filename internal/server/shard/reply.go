@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Complete makes the reply for a call's result, and returns false if it has taken the call over instead.
@@ -33,6 +34,7 @@ func (s *Set) replyTo(c *frontend.Call) {
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
 	}
+	reply.Turn = (result.Statement.Kind == proof.Refusal || request.TurnToken != 0) && s.turns.HasLine(request.Object)
 	if lacksKeys {
 		reply.Keys = result.Shard.Keys(request.Object, s.Clock.Now())
 		reply.Keys.PeriodMs = s.Map().Settings.RotateEveryMs

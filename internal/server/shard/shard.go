@@ -1,6 +1,6 @@
 // Package shard takes a call through the shard that this node leads, in four steps:
 //
-//  1. It is admitted, by the task that routed it (admit.go).
+//  1. It is admitted, by the task that routed it (admit.go). A write to a busy object first waits for its turn (turns.go).
 //  2. It is proposed, together with the others of that task's round (batch.go).
 //  3. It is decided once its entry is committed, by the replica's task (machine.go).
 //  4. Its reply is made on its event loop (reply.go), or by a reader if that needs the disk (readers.go, recent.go, list.go).
@@ -26,6 +26,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
+	"github.com/ledgerlock/ledgerlock/internal/server/turns"
 	"github.com/ledgerlock/ledgerlock/internal/server/watch"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -65,6 +66,9 @@ type Set struct {
 	reads     readers
 	metrics   metrics
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
+
+	turns       *turns.Table
+	resubmitted Batch // This belongs to the task of the turns.
 }
 
 // NewSet returns the shards of a node that was made with a map. They come into being as the router learns of them.
@@ -72,6 +76,7 @@ func NewSet(c Config, first *pb.ClusterMap) *Set {
 	s := &Set{Config: c}
 	s.gate = ledger.Gate{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
 	s.gate.Level = func() uint32 { return s.Map().LevelInUse() }
+	s.turns = turns.New(c.Env, c.Budget, s)
 	s.scheduler = control.Scheduler{
 		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
 	}

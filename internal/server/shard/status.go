@@ -17,6 +17,7 @@ type metrics struct {
 
 // DescribeMetrics adds those counts to a node's figures.
 func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
+	s.turns.DescribeMetrics(m)
 	m.Refusals, m.Repeats = s.metrics.refusals.Load(), s.metrics.repeats.Load()
 	for reason := proof.Fenced; int(reason) < len(s.metrics.closures); reason++ {
 		m.Closures = append(m.Closures, &pb.Count{Name: reason.String(), Count: s.metrics.closures[reason].Load()})

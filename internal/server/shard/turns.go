@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// submitInTurn is submit, for a call that may first have to wait for other writers of its object.
+func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
+	proceed, next := g.set.turns.Enter(c)
+	if proceed {
+		g.submit(c, b)
+	}
+	for _, c := range next {
+		g.set.Router.Route(c, b)
+	}
+}
+
+// Resubmit implements turns.Router.
+func (s *Set) Resubmit(calls []*frontend.Call) {
+	for _, c := range calls {
+		s.Router.Route(c, &s.resubmitted)
+	}
+	s.resubmitted.Flush()
+}
+
+// LeadsObject implements turns.Router.
+func (s *Set) LeadsObject(object string) bool {
+	return s.Get(s.Router.ShardAt(proof.Locate(object))).Leads()
+}

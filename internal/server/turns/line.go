@@ -1,0 +1,150 @@
+package turns
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const (
+	// A client that doesn't say how long it needs gets defaultTurn after its first attempt, and twice as long after each further one.
+	defaultTurn = 250 * time.Millisecond
+	// briefTurn is for a writer that has its answer, but may well write again: a new session, or a Commit that was closed.
+	briefTurn = 50 * time.Millisecond
+	// A turn ends with this many answers. An Update that loses twice needs four before its last attempt.
+	maxAnswers = 5
+)
+
+// line is the writers of one object.
+type line struct {
+	object  string
+	holder  *writer // This is nil once the line has ended.
+	waiting []*writer
+	used    map[string]time.Duration // This is how long each name has had the object, since it last went to the back.
+	turn
+}
+
+// turn is the holder's time.
+type turn struct {
+	began, deadline time.Duration
+	// exclusive says that no other writer's request can be behind the holder's in the log. A line's first turn starts too late for that.
+	exclusive bool
+	// informed says that it has been told the head and fence in this turn, by a refusal or a read.
+	informed bool
+	answers  int
+	refused  uint32 // This attempt was the last to be refused, unless it is 0.
+}
+
+// writer is a Put or an Update, whose requests all have one token, or else one ID. Opens and single commits have nothing
+// in common with those that follow them but their caller, so all those of one name are one writer, whose ID is zero.
+type writer struct {
+	name  string
+	id    proof.ID
+	calls []*frontend.Call // These wait for its turn.
+}
+
+// contends reports whether a request may move its object's head or fence, or prepares one that will.
+func contends(request *pb.Request) bool {
+	return request.GetCommit() != nil || request.GetOpen() != nil || readsForUpdate(request)
+}
+
+func readsForUpdate(request *pb.Request) bool {
+	return request.TurnToken != 0 && request.GetRead().GetContents()
+}
+
+// givesUp reports whether a request says that its writer will try no more.
+func givesUp(request *pb.Request) bool {
+	return request.GetResolve() != nil || request.TurnToken != 0 && request.GetRead() != nil && !readsForUpdate(request)
+}
+
+// idOf returns the ID of a request's writer.
+func idOf(request *pb.Request) (id proof.ID) {
+	switch t := request.GetCommit(); {
+	case request.TurnToken != 0:
+		binary.BigEndian.PutUint64(id[:], request.TurnToken)
+	case t.GetAttempt() > 0:
+		copy(id[:], t.Id)
+	default:
+		copy(id[:], request.GetResolve().GetId())
+	}
+	return id
+}
+
+func (w *writer) sent(request *pb.Request) bool {
+	return w.id == idOf(request) && (w.id != proof.ID{} || w.name == request.Caller)
+}
+
+// mustTryAgain reports whether a request has lost a race, and its client will follow it with another.
+func mustTryAgain(request *pb.Request, result *ledger.Result) bool {
+	switch s := &result.Statement; s.Kind {
+	case proof.Refusal:
+		t := request.GetCommit()
+		return t.GetAttempt() > 0 && s.Concerns(proof.HashOf(t.Digest), proof.HashOf(t.Change))
+	case proof.State:
+		return request.GetOpen() != nil && s.Fence != proof.WriterOf(request.GetOpen().Writer)
+	}
+	return false
+}
+
+// keepsTurn takes an answer to the holder, and reports whether the line should go on waiting for it.
+func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Duration) bool {
+	length := briefTurn
+	if attempt := request.GetCommit().GetAttempt(); attempt == 0 || attempt > l.refused { // Otherwise it is a copy.
+		l.answers++
+	}
+	switch {
+	case l.answers == maxAnswers:
+		return false
+	case result.Statement.Kind == 0: // Nothing was decided, so the same request comes again.
+		return true
+	case readsForUpdate(request), mustTryAgain(request, result):
+		length, l.informed, l.refused = needs(request), true, max(l.refused, result.Statement.Attempt)
+	case result.Committed, l.holder.id != proof.ID{}, len(l.waiting) == 0:
+		return false
+	}
+	l.deadline = min(now+length, l.began+pb.MaxTurn)
+	return true
+}
+
+// needs is how long a request's client may take to follow it with another.
+func needs(request *pb.Request) time.Duration {
+	if request.TurnMs != 0 {
+		return time.Duration(request.TurnMs) * time.Millisecond
+	}
+	return defaultTurn << min(max(request.GetCommit().GetAttempt(), 1)-1, 5)
+}
+
+// sureToWin reports whether a request of the holder was made from a head and a fence that nobody can have moved since.
+// The next writer then needn't wait for its result.
+func (l *line) sureToWin(request *pb.Request) bool {
+	return l.exclusive && l.informed && request.GetCommit().GetAttempt() > l.refused
+}
+
+// advance gives the turn to the first writer that waits, if there is one. A name that has had the object for as long as
+// the longest turn goes behind all others first, so it can't keep them waiting by standing in line many times.
+func (l *line) advance(now time.Duration) {
+	name := l.holder.name
+	if l.holder = nil; len(l.waiting) == 0 {
+		return
+	}
+	if l.used == nil {
+		l.used = map[string]time.Duration{}
+	}
+	own := func(w *writer) bool { return w.name == name }
+	if l.used[name] += now - l.began; !slices.ContainsFunc(l.waiting, own) {
+		delete(l.used, name)
+	} else if l.used[name] >= pb.MaxTurn {
+		delete(l.used, name)
+		behind := slices.DeleteFunc(slices.Clone(l.waiting), func(w *writer) bool { return !own(w) })
+		l.waiting = append(slices.DeleteFunc(l.waiting, own), behind...)
+	}
+	l.holder = l.waiting[0]
+	l.waiting = slices.Delete(l.waiting, 0, 1)
+	// Its first answer sets the deadline again, so the time that the log takes is not the writer's loss.
+	l.turn = turn{began: now, deadline: now + defaultTurn, exclusive: true}
+}

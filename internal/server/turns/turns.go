@@ -1,0 +1,225 @@
+// Package turns makes the writers of a busy object go one after another, first come, first served.
+//
+// Without turns the nearest writer always wins, since the head has moved again before a distant one can answer a refusal.
+// So a writer that loses a race gets a turn: the leader holds back the object's other commits and Opens until that writer
+// has tried again. They wait in a line, and each then goes to the log. One that is refused there keeps its turn for its next try.
+// No client has to ask for any of this, but an Update can have its read wait in line, which saves it an attempt.
+// An object on which nobody has lost a race has no line.
+//
+// Turns only delay requests on their way to the log, where the verdict table decides as ever. So they live in
+// the leader's memory alone, and losing them costs a writer an attempt at most.
+//
+// A node has one Table, which any task may use. line.go has the rules for one object.
+package turns
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	// tick is how late the table may notice that a turn has lapsed, or that an object has another leader.
+	tick = 10 * time.Millisecond
+	// writerWeight is about the memory of a writer and its line, beside its calls.
+	writerWeight = 512
+	// These divide the node's byte budget. A name's part leaves its connection the credit to send the try that a line waits for.
+	nodeDivisor, nameDivisor, adminDivisor = 16, 256, 32
+)
+
+// Router is the way to the shards.
+type Router interface {
+	// LeadsObject reports whether this node leads an object's shard.
+	LeadsObject(object string) bool
+	// Resubmit takes over calls that have waited, and sends them on their way in order.
+	Resubmit([]*frontend.Call)
+}
+
+// Table has the lines of all the objects that a node leads.
+type Table struct {
+	*nodeenv.Env
+	budget   int
+	router   Router
+	released *host.Mailbox[*frontend.Call] // These calls have their turn, or no line any more.
+	busy     atomic.Bool                   // Invariant: this is set if there is any line.
+
+	mu            sync.Mutex
+	byObject      map[string]*line
+	lines         []*line        // These are in the order of their making. Those that have ended stay until the next tick.
+	weights       map[string]int // This is the weight of each name's writers and calls.
+	weight        int            // Invariant: this is the sum of weights.
+	given, lapsed uint64
+}
+
+// New returns an empty table. Budget is the bytes that the node may hold for its clients.
+func New(env *nodeenv.Env, budget int, router Router) *Table {
+	return &Table{
+		Env: env, budget: budget, router: router, released: host.NewMailbox[*frontend.Call](env.Runtime),
+		byObject: map[string]*line{}, weights: map[string]int{},
+	}
+}
+
+// Enter reports whether a call may go on to the log. If not, the table has taken it over.
+// The call may end its writer's turn. The caller must then admit the next calls right behind it.
+func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
+	if !t.busy.Load() || !contends(c.Request) {
+		return true, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch l := t.byObject[c.Request.Object]; {
+	case l == nil:
+	case l.holder.sent(c.Request):
+		if l.sureToWin(c.Request) && len(l.waiting) > 0 {
+			next = t.passOn(l)
+		}
+	case !t.hasRoom(c):
+		c.Busy("too many writes are waiting for their turns")
+		return false, nil
+	default:
+		t.hold(l, c)
+		return false, nil
+	}
+	return true, next
+}
+
+// Decided takes the result of each call that this node has proposed, before the call is answered.
+func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
+	lost := mustTryAgain(c.Request, result)
+	if !lost && (!t.busy.Load() || !contends(c.Request) && !givesUp(c.Request)) {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.byObject[c.Request.Object]
+	if l == nil && lost && t.hasRoom(c) {
+		l = t.startLine(c)
+	}
+	if l != nil && l.holder.sent(c.Request) && !l.keepsTurn(c.Request, result, t.Runtime.Elapsed()) {
+		t.released.Put(t.passOn(l)...)
+	}
+}
+
+// HasLine reports whether an object's writers are taking turns.
+func (t *Table) HasLine(object string) bool {
+	if !t.busy.Load() {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byObject[object] != nil
+}
+
+// DescribeMetrics adds the counts of turns to a node's figures.
+func (t *Table) DescribeMetrics(m *pb.NodeFigures) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m.Turns, m.LapsedTurns = t.given, t.lapsed
+}
+
+// run resubmits calls once they have waited, and ends the turns that lapse, from the first turn until the node stops.
+func (t *Table) run() {
+	for due := time.Duration(0); t.Ctx.Err() == nil; t.router.Resubmit(t.released.Take()) {
+		if !t.busy.Load() {
+			t.released.Wait(t.Ctx, host.Forever)
+		} else if now := t.Runtime.Elapsed(); now < due {
+			t.released.Wait(t.Ctx, due-now)
+		} else {
+			t.review(now)
+			due = now + tick
+		}
+	}
+}
+
+// review ends the turns that have lapsed, and the lines of objects that this node no longer leads.
+func (t *Table) review(now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lines = slices.DeleteFunc(t.lines, func(l *line) bool {
+		switch {
+		case l.holder == nil:
+		case !t.router.LeadsObject(l.object):
+			for l.holder != nil {
+				t.released.Put(t.passOn(l)...)
+			}
+		case now >= l.deadline:
+			t.lapsed++
+			t.released.Put(t.passOn(l)...)
+		}
+		return l.holder == nil
+	})
+	t.busy.Store(len(t.lines) > 0)
+}
+
+// startLine gives a turn to the first writer that has lost a race on its object.
+func (t *Table) startLine(c *frontend.Call) *line {
+	now := t.Runtime.Elapsed()
+	l := &line{object: strings.Clone(c.Request.Object), holder: t.newWriter(c.Request), turn: turn{began: now}}
+	t.byObject[l.object], t.lines = l, append(t.lines, l)
+	if t.given++; t.given == 1 {
+		t.Tasks.Go(t.run)
+	}
+	if !t.busy.Swap(true) {
+		t.released.Notify()
+	}
+	return l
+}
+
+// hold puts a call in line. A writer that is waiting already keeps its place.
+func (t *Table) hold(l *line, c *frontend.Call) {
+	at := slices.IndexFunc(l.waiting, func(w *writer) bool { return w.sent(c.Request) })
+	if at < 0 {
+		at, l.waiting = len(l.waiting), append(l.waiting, t.newWriter(c.Request))
+	}
+	w := l.waiting[at]
+	w.calls = append(w.calls, c)
+	t.charge(w.name, c.Weight())
+}
+
+// passOn ends a turn, and returns the calls of the writer that has the next. If nobody waits, the line ends.
+func (t *Table) passOn(l *line) (calls []*frontend.Call) {
+	t.charge(l.holder.name, -writerWeight)
+	now := t.Runtime.Elapsed()
+	if l.advance(now); l.holder == nil {
+		delete(t.byObject, l.object)
+		return nil
+	}
+	t.given++
+	calls, l.holder.calls = l.holder.calls, nil
+	for _, c := range calls {
+		if t.charge(l.holder.name, -c.Weight()); c.Deadline != 0 {
+			c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
+		}
+	}
+	return calls
+}
+
+func (t *Table) newWriter(request *pb.Request) *writer {
+	w := &writer{name: strings.Clone(request.Caller), id: idOf(request)}
+	t.charge(w.name, writerWeight)
+	return w
+}
+
+func (t *Table) hasRoom(c *frontend.Call) bool {
+	divisor := nameDivisor
+	if access.ForAdmin(c) {
+		divisor = adminDivisor
+	}
+	return t.weight <= t.budget/nodeDivisor && t.weights[c.Request.Caller] <= t.budget/divisor
+}
+
+func (t *Table) charge(name string, weight int) {
+	t.weight += weight
+	if t.weights[name] += weight; t.weights[name] == 0 {
+		delete(t.weights, name)
+	}
+}

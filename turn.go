@@ -1,0 +1,51 @@
+package ledgerlock
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A writer that loses a race gets a turn: the object's leader holds other writers back until its next try has come.
+// Each request that may lose says how long that would take. The others wait so long if this process freezes or dies.
+
+const (
+	// turnSlack is for the sync of the next intent, and a busy processor.
+	turnSlack = 200 * time.Millisecond
+	// One round trip is enough, but a proxy that answers TCP's handshake itself makes it seem half as long.
+	turnRoundTrips = 2
+)
+
+// turn is what a call says about its turns, and has heard of them.
+type turn struct {
+	token  uint64 // This makes an Update's reads wait in line with its attempts. It is 0 for other calls.
+	millis uint32 // The next request asks for a turn of this length, unless it is 0.
+	taken  bool   // The last reply said that the object's writers are taking turns.
+}
+
+// askForTurn sets the length of the turn that a request of some size asks for. Work is the time that new contents take to make.
+// The first two tries may lose whatever their turns are. After that the turns were probably too short.
+func (k *call) askForTurn(size, lost int, work time.Duration) {
+	need := (turnSlack + k.pool.ExchangeTime(turnRoundTrips, size) + work + work/2) << min(max(lost-1, 0), 5)
+	if work > pb.MaxTurn {
+		need = time.Millisecond // No turn would be long enough, so the others shouldn't wait.
+	}
+	k.turn.millis = uint32(min(need, pb.MaxTurn).Milliseconds())
+}
+
+// prepareToLose is askForTurn for a write's next request.
+func (w *write) prepareToLose(size int) {
+	var work time.Duration
+	if w.update != nil {
+		work = w.update.took
+	}
+	w.askForTurn(size, w.made-1, work)
+}
+
+// giveUpTurn lets the other writers go on at once, if they wait for an Update that will make no attempt.
+func (w *write) giveUpTurn(ctx context.Context) {
+	if w.turn.taken {
+		_ = w.readHead(ctx) // Otherwise the turn lapses.
+	}
+}
