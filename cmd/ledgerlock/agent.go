@@ -62,6 +62,22 @@ pass it by.`,
 	return cmd
 }
 
+// stateDir returns the path of the state directory that the client uses.
+func (c *conversation) stateDir() (string, error) {
+	if c.state == "" {
+		path, err := c.DefaultStateDir()
+		if err != nil {
+			err = fmt.Errorf("the state directory: %w", err)
+		}
+		return path, err
+	}
+	profile, err := c.loadProfile()
+	if err != nil {
+		return "", err
+	}
+	return profile.Credentials.CA.StateDir(c.state), nil
+}
+
 func (c *conversation) runAgent(config agent.Config) error {
 	c.timer.Stop()
 	profile, err := c.loadProfile()
@@ -71,10 +87,8 @@ func (c *conversation) runAgent(config agent.Config) error {
 	if who := profile.Credentials.Identity; !who.CanRead(config.Object) {
 		return fmt.Errorf("%w: %s may not read %q", ledgerlock.ErrDenied, who, config.Object)
 	}
-	if config.StateDir = profile.Credentials.CA.StateDir(c.state); c.state == "" {
-		if config.StateDir, err = c.DefaultStateDir(); err != nil {
-			return fmt.Errorf("the state directory: %w", err)
-		}
+	if config.StateDir, err = c.stateDir(); err != nil {
+		return err
 	}
 	config.Profile, config.Trouble = profile, c.trouble
 	config.Note = func(format string, args ...any) { note(c.cmd, format, args...) }

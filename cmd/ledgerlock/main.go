@@ -90,6 +90,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	group("Following objects:", listCommand(), watchCommand(), agentCommand())
 	group("Many objects:", rolloutCommand(), rolloutsCommand(), auditCommand())
+	group("For programs in other languages:", gatewayCommand())
 	root.AddCommand(benchCommand(), versionCommand())
 	return root
 }

@@ -37,12 +37,21 @@ func Serve(address string, handler http.Handler) (*Server, error) {
 
 // ServeLoopback is Serve for what other hosts must not see. It refuses any other address.
 func ServeLoopback(address string, handler http.Handler) (*Server, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
+	resolved, err := ResolveLoopback(address)
 	if err != nil {
 		return nil, err
 	}
-	if !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("%q is not a loopback address, such as 127.0.0.1:%d; from another host, use ssh -L", address, resolved.Port)
+	return Serve(resolved, handler)
+}
+
+// ResolveLoopback returns an address with an IP in place of any name, or an error if other hosts could reach that.
+func ResolveLoopback(address string) (string, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return "", err
 	}
-	return Serve(resolved.String(), handler)
+	if !resolved.IP.IsLoopback() {
+		return "", fmt.Errorf("%q is not a loopback address, such as 127.0.0.1:%d; from another host, use ssh -L", address, resolved.Port)
+	}
+	return resolved.String(), nil
 }

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/web"
+)
+
+const (
+	maxConnections = 1024
+	// transferTimeout is how long a caller may take to send a request, and then to read its answer.
+	transferTimeout = 30 * time.Second
+	// shutdownTimeout is how long the last answers have to leave.
+	shutdownTimeout = 2 * time.Second
+)
+
+// Config says where a gateway listens.
+type Config struct {
+	// Address is a socket's path, with or without "unix:" before it, or a loopback address with a port.
+	Address string
+	// TokenFile keeps a loopback port's token from one start to the next. If it is empty, each start writes a new token
+	// to a file in StateDir. So a user who takes the port while the gateway is down learns nothing that will open it.
+	TokenFile, StateDir string
+	// Timeout is how long a call keeps trying.
+	Timeout time.Duration
+}
+
+// Listener is a gateway that has its address. Either Socket is set, or the other two.
+type Listener struct {
+	Socket    string `json:"socket,omitzero"`
+	URL       string `json:"url,omitzero"`
+	TokenFile string `json:"token_file,omitzero"`
+
+	listener net.Listener
+	token    string
+	timeout  time.Duration
+}
+
+// Listen takes the address. Callers can connect from then on, and are answered once Serve runs.
+func Listen(c Config) (l *Listener, err error) {
+	l = &Listener{timeout: c.Timeout}
+	path, isSocket := strings.CutPrefix(c.Address, "unix:")
+	if isSocket = isSocket || strings.HasSuffix(path, ".sock") || strings.Contains(path, "/") && !strings.Contains(path, "://"); !isSocket {
+		return l, l.listenOnLoopback(c)
+	}
+	if c.TokenFile != "" {
+		return nil, errors.New("a socket needs no token, since only its owner can open it")
+	}
+	// An absolute path also can't name one of Linux's abstract sockets, which any user can open.
+	if l.Socket, err = filepath.Abs(path); err == nil {
+		l.listener, err = listenOnSocket(l.Socket)
+	}
+	return l, err
+}
+
+// listenOnSocket replaces the socket that a killed gateway has left, and nothing else.
+func listenOnSocket(path string) (net.Listener, error) {
+	if info, err := os.Lstat(path); err == nil {
+		if info.Mode().Type() != fs.ModeSocket {
+			return nil, fmt.Errorf("%s exists, and is not a socket", path)
+		}
+		conn, err := net.DialTimeout("unix", path, time.Second)
+		if err == nil {
+			_ = conn.Close()
+			return nil, fmt.Errorf("another program listens on %s", path)
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	listener, err := listenPrivately(path)
+	if errors.Is(err, syscall.EINVAL) {
+		err = fmt.Errorf("%w: a socket's whole path has at most about 100 bytes", err)
+	}
+	return listener, err
+}
+
+// listenOnLoopback takes the port first, so that a second gateway there fails before it replaces the token of the first.
+func (l *Listener) listenOnLoopback(c Config) error {
+	address, err := web.ResolveLoopback(c.Address)
+	if err != nil {
+		return fmt.Errorf("%w. Give an address such as 127.0.0.1:8700, or a socket's path such as ./gateway.sock", err)
+	}
+	if l.listener, err = net.Listen("tcp", address); err != nil {
+		return err
+	}
+	bound := l.listener.Addr().(*net.TCPAddr)
+	if l.URL, l.TokenFile = "http://"+bound.String(), c.TokenFile; c.TokenFile != "" {
+		l.token, err = keptToken(c.TokenFile)
+	} else {
+		name := fmt.Sprintf("gateway-%s-%d.token", strings.ReplaceAll(bound.IP.String(), ":", "_"), bound.Port)
+		l.TokenFile = filepath.Join(c.StateDir, name)
+		var dir host.Dir
+		if dir, err = host.OpenDir(c.StateDir); err == nil {
+			l.token, err = newToken(dir, name)
+		}
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("the token: %w", err), l.listener.Close())
+	}
+	return nil
+}
+
+// Serve answers until ctx ends. The writes that are under way are then answered as unknown.
+func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client) error {
+	server := &http.Server{
+		Handler: guard(l.token, newHandler(ctx, client, l.timeout)), MaxHeaderBytes: 32 << 10,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn), DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: transferTimeout, WriteTimeout: l.timeout + 2*transferTimeout, IdleTimeout: time.Minute,
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(l.listener, maxConnections)) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	ending, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	_ = server.Shutdown(ending) // A caller that is cut off sends its request again.
+	<-failed
+	return nil
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// statusUnknown is for an ID with no verdict yet. No HTTP client takes it for success, and many send the request again.
+// 202 would pass for success, and 404 for proof that nothing had committed.
+const statusUnknown = http.StatusServiceUnavailable
+
+// writeVerdict answers with the result of a call about an ID. Only a commit has a status below 400.
+// Whatever has no proof says that the outcome is unknown, even if this call sent nothing: an earlier one may have.
+func writeVerdict(w http.ResponseWriter, v ledgerlock.Verdict, err error) {
+	switch {
+	case err != nil:
+		writeProblem(w, problemOf(err).about(v))
+	case v.Outcome == ledgerlock.Committed:
+		w.Header().Set("ETag", entityTag(v.Receipt.Head()))
+		writeJSON(w, http.StatusOK, v)
+	case v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.HeadMoved:
+		writeJSON(w, http.StatusPreconditionFailed, v)
+	case v.Outcome == ledgerlock.Closed:
+		writeJSON(w, http.StatusConflict, v)
+	case v.Outcome == ledgerlock.Reused:
+		writeJSON(w, http.StatusUnprocessableEntity, v)
+	default:
+		p := problemOf(v.Cause).about(v)
+		p.status = statusUnknown
+		writeProblem(w, p)
+	}
+}
+
+// refusal is an error of the gateway's own. The library was not called.
+type refusal struct {
+	status        int
+	code, message string
+}
+
+func (r refusal) Error() string { return r.message }
+
+func badRequest(format string, args ...any) error {
+	return refusal{http.StatusBadRequest, "invalid", fmt.Sprintf(format, args...)}
+}
+
+// problem is the body of every answer that is neither a result nor a proven verdict.
+type problem struct {
+	status  int
+	Code    string        `json:"code"`
+	Error   string        `json:"error"`
+	Outcome string        `json:"outcome,omitzero"`
+	Object  string        `json:"object,omitzero"`
+	ID      ledgerlock.ID `json:"id,omitzero"`
+}
+
+const codeUnavailable = "unavailable"
+
+// libraryErrors are in order: the first that matches counts.
+var libraryErrors = []struct {
+	err    error
+	status int
+	code   string
+}{
+	{ledgerlock.ErrDenied, http.StatusForbidden, "denied"},
+	{ledgerlock.ErrInvalid, http.StatusBadRequest, "invalid"},
+	{ledgerlock.ErrNotFound, http.StatusNotFound, "not_found"},
+	{ledgerlock.ErrDropped, http.StatusGone, "dropped"},
+	{ledgerlock.ErrNoVerdict, statusUnknown, "no_verdict"},
+	{ledgerlock.ErrTooOld, statusUnknown, "too_old"},
+	{ledgerlock.ErrLost, statusUnknown, "lost"},
+	{ledgerlock.ErrRolledBack, statusUnknown, "rolled_back"},
+	{ledgerlock.ErrBadProof, statusUnknown, "bad_proof"},
+}
+
+func problemOf(err error) problem {
+	p := problem{status: statusUnknown, Code: codeUnavailable, Error: fmt.Sprint(err)}
+	if r, ok := errors.AsType[refusal](err); ok {
+		p.status, p.Code = r.status, r.code
+	}
+	for _, known := range libraryErrors {
+		if errors.Is(err, known.err) {
+			p.status, p.Code = known.status, known.code
+			break
+		}
+	}
+	return p
+}
+
+func (p problem) about(v ledgerlock.Verdict) problem {
+	p.Outcome, p.Object, p.ID = ledgerlock.Unknown.String(), v.Object, v.ID
+	return p
+}
+
+func writeError(w http.ResponseWriter, err error) { writeProblem(w, problemOf(err)) }
+
+func writeProblem(w http.ResponseWriter, p problem) {
+	if p.Code == codeUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	writeJSON(w, p.status, p)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // The caller may have left.
+}

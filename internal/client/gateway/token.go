@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+var validToken = regexp.MustCompile(`^[A-Za-z0-9._~+/=-]{20,1000}$`)
+
+// newToken writes a new token to a file that only its owner can read.
+func newToken(dir host.Dir, name string) (string, error) {
+	token := rand.Text()
+	return token, host.WriteFile(dir, name, []byte(token+"\n"))
+}
+
+// keptToken returns the token in a file, which it makes if there is none.
+func keptToken(path string) (string, error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newToken(host.DirAt(filepath.Dir(path)), filepath.Base(path))
+	} else if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		err = checkPrivate(info)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	data, err := io.ReadAll(io.LimitReader(f, 2<<10))
+	token := strings.TrimSpace(string(data))
+	if err == nil && !validToken.MatchString(token) {
+		err = fmt.Errorf("%s must hold one token of at least 20 letters and digits. Remove it, and the gateway makes one", path)
+	}
+	return token, err
+}

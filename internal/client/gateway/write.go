@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+var errTooLarge = refusal{http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("contents have at most %d bytes", ledgerlock.MaxContents)}
+
+func (g *gateway) newID(r *request) error {
+	id, err := g.client.NewID(r.ctx)
+	if err == nil {
+		writeJSON(r.w, http.StatusOK, map[string]ledgerlock.ID{"id": id})
+	}
+	return err
+}
+
+// write answers with the verdict of a call. The expected head is nil if any will do.
+func (r *request) write(call func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error)) error {
+	id, err := idempotencyKey(r.Header)
+	if err != nil {
+		return err
+	}
+	var v ledgerlock.Verdict
+	expected, err := expectedHead(r.Header)
+	if err == nil {
+		v, err = call(ledgerlock.WithID(id), expected)
+	}
+	v.Object, v.ID = r.object, id
+	writeVerdict(r.w, v, err)
+	return nil
+}
+
+func (g *gateway) put(r *request) error {
+	return r.write(func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (none ledgerlock.Verdict, _ error) {
+		size := r.ContentLength
+		if size > ledgerlock.MaxContents {
+			return none, errTooLarge
+		} else if size < 0 {
+			size = ledgerlock.MaxContents
+		}
+		if err := g.held.Acquire(r.ctx, size); err != nil {
+			return none, fmt.Errorf("the gateway is busy: %w", context.Cause(r.ctx))
+		}
+		defer g.held.Release(size)
+		contents, err := r.contents()
+		switch {
+		case err != nil:
+			return none, err
+		case expected == nil:
+			return g.client.Put(r.ctx, r.object, contents, id)
+		}
+		return g.client.Commit(r.ctx, r.object, *expected, contents, id)
+	})
+}
+
+// contents returns the whole body as it came, or an error. Empty contents are usually what a failed step has left.
+func (r *request) contents() ([]byte, error) {
+	if r.Header.Get("Content-Encoding") != "" || r.Header.Get("Content-Range") != "" {
+		return nil, badRequest("the body is the whole contents as they are, with no Content-Encoding or Content-Range")
+	}
+	contents, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, ledgerlock.MaxContents))
+	switch {
+	case errors.As(err, new(*http.MaxBytesError)):
+		return nil, errTooLarge
+	case err != nil:
+		return nil, badRequest("reading the body: %v", err)
+	case len(contents) == 0 && r.query.Get("allow_empty") != "true":
+		return nil, badRequest("the body is empty. If that is meant, add ?allow_empty=true")
+	}
+	return contents, nil
+}
+
+func (g *gateway) delete(r *request) error {
+	return r.write(func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error) {
+		if expected == nil {
+			return g.client.Delete(r.ctx, r.object, id)
+		}
+		return g.client.DeleteIf(r.ctx, r.object, *expected, id)
+	})
+}
+
+func (g *gateway) resolve(r *request) error { return r.ask(g.client.Resolve) }
+
+func (g *gateway) lookup(r *request) error { return r.ask(g.client.Lookup) }
+
+// ask answers with the verdict of the ID in the query.
+func (r *request) ask(call func(context.Context, string, ledgerlock.ID) (ledgerlock.Verdict, error)) error {
+	id, err := ledgerlock.ParseID(r.query.Get("id"))
+	if err != nil {
+		return badRequest("the parameter id: %v", err)
+	}
+	v, err := call(r.ctx, r.object, id)
+	writeVerdict(r.w, v, err)
+	return nil
+}
