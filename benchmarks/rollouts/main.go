@@ -1,0 +1,103 @@
+// Command rollouts times the commands that change a fleet, on a cluster that it starts on this machine.
+// It checks the counts that each prints.
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+var (
+	objects = flag.Int("objects", 60000, "the `number` of appliances")
+	binary  = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
+	reports = flag.Bool("reports", true, "give each appliance a report")
+)
+
+type rig struct {
+	*local.Cluster
+	dir    string
+	client *ledgerlock.Client
+}
+
+func main() {
+	flag.Parse()
+	if *binary == "" {
+		*binary = must.Get(local.Binary())
+	}
+	ctx := context.Background()
+	r := rig{Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
+	defer func() { must.Do(r.Close()); must.Do(os.RemoveAll(r.dir)) }()
+	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state"))))
+	defer r.client.Close()
+	newID := func() ledgerlock.ID { return must.Get(r.client.NewID(ctx)) }
+
+	var names []string
+	must.Do(os.MkdirAll(filepath.Join(r.dir, "out", "site"), 0o700))
+	for i := range *objects {
+		names = append(names, fmt.Sprintf("site/%05d", i))
+		must.Do(os.WriteFile(filepath.Join(r.dir, "out", names[i]), fmt.Appendf(nil, "%1024d", i), 0o600))
+	}
+	must.Do(os.WriteFile(filepath.Join(r.dir, "one"), make([]byte, 1024), 0o600))
+	must.Do(os.WriteFile(filepath.Join(r.dir, "names"), []byte(strings.Join(names, "\n")), 0o600))
+	must.Do(os.WriteFile(filepath.Join(r.dir, "canaries"), []byte(strings.Join(names[:*objects/100], "\n")), 0o600))
+
+	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
+	id, counted := newID(), "committed"
+	r.time("rollout --from", "committed", *objects, "rollout --from out --id", id)
+	if *reports {
+		r.report(ctx, id)
+		counted = "applied"
+	}
+	r.time("rollouts show", counted, *objects, "rollouts show", id)
+	r.time("rollouts revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
+	r.time("rollout --from, again", "committed", *objects, "rollout --from out --id", newID())
+	id = newID()
+	r.time("rollout of 1%", "committed", *objects/100, "rollout one --objects canaries --id", id)
+	r.time("rollouts abort", "closed", *objects-*objects/100, "rollouts abort", id)
+}
+
+// time runs a command from an empty state directory, and requires one of its counts.
+func (r rig) time(title, field string, want int, words ...any) {
+	state := filepath.Join(r.dir, "command-state")
+	must.Do(os.RemoveAll(state))
+	args := append(strings.Fields(fmt.Sprintln(words...)), "--prefix", "site/", "--json", "--profile", r.Path("admin.toml"), "--state", state)
+	cmd, notes := exec.Command(*binary, args...), new(bytes.Buffer)
+	cmd.Dir, cmd.Stderr = r.dir, notes
+	began := time.Now()
+	out, err := cmd.Output()
+	took := time.Since(began)
+	var counts map[string]any
+	if err != nil || json.Unmarshal(out, &counts) != nil || counts[field] != float64(want) {
+		panic(fmt.Sprintf("%s: want %d %s: %v: %s%s", title, want, field, err, out, notes))
+	}
+	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU\n", title, took.Seconds(), (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds())
+}
+
+// report commits what each appliance's agent would, once it had applied the head.
+func (r rig) report(ctx context.Context, id ledgerlock.ID) {
+	var heads []ledgerlock.Entry
+	for entry, err := range r.client.List(ctx, "site/") {
+		heads = append(heads, must.Get(entry, err))
+	}
+	pipeline := r.client.Pipeline(ledgerlock.PipelineLimits{})
+	done := func(v ledgerlock.Verdict, err error) { must.Do(must.Get(v, err).Err()) }
+	for _, e := range heads {
+		name, outcome := e.Object+".status", fleet.Outcome{Status: fleet.Applied, Version: e.Head.Version, ID: id, Hash: e.Head.Hash}
+		must.Do(pipeline.Put(ctx, fleet.ReportMarker(name, e.Object), []byte(e.Object), done))
+		must.Do(pipeline.Put(ctx, name, fleet.AddToReport(nil, e.Object, outcome), done))
+	}
+	pipeline.Wait()
+}
