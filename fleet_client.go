@@ -25,7 +25,7 @@ func (c *Client) fleet(patience time.Duration) fleet.Fleet {
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
 	return func(yield func(fleet.Head, error) bool) {
 		for entry, err := range f.client.list(ctx, prefix, "", true) {
-			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version}, err) {
+			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version, Deleted: entry.Deleted}, err) {
 				return
 			}
 		}
@@ -35,6 +35,8 @@ func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.He
 func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {
 	value, err := f.client.GetVersion(ctx, object, version)
 	switch {
+	case errors.Is(err, ErrDeleted):
+		err = fleet.ErrDeleted
 	case errors.Is(err, ErrNotFound):
 		err = fleet.ErrNotFound
 	case errors.Is(err, ErrDropped):
@@ -78,8 +80,16 @@ func (f fleetClient) Create(ctx context.Context, object string, contents []byte)
 
 // PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
 func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte, done func(fleet.Answer, error)) {
+	f.writeAt(ctx, object, id, expected, contents, nil, done)
+}
+
+func (f fleetClient) DeleteAt(ctx context.Context, object string, id ID, expected Version, done func(fleet.Answer, error)) {
+	f.writeAt(ctx, object, id, expected, nil, deleting(nil), done)
+}
+
+func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected Version, contents []byte, opts []WriteOption, done func(fleet.Answer, error)) {
 	e := newEntry(func(v Verdict, err error) { done(answerOf(v, err)) })
-	e.write.begin(ctx, f.client, object, contents, []WriteOption{WithID(id)})
+	e.write.begin(ctx, f.client, object, contents, append(opts, WithID(id)))
 	e.write.kind, e.write.expected = kindPutAt, Head{Version: expected}
 	if err := f.pipeline.loop.start(ctx, e); err != nil {
 		e.done(Verdict{Object: object, ID: id, Cause: err}, err)

@@ -42,6 +42,8 @@ type Rollout struct {
 	Reported func(RolloutStatus)
 	// IncludeReports lets the rollout commit to those of Objects that agents report to, which it otherwise passes by.
 	IncludeReports bool
+	// IncludeDeleted does the same for those that are deleted, and so makes them again.
+	IncludeDeleted bool
 }
 
 type (
@@ -78,8 +80,9 @@ type RolloutCounts struct {
 	ContentsChanged bool `json:"contents_changed"`
 	// Asked is the objects that have been asked for the ID's verdict. No commit is sent until that is all of them.
 	Asked int `json:"-"`
-	// Reports is the agents' reports that the rollout has passed by. They are not among Objects.
+	// Reports and Deleted are the agents' reports and the deleted objects that it has passed by. They are not among Objects.
 	Reports int `json:"-"`
+	Deleted int `json:"-"`
 
 	// Wave is the one that a rollout in waves has come to, from 1. The fields below are set only for such a rollout.
 	Wave int `json:"-"`
@@ -119,7 +122,7 @@ func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, erro
 	counts, err := c.fleet(plan.Patience).Rollout(ctx, fleet.Rollout{
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Objects: plan.Objects,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, Rate: plan.Rate, DryRun: plan.DryRun,
-		Waves: plan.Waves, MaxFailed: plan.MaxFailed, IncludeReports: plan.IncludeReports,
+		Waves: plan.Waves, MaxFailed: plan.MaxFailed, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
 				plan.Reported(status)

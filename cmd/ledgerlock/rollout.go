@@ -37,7 +37,7 @@ func rolloutCommand() *cobra.Command {
 		Long: `Commit FILE (- is standard input) to every object under the prefix, under one ID, and count the verdicts.
 Running it again with the same ID, from any machine, finishes the job and repeats nothing. An object that has
 changed since the first run began is left alone: the ID is closed there, and the object is listed.
-It gives up once no object has answered for the length of --timeout. It passes by the objects that agents report to.
+It gives up once no object has answered for the length of --timeout. It passes by deleted objects, and agents' reports.
 
 With --waves it takes the objects in the order of their names, or of --objects. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
@@ -67,7 +67,7 @@ appliances, 5 the ID belongs to other contents, 4 some object has no proof yet, 
 			return err
 		}
 		plan := ledgerlock.Rollout{ID: id, Prefix: r.prefix, Match: r.match, Rate: r.rate, DryRun: r.dryRun, Patience: f.timeout}
-		plan.IncludeReports, plan.MaxFailed = r.objects != "", r.maxFailed
+		plan.IncludeReports, plan.IncludeDeleted, plan.MaxFailed = r.objects != "", r.create, r.maxFailed
 		if plan.Waves, err = r.parseWaves(cmd); err != nil {
 			return err
 		}
@@ -178,6 +178,9 @@ func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
 	}
 	if err := c.print(c.cmd, n, text); err != nil {
 		note(c.cmd, "%v\n%s", err, text)
+	}
+	if n.Deleted > 0 {
+		note(c.cmd, "passing by %s, which --create would make again", plural(n.Deleted, "deleted object"))
 	}
 	if n.Reports > 0 {
 		note(c.cmd, "passing by %s that agents report to", plural(n.Reports, "object"))

@@ -44,7 +44,7 @@ func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	addOpenPrefixFlag(cmd, &o.openPrefix)
 	flags.StringVar(&o.match, "match", "", "only the objects whose whole names match this `pattern`, such as 'fleet/*/config'")
 	flags.StringVar(&o.objects, "objects", "", "only the objects that this `file` names, one a line")
-	flags.BoolVar(&o.create, "create", false, "let --objects name objects that don't exist yet")
+	flags.BoolVar(&o.create, "create", false, "let --objects name objects that don't exist yet, or are deleted")
 	flags.StringVar(&o.from, "from", "", "in place of FILE, give each object the file of its name under this `directory`")
 	o.contents = addContentsFlags(cmd)
 }
@@ -99,12 +99,17 @@ func (o *objectChoice) readList(cmd *cobra.Command) (string, error) {
 
 // choose returns the objects to change.
 func (o *objectChoice) choose(c *conversation, list string) ([]string, error) {
+	if o.objects != "" {
+		known, err := c.names(c.ListWithDeleted(c.ctx, o.prefix, "")) // A list stays good after one of its objects is deleted.
+		if err != nil {
+			return nil, err
+		}
+		return o.listed(list, known)
+	}
 	existing, err := c.objectsUnder(o.prefix)
 	switch {
 	case err != nil:
 		return nil, err
-	case o.objects != "":
-		return o.listed(list, existing)
 	case len(existing) == 0:
 		return nil, fmt.Errorf("no object starts with %s", quote(o.prefix))
 	case o.match != "":

@@ -129,7 +129,12 @@ func Run(ctx context.Context, c Config) (err error) {
 		if ctx.Err() == nil {
 			a.attempt(&a.steps, a.converge)
 		}
-		if value, found := awaitValue(ctx, f.newest, childEnded, lookEvery); found {
+		switch value, found := awaitValue(ctx, f.newest, childEnded, lookEvery); {
+		case !found:
+		case value.Verdict.Receipt.Deleted:
+			a.candidate = nil
+			a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, value.Head().Version, a.File)
+		default:
 			a.candidate, a.checks = &value, retry{}
 		}
 	}

@@ -131,7 +131,7 @@ func (f *follower) outlastLoss(ctx context.Context) error {
 func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
 	for value, err := range f.client.Load().Watch(ctx, f.Object, after, options...) {
-		if err != nil {
+		if err != nil && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err
 		}
 		if value.Verdict.Receipt.Epoch < epoch {

@@ -31,9 +31,9 @@ const (
 // Client is the library's calls on single objects. A call that returns an Answer returns an error only if it sent
 // nothing or, for one that changes nothing, if it got no answer.
 type Client interface {
-	// List yields the names and versions of the objects under a prefix in order, with those that hold records.
+	// List yields the names and versions of the objects under a prefix in order, with the deleted and those that hold records.
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
-	// Read returns the contents of a version, or ErrNotFound or ErrDropped.
+	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
@@ -45,6 +45,8 @@ type Client interface {
 	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
 	// It waits only for room in a pipeline, and calls done exactly once. That must not wait.
 	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte, done func(Answer, error))
+	// DeleteAt is PutAt for a deletion.
+	DeleteAt(ctx context.Context, object string, id proof.ID, expected proof.Version, done func(Answer, error))
 	// Resolve returns the ID's verdict, and closes the ID if it has none.
 	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
 }
@@ -52,6 +54,7 @@ type Client interface {
 // The errors of Client.Read.
 var (
 	ErrNotFound = errors.New("no such version")
+	ErrDeleted  = errors.New("the version is a deletion")
 	ErrDropped  = errors.New("the retention has dropped the version")
 )
 
@@ -59,6 +62,7 @@ var (
 type Head struct {
 	Object  string
 	Version proof.Version
+	Deleted bool
 }
 
 // Answer is what a shard has proven about an ID on one object.

@@ -104,6 +104,8 @@ func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(St
 	switch {
 	case obstacle != "":
 		answered(s.Client.Resolve(ctx, e.Object, s.id))
+	case errors.Is(err, ErrDeleted):
+		s.Client.DeleteAt(ctx, e.Object, s.id, e.Start, answered)
 	case err != nil:
 		answered(Answer{}, err)
 	default:

@@ -17,19 +17,18 @@ import (
 
 // Rollout is one change to many objects. The library's type of that name describes the fields.
 type Rollout struct {
-	ID            proof.ID
-	Prefix, Match string
-	Objects       []string
-	Contents      []byte
-	ContentsOf    func(object string) ([]byte, error)
-	Rate          float64
-	DryRun        bool
-	Waves         []Wave
-	MaxFailed     int
-	// IncludeReports lets the rollout overwrite agents' reports.
-	IncludeReports bool
-	Reported       func(Status)
-	Progress       func(Counts)
+	ID                             proof.ID
+	Prefix, Match                  string
+	Objects                        []string
+	Contents                       []byte
+	ContentsOf                     func(object string) ([]byte, error)
+	Rate                           float64
+	DryRun                         bool
+	Waves                          []Wave
+	MaxFailed                      int
+	IncludeReports, IncludeDeleted bool
+	Reported                       func(Status)
+	Progress                       func(Counts)
 	// Each gets every object's last answer, one call at a time. The flag is set if the object counts as moved.
 	Each func(object string, a Answer, moved bool)
 }
@@ -38,7 +37,7 @@ type Rollout struct {
 type Counts struct {
 	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
 	ContentsChanged                                                     bool
-	Asked, Reports                                                      int
+	Asked, Reports, Deleted                                             int
 	Wave, Applied, Failed, Silent                                       int
 	Waiting                                                             bool
 	Stopped                                                             Stop
@@ -123,14 +122,16 @@ func (plan Rollout) check() error {
 	return cmp.Or(checkRate(plan.Rate), checkWaves(plan.Waves, plan.MaxFailed))
 }
 
-// chooseObjects passes by the agents' reports, which often lie beside the configurations.
+// chooseObjects passes by the agents' reports, which often lie beside the configurations, and the deleted objects.
+// One that is deleted after the survey has moved, so no run brings it back.
 func (r *run) chooseObjects() error {
-	objects := slices.DeleteFunc(r.plan.Objects, func(object string) bool { return r.reports[object] && !r.plan.IncludeReports })
+	existing := slices.DeleteFunc(r.plan.Objects, func(object string) bool { return r.listed(object).Deleted && !r.plan.IncludeDeleted })
+	objects := slices.DeleteFunc(existing, func(object string) bool { return r.reports[object] && !r.plan.IncludeReports })
 	n := len(objects)
-	r.counts = Counts{Objects: n, Unknown: n, Unsent: n, Reports: len(r.plan.Objects) - n}
+	r.counts = Counts{Objects: n, Unknown: n, Unsent: n, Reports: len(existing) - n, Deleted: len(r.plan.Objects) - len(existing)}
 	r.plan.Objects, r.entries, r.answers = objects, make([]entry, n), make([]Answer, n)
 	if n == 0 {
-		return errors.New("all of the objects are agents' reports, which a rollout passes by")
+		return errors.New("all of the objects are deleted or are agents' reports, and a rollout passes those by")
 	}
 	return nil
 }

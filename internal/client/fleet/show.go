@@ -209,8 +209,11 @@ func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error
 	if c.PerObject {
 		j.asking.holds(contents)
 	}
-	if errors.Is(err, ErrDropped) {
+	switch {
+	case errors.Is(err, ErrDropped):
 		return onStart, nil
+	case errors.Is(err, ErrDeleted):
+		return false, nil
 	}
 	own := err == nil && sha256.Sum256(contents) == digest
 	if own && !c.PerObject {

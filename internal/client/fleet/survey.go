@@ -103,13 +103,13 @@ func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
 	})
 }
 
-// targets yields the objects that a rollout may be meant for. An agent's report is one only if a record lists it,
-// as it does before a run commits there.
+// targets yields the objects that a rollout may be meant for. An agent's report or a deleted object is one only if
+// a record lists it, as it does before a run commits there.
 func (s *survey) targets() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, head := range s.heads {
 			listed := func(r *record) bool { _, ok := r.entries[head.Object]; return ok }
-			if (!s.reports[head.Object] || s.covered(head.Object, listed)) && !yield(head.Object) {
+			if (!s.reports[head.Object] && !head.Deleted || s.covered(head.Object, listed)) && !yield(head.Object) {
 				return
 			}
 		}
@@ -180,11 +180,14 @@ func (s *survey) changeOf(name string) change {
 }
 
 // head returns an object's version when it was listed, which is 0 if it did not exist.
-func (s *survey) head(object string) proof.Version {
+func (s *survey) head(object string) proof.Version { return s.listed(object).Version }
+
+// listed returns the zero Head for an object that did not exist.
+func (s *survey) listed(object string) Head {
 	if i, ok := slices.BinarySearchFunc(s.heads, object, func(h Head, name string) int { return strings.Compare(h.Object, name) }); ok {
-		return s.heads[i].Version
+		return s.heads[i]
 	}
-	return 0
+	return Head{}
 }
 
 // start returns the only version on which the ID may commit to an object: the lowest that any record has, or else

@@ -96,7 +96,7 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
 	contents, err := t.Client.Read(ctx, s.report, s.version)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
 		err = nil
 	}
 	if err != nil {
