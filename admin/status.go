@@ -35,6 +35,8 @@ type NodeStatus struct {
 	MemoryBytes uint64        `json:"memory_bytes"`
 	// ClockSkew is how far its clock is ahead of the cluster's time. It is 0 while they are within 30 seconds.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	// Slow is set while it is much slower than its peers, or has lately been. It then leads nothing that they can.
+	Slow *Slowness `json:"slow,omitempty"`
 
 	Release       string          `json:"release,omitempty"`
 	Uptime        time.Duration   `json:"uptime_ns"`
@@ -62,6 +64,8 @@ type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Problem string `json:"problem,omitempty"`
+	// Slow is set while it is much slower than the others of its set.
+	Slow *Slowness `json:"slow,omitempty"`
 }
 
 // ShardStatus is one shard.
@@ -145,7 +149,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		s.Nodes = append(s.Nodes, nodeStatus(info, pb.ByID(m.Nodes, info.Id)))
 	}
 	for _, info := range m.GetMap().GetAnchors() {
-		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name)})
+		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name), anchorSlowness(m, info.Name)})
 	}
 	for _, info := range m.GetMap().GetShards() {
 		s.Shards = append(s.Shards, shardStatus(m, info))
@@ -160,6 +164,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
+		Slow: slowness(n.GetSlowness()),
 	}
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))

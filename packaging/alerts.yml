@@ -145,6 +145,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value | humanizePercentage }} of commits are answered within 50 ms.
+      - alert: LedgerlockNodeSlow
+        expr: ledgerlock_slow == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} is much slower than its peers, which lead in its place. Cause: {{ $labels.cause }}."
+      - alert: LedgerlockAnchorSlow
+        expr: avg by (cluster_id, anchor, cause) (ledgerlock_anchor_slow) >= 0.5
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.anchor }} is much slower than the others of its set. Cause: {{ $labels.cause }}."
       - alert: LedgerlockOverloaded
         expr: sum by (cluster_id) (rate(ledgerlock_failures_total{status="busy"}[2m])) > 1
         for: 5m

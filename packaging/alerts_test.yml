@@ -89,6 +89,24 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockAnchorLost", anchor="anchor-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockMachineNotReady", machine="node-2"}'}
 
+  - name: a slow node and a slow anchor, beside a hiccup and one slow link
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_slow{machine="node-1", cause="disk"}', values: 1x10}
+      - {series: 'ledgerlock_slow{machine="node-1", cause="network"}', values: 0x10}
+      - {series: 'ledgerlock_slow{machine="node-2", cause="disk"}', values: 0x3 1x6}
+      - {series: 'ledgerlock_anchor_slow{machine="node-1", anchor="anchor-1", cause="disk"}', values: 1x10}
+      - {series: 'ledgerlock_anchor_slow{machine="node-2", anchor="anchor-1", cause="disk"}', values: 1x10}
+      - {series: 'ledgerlock_anchor_slow{machine="node-1", anchor="anchor-2", cause="network"}', values: 1x10}
+      - {series: 'ledgerlock_anchor_slow{machine="node-2", anchor="anchor-2", cause="network"}', values: 0x10}
+      - {series: 'ledgerlock_anchor_slow{machine="node-3", anchor="anchor-2", cause="network"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockNodeSlow", machine="node-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockAnchorSlow", anchor="anchor-1"}'}
+
   - name: too much load
     interval: 1m
     input_series:

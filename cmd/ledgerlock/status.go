@@ -54,12 +54,18 @@ It exits 0 only if every shard serves and every replica has joined.`,
 func describeStatus(s *admin.Status) string {
 	var machines, shards table
 	state := func(good bool) string { return map[bool]string{true: "ok", false: "PROBLEM"}[good] }
+	machineState := func(problem string, slow *admin.Slowness) string {
+		if problem == "" && slow != nil && !slow.Recovering {
+			return "slow"
+		}
+		return state(problem == "")
+	}
 	machines.row("MACHINE", "ADDRESS", "STATE")
 	for _, n := range s.Nodes {
-		machines.row(n.Name, n.Address, state(n.Problem == ""))
+		machines.row(n.Name, n.Address, machineState(n.Problem, n.Slow))
 	}
 	for _, a := range s.Anchors {
-		machines.row(a.Name, a.Address, state(a.Problem == ""))
+		machines.row(a.Name, a.Address, machineState(a.Problem, a.Slow))
 	}
 	shards.row("SHARD", "LEADER", "JOINED", "KEY GENERATION", "STATE")
 	for _, shard := range s.Shards {
@@ -77,6 +83,9 @@ func describeStatus(s *admin.Status) string {
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
 	text += describeExpiries(s.Nodes)
+	if slow := s.SlowMachines(); len(slow) > 0 {
+		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
+	}
 	if problems := s.Problems(); len(problems) > 0 {
 		text += "\n\nProblems:\n  " + strings.Join(problems, "\n  ")
 	}

@@ -176,7 +176,10 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
 	recovered := served && p.search.stuck.clearedBy(w, now)
-	if c.doubt != nil && (recovered || errors.Is(c.doubt, errSilent)) {
+	if reply.SlowNode {
+		p.leaveSlowNode(c, now)
+	}
+	if c.doubt != nil && (recovered && !errors.Is(c.doubt, errSlowNode) || errors.Is(c.doubt, errSilent)) {
 		if errors.Is(c.doubt, errSilent) {
 			p.timing.alarmed() // for nothing
 		}

@@ -40,6 +40,7 @@ type Pool struct {
 	search  search
 	routes  routes
 	mover   mover
+	leaver  leaver
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said

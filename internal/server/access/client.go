@@ -3,6 +3,7 @@
 // A call must be permitted by its caller's certificate (permit.go), pass the revocations (revoked.go), and fit its name's
 // share of the node (quota.go). Only admins learn what has halted a shard (alarm.go). Connected clients are told
 // of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
+// A slow node sends its clients away (slow.go).
 //
 // A node has one Clients, which any task may use. A Client's Admit and Replying run on its event loop.
 package access
@@ -142,6 +143,7 @@ func (c *Client) Replying(call *frontend.Call) {
 		c.quota.lists.Add(-1)
 	}
 	c.all.invite(call)
+	c.all.warnIfSlow(call)
 	if call.Reply.GetKeys().GetActive() != 0 {
 		c.all.describeRotation(call.Reply)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -44,6 +45,8 @@ type link struct {
 	spare  bool          // It is not of the majority that gets every record.
 	sentAt time.Duration // This is when it was last sent one.
 	delay  delay
+
+	history health.Anchor
 }
 
 func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }

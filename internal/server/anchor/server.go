@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -54,6 +55,7 @@ type server struct {
 	disk    *disk
 	boot    uint64
 	vouched map[voucher]bool
+	saves   [2]time.Duration // This is how long the last two took. A request may have waited for both.
 	loop
 }
 
@@ -110,10 +112,13 @@ func (s *server) answer(requests []request) error {
 	for i, r := range requests {
 		replies[i] = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
 	}
+	began := s.Runtime.Elapsed()
 	if err := s.timedSave(); err != nil {
 		return err
 	}
+	s.saves = [2]time.Duration{s.saves[1], s.Runtime.Elapsed() - began}
 	for i, r := range requests {
+		replies[i].SyncUs = max(s.saves[0].Microseconds(), s.saves[1].Microseconds(), 1)
 		// The holdings change only when a node writes for the first time.
 		if edition := len(s.vouched) + 1; r.from.told != edition {
 			r.from.told, replies[i].Holdings = edition, s.holdings(r.Moves)

@@ -151,9 +151,6 @@ func (s *Set) write(l *link) {
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	l.owed--
-	if reply.Tag&claimTag == 0 && s.Runtime.Elapsed()-l.heard < s.Timeout/2 {
-		l.timeouts = 0
-	}
 	l.heard = s.Runtime.Elapsed()
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	switch {
@@ -169,7 +166,10 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.closeRound()
 	case reply.Tag&claimTag == 0:
 		l.stored, l.written = max(l.stored, reply.Tag), true
-		l.delay.answered(reply.Tag, l.heard)
+		l.noteReply(reply)
+		if l.delay.answered(reply.Tag, l.heard); l.delay.usual < s.Timeout/4 {
+			l.timeouts = 0
+		}
 		s.count()
 	}
 	s.write(l)

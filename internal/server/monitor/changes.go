@@ -27,7 +27,9 @@ func troubles(status *pb.NodeStatus) map[trouble]string {
 	add(status.Problem != "", status.Problem, trouble{begins: "node cannot make writes durable", ends: "node makes writes durable again"})
 	skew := time.Duration(status.ClockSkewMs) * time.Millisecond
 	add(skew != 0, clock.Describe(skew), trouble{begins: "clock is wrong", ends: "clock is right again"})
+	add(status.Slowness != nil, status.Slowness.Describe(), trouble{begins: "node is slow", ends: "node has proved healthy"})
 	for _, a := range status.Anchors {
+		add(a.Slowness != nil, a.Slowness.Describe(), trouble{"anchor is slow", "anchor is no longer slow", "anchor", a.Name})
 		add(a.Problem != "", a.Problem, trouble{"anchor is lost", "anchor is no longer lost", "anchor", a.Name})
 	}
 	for _, r := range status.Replicas {

@@ -63,7 +63,11 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	if first := status.Identity.ClientExpiresMs; first > 0 {
 		s.gauge("client_certificate_expiry_time_seconds", "When the first certificate of its connected clients and admins ends.", float64(first)/1e3)
 	}
+	s.slowness("slow", "Whether the node is much slower than its peers, or has yet to prove healthy.", status.Slowness,
+		pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_PROCESSOR, pb.Slowness_ANCHORS)
 	for _, a := range status.Anchors {
+		s.with("anchor", a.Name).slowness("anchor_slow", "Whether the anchor is much slower than the node's others.", a.Slowness,
+			pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_UNKNOWN)
 		s.with("anchor", a.Name).flag("anchor_usable", "Whether the anchor stores this node's writes.", a.Problem == "")
 	}
 	for _, r := range status.Replicas {
@@ -71,6 +75,12 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 		if r.Shard == control.Group && r.Joined {
 			s.control(r.Figures, m)
 		}
+	}
+}
+
+func (s scrape) slowness(name, help string, found *pb.Slowness, causes ...pb.Slowness_Cause) {
+	for _, cause := range causes {
+		s.with("cause", cause.Name()).flag(name, help, found != nil && found.Cause == cause)
 	}
 }
 

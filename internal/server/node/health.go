@@ -13,6 +13,7 @@ import (
 
 // watchHealth brings this node's measurements to its judge, and its reports to its peers, until the node stops.
 func (n *node) watchHealth() {
+	n.Tasks.Go(n.clients.SendAwayWhileSlow)
 	var known *pb.ClusterMap
 	var peers []health.Peer
 	var processor processorUse
@@ -31,6 +32,7 @@ func (n *node) watchHealth() {
 			known, peers = m, groupMates(m, n.ID)
 		}
 		n.Health.Observe(now, sample, peers)
+		n.anchors.Sample()
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
 				p.SendHealth()

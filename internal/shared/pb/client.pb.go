@@ -1595,7 +1595,7 @@ func (x *Read) GetAuthors() bool {
 
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation or nodes, or of a protocol error
+	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation, nodes or slow_node, or of a protocol error
 	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.Reply_Status" json:"status,omitempty"`
 	Detail       string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -1611,6 +1611,7 @@ type Reply struct {
 	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
 	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the object's writers are taking turns, so the caller should not pause before its next attempt
 	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
+	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`            // the node that sends this has a slow network or processor, so the client is better off at another
 	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
@@ -1751,6 +1752,13 @@ func (x *Reply) GetMoveAfterMs() uint32 {
 		return x.MoveAfterMs
 	}
 	return 0
+}
+
+func (x *Reply) GetSlowNode() bool {
+	if x != nil {
+		return x.SlowNode
+	}
+	return false
 }
 
 func (x *Reply) GetEarliestMs() int64 {
@@ -2298,7 +2306,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xd7\b\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xf5\b\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2314,7 +2322,8 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\v \x03(\v2\x12.ledgerlock.SealedR\bcontents\x12'\n" +
 	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x12\n" +
 	"\x04turn\x18\r \x01(\bR\x04turn\x12#\n" +
-	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1f\n" +
+	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1c\n" +
+	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +

@@ -606,6 +606,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Route = m.Route.CloneVT()
 	r.Turn = m.Turn
 	r.MoveAfterMs = m.MoveAfterMs
+	r.SlowNode = m.SlowNode
 	r.EarliestMs = m.EarliestMs
 	r.Listing = m.Listing.CloneVT()
 	r.TakesDeletions = m.TakesDeletions
@@ -1914,6 +1915,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.MoveAfterMs != that.MoveAfterMs {
+		return false
+	}
+	if this.SlowNode != that.SlowNode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3629,6 +3633,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowNode {
+		i--
+		if m.SlowNode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.MoveAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveAfterMs))
 		i--
@@ -4958,6 +4974,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.MoveAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveAfterMs))
+	}
+	if m.SlowNode {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9009,6 +9028,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowNode = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13769,6 +13808,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowNode = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,41 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A node whose network or processor is slow delays even the calls that it only forwards. It can compare itself with
+// its peers, which a client can't, so it says so. The client then looks for another, and keeps that node until it has one.
+
+const (
+	// A load balancer may bring a client back to the same node, so the time between its tries doubles.
+	minLeaveGap, maxLeaveDoublings = 2 * time.Second, 6
+	forgetLeaves                   = 10 * time.Minute
+)
+
+var errSlowNode = errors.New("the node says that it is slow")
+
+// leaver is how often a pool has lately left a slow node.
+type leaver struct {
+	leaves int
+	next   time.Duration // It leaves none before then.
+}
+
+// leaveSlowNode replaces the main connection, if that is the one whose node says that it is slow.
+// A connection to a leader needs nothing, since requests follow the leadership.
+func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
+	l := &p.leaver
+	if c != p.main || c.doubt != nil || now < l.next {
+		return
+	}
+	if now-l.next > forgetLeaves {
+		l.leaves = 0
+	}
+	l.next = now + host.Jitter(minLeaveGap<<min(l.leaves, maxLeaveDoublings))
+	l.leaves++
+	p.keepHome(nil)
+	p.distrust(c, errSlowNode)
+}

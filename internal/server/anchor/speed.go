@@ -1,0 +1,44 @@
+package anchor
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file keeps each anchor's history, by which the status names a slow one.
+
+// noteReply must see a reply before the link's delay does.
+func (l *link) noteReply(reply *pb.AnchorReply) {
+	if l.delay.timed == reply.Tag {
+		l.history.Answered(l.heard, l.heard-l.delay.timedAt, time.Duration(reply.SyncUs)*time.Microsecond)
+	}
+}
+
+// Sample ends an interval of the histories.
+func (s *Set) Sample() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.Runtime.Elapsed()
+	for _, l := range s.links {
+		var waiting time.Duration
+		if l.delay.timed != 0 {
+			waiting = now - l.delay.timedAt
+		}
+		l.history.EndInterval(now, waiting)
+	}
+}
+
+// DescribeSpeed marks the slow anchors in a status that Describe has filled in.
+func (s *Set) DescribeSpeed(status *pb.NodeStatus, election time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var set []*health.Anchor
+	for _, l := range s.links {
+		set = append(set, &l.history)
+	}
+	for i, a := range set {
+		status.Anchors[i].Slowness = a.Among(set, s.Runtime.Elapsed(), election)
+	}
+}

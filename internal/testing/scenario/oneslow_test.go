@@ -1,0 +1,215 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// slowWay is one way for a machine to be slow but alive.
+type slowWay struct {
+	cause pb.Slowness_Cause
+	apply func(*server)
+}
+
+func slowDisk(d time.Duration) slowWay {
+	return slowWay{pb.Slowness_DISK, func(s *server) { s.disk.SyncTime = d }}
+}
+
+func slowNetwork(d time.Duration) slowWay {
+	return slowWay{pb.Slowness_NETWORK, func(s *server) { s.Delay = d }}
+}
+
+var slowWays = map[string]slowWay{
+	"fsyncs of 20 ms":     slowDisk(20 * time.Millisecond),
+	"fsyncs of 170 ms":    slowDisk(170 * time.Millisecond),
+	"fsyncs of 2 s":       slowDisk(2 * time.Second),
+	"40 fsyncs a second":  {pb.Slowness_DISK, func(s *server) { s.disk.SyncsPerSecond = 40 }},
+	"20 ms more delay":    slowNetwork(20 * time.Millisecond),
+	"200 ms more delay":   slowNetwork(200 * time.Millisecond),
+	"10% loss":            {pb.Slowness_NETWORK, func(s *server) { s.Loss = 0.1 }},
+	"a starved processor": {pb.Slowness_PROCESSOR, func(s *server) { s.Lateness = 20 * time.Millisecond }},
+}
+
+func (s *server) mend() {
+	s.disk.SyncTime, s.disk.SyncsPerSecond, s.Delay, s.Loss, s.Lateness = 300*time.Microsecond, 0, 0, 0, 0
+}
+
+// leads reports whether the node leads any group.
+func (s *server) leads() bool {
+	return slices.ContainsFunc(s.status().GetReplicas(), (*pb.ReplicaStatus).GetLeader)
+}
+
+// timedLoad is writers on every node, and how long each of their commits has taken.
+type timedLoad struct {
+	cluster *cluster
+	began   []time.Duration
+	took    []time.Duration // This is patience for one that has not ended.
+}
+
+func (c *cluster) startTimedLoad(count int, pause time.Duration) *timedLoad {
+	l := &timedLoad{cluster: c}
+	for i := range count {
+		name := fmt.Sprint("writer-", i)
+		k := c.newClientOn(pki.Identity{Role: pki.Client, Name: name, Write: []string{name}}, c.NewDisk("state"))
+		k.process.Go(func() {
+			for {
+				n := len(l.began)
+				l.began, l.took = append(l.began, c.Now()), append(l.took, patience)
+				if verdict, _ := k.Put(k.process.Context(), name, []byte(name)); verdict.Outcome == ledgerlock.Committed {
+					l.took[n] = c.Now() - l.began[n]
+				}
+				k.process.NewSignal().Wait(k.process.Context(), c.Between(pause/2, 2*pause))
+			}
+		})
+	}
+	c.RunFor(2 * time.Second)
+	return l
+}
+
+// worstOver runs for a time, and returns the longest that a commit took which began or was under way then.
+func (l *timedLoad) worstOver(d time.Duration) (worst time.Duration) {
+	from := l.cluster.Now()
+	l.cluster.RunFor(d + moment)
+	for i, began := range l.began {
+		if began+l.took[i] > from && began < from+d {
+			worst = max(worst, l.took[i])
+		}
+	}
+	return worst
+}
+
+// newSpreadCluster has a shard for each node to lead. Node a also leads the control group.
+func newSpreadCluster(t *testing.T) *cluster {
+	return newRoomyCluster(t, func(m *pb.ClusterMap) {
+		m.Shards = control.Place(m.Nodes, 3, 3)
+		m.Shards[1].Members, m.Shards[3].Members = m.Shards[3].Members, m.Shards[1].Members // The scripts look for a at the last.
+	})
+}
+
+func TestCallersSoonStopSeeingASlowNode(t *testing.T) {
+	for name, way := range slowWays {
+		t.Run(name, func(t *testing.T) {
+			c := newSpreadCluster(t)
+			l := c.startTimedLoad(9, 80*time.Millisecond)
+			way.apply(c.a)
+			c.RunFor(3 * time.Second)
+			terms := c.b.terms()
+			if worst := l.worstOver(5 * time.Second); worst > moment {
+				t.Errorf("a commit took %v", worst)
+			}
+			must.Equal(t, c.b.terms(), terms)
+			must.Equal(t, c.a.leads(), false)
+			must.Equal(t, c.a.status().GetSlowness().GetCause(), way.cause)
+			must.Equal(t, c.b.status().GetSlowness(), nil)
+			must.Equal(t, c.c.status().GetSlowness(), nil)
+		})
+	}
+}
+
+func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
+	for name, way := range slowWays {
+		t.Run(name, func(t *testing.T) {
+			c := newRoomyCluster(t)
+			l := c.startTimedLoad(6, 60*time.Millisecond)
+			terms := c.a.terms()
+			way.apply(c.anchors[0])
+			if worst := l.worstOver(4 * time.Second); worst > moment {
+				t.Errorf("a commit took %v", worst)
+			}
+			must.Equal(t, c.a.terms(), terms)
+			if way.cause == pb.Slowness_PROCESSOR {
+				return // From outside, an anchor that is late in everything has no one cause.
+			}
+			var status *pb.NodeStatus
+			c.eventually(func() bool { // The cause comes with an answer.
+				status = c.a.status()
+				return status.Anchors[0].Slowness.GetCause() != pb.Slowness_UNKNOWN
+			})
+			must.Equal(t, status.Anchors[0].Slowness.GetCause(), way.cause)
+			must.Equal(t, status.Anchors[1].Slowness, nil)
+			must.Equal(t, status.Slowness, nil)
+		})
+	}
+}
+
+// A node whose disk is slow again whenever it has had its groups back is trusted less each time.
+func TestLeadershipReturnsOnlyAfterAProbation(t *testing.T) {
+	c := newRoomyCluster(t)
+	c.startTimedLoad(1, 100*time.Millisecond)
+	for _, least := range []time.Duration{10 * time.Second, 20 * time.Second} {
+		c.a.disk.SyncTime = 100 * time.Millisecond
+		c.RunFor(3 * time.Second)
+		must.Equal(t, c.a.leads(), false)
+		c.a.mend()
+		c.RunFor(least)
+		must.Equal(t, c.a.leads(), false)
+		must.Equal(t, c.a.status().Slowness.GetRecovering(), true)
+		c.awaitLeader(c.a)
+		must.Equal(t, c.a.status().Slowness, nil)
+	}
+}
+
+func TestIdleNodeProvesHealthyOrStaysPassedOver(t *testing.T) {
+	c := newRoomyCluster(t)
+	l := c.startLoad(1, 100, moment)
+	c.a.disk.SyncTime = 100 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	l.stopped = true
+	terms := c.b.terms()
+	c.RunFor(20 * time.Second)
+	c.a.losePower() // It forgets that it was slow.
+	c.RunFor(20 * time.Second)
+	must.Equal(t, c.b.terms(), terms)
+	must.Equal(t, c.a.status().GetSlowness().GetCause(), pb.Slowness_DISK)
+
+	c.a.mend()
+	c.RunFor(2 * patience)
+	c.awaitLeader(c.a)
+	c.RunFor(time.Second)
+	last := c.a.replica().Last
+	c.RunFor(5 * time.Second)
+	must.Equal(t, c.a.replica().Last, last) // The probes have stopped.
+}
+
+func TestIdleClientLeavesANodeWithASlowNetwork(t *testing.T) {
+	c := newRoomyCluster(t)
+	k := c.newClientOf([]string{"c"}, applianceID, c.NewDisk("state"))
+	c.ends(k.put("v1"), "v1")
+	c.c.Delay = 100 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	began := c.Now()
+	if c.ends(k.put("v2"), "v2"); c.Now()-began > moment {
+		t.Errorf("the commit took %v", c.Now()-began)
+	}
+}
+
+// A client that can reach only the slow node goes on working, and dials ever more rarely.
+func TestClientWithNoOtherNodeStaysAtASlowOne(t *testing.T) {
+	c := newRoomyCluster(t)
+	k := c.newClient()
+	c.Part(k.Machine, c.a.Machine, c.b.Machine)
+	c.ends(k.put("v1"), "v1")
+	c.c.Delay = 50 * time.Millisecond
+	dials := 0
+	c.OnConnect = func(p *machine.Pipe) {
+		if p.From == k.process {
+			dials++
+		}
+	}
+	for version := 2; version <= 100; version++ {
+		c.ends(k.put("v"), fmt.Sprint("v", version))
+		c.RunFor(400 * time.Millisecond)
+	}
+	if dials > 8 {
+		t.Errorf("it connected %d times", dials)
+	}
+}
