@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/page"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -19,6 +20,10 @@ type large struct {
 	page.Cluster
 	nodes, shards int
 	started       time.Time
+}
+
+func (large) RecentRollouts(context.Context, string, int) ([]ledgerlock.BegunRollout, error) {
+	return nil, nil
 }
 
 func (l large) Status(context.Context) (*admin.Status, error) {

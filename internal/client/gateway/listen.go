@@ -136,6 +136,8 @@ func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client) error {
 	ending, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(ending) // A caller that is cut off sends its request again.
-	<-failed
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) { // Serve has closed the listener by then.
+		return err
+	}
 	return nil
 }

@@ -25,6 +25,8 @@ import (
 type Cluster interface {
 	Status(ctx context.Context) (*admin.Status, error)
 	Lookup(ctx context.Context, object string, id ledgerlock.ID) (ledgerlock.Verdict, error)
+	RecentRollouts(ctx context.Context, prefix string, limit int) ([]ledgerlock.BegunRollout, error)
+	ShowRollout(ctx context.Context, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)
 }
 
 // Through returns the cluster of an admin's client.
@@ -43,7 +45,7 @@ func Serve(address string, cluster Cluster) (*web.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, secret := &page{cluster: cluster, layout: layout}, rand.Text()
+	p, secret := &page{cluster: cluster, layout: layout, rollouts: rollouts{counts: map[choice]*counting{}}}, rand.Text()
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{secret}/{$}", p.show)
 	mux.HandleFunc("GET /{secret}/verdict.json", p.download)
@@ -75,14 +77,16 @@ func guard(secret string, next http.Handler) http.Handler {
 }
 
 type page struct {
-	cluster Cluster
-	layout  *template.Template
-	history history
+	cluster  Cluster
+	layout   *template.Template
+	history  history
+	rollouts rollouts
 }
 
 func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	v := newView(p.history.refresh(p.cluster), query.Get("filter"))
+	v.Rollout = p.rollouts.refresh(p.cluster, choiceOf(query))
 	if query.Has("id") {
 		v.Lookup = lookUp(r.Context(), p.cluster, query)
 	}

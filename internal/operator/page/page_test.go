@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -18,6 +19,10 @@ import (
 type counted struct {
 	Cluster
 	statuses atomic.Int64
+}
+
+func (*counted) RecentRollouts(context.Context, string, int) ([]ledgerlock.BegunRollout, error) {
+	return nil, nil
 }
 
 func (c *counted) Status(context.Context) (*admin.Status, error) {
