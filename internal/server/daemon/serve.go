@@ -30,7 +30,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 	if err != nil {
 		return err
 	}
-	setThreads(f)
+	cores := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
 	lock, err := folder.ClaimData(path, f.Credentials, log)
@@ -73,7 +73,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
-		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Poison: raceDetector,
+		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Cores: cores, Poison: raceDetector,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {
 			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)

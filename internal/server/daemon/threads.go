@@ -14,23 +14,31 @@ const leastThreads = 3
 
 // setThreads sizes Go's scheduler, unless GOMAXPROCS does. Threads beyond the cores that a process gets only spin,
 // and hold up its garbage collections. So nodes on one host divide its cores, with half as many again for their peaks.
-func setThreads(f *folder.Folder) {
+// It returns the process's share of the cores, which is at least one.
+func setThreads(f *folder.Folder) (share int) {
+	cores := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") != "" {
-		return
+		return cores
 	}
-	threads := leastThreads
-	if self := f.Credentials.Identity; self.Role == pki.Node {
-		hosts, mine := map[string]int{}, ""
-		for _, n := range f.Map.Nodes {
-			host, _, _ := net.SplitHostPort(n.Address)
-			if hosts[host]++; n.Name == self.Name {
-				mine = host
-			}
+	if f.Credentials.Identity.Role != pki.Node {
+		runtime.GOMAXPROCS(leastThreads)
+		return cores
+	}
+	nodes := nodesOnHost(f)
+	runtime.GOMAXPROCS(max(min(cores*3/2/nodes, cores), leastThreads))
+	return max(cores/nodes, 1)
+}
+
+// nodesOnHost counts the nodes whose addresses name the same host as this one's.
+func nodesOnHost(f *folder.Folder) int {
+	hosts, mine := map[string]int{}, ""
+	for _, n := range f.Map.Nodes {
+		host, _, _ := net.SplitHostPort(n.Address)
+		if hosts[host]++; n.Name == f.Credentials.Identity.Name {
+			mine = host
 		}
-		cores := runtime.GOMAXPROCS(0)
-		threads = max(min(cores*3/2/max(hosts[mine], 1), cores), leastThreads)
 	}
-	runtime.GOMAXPROCS(threads)
+	return max(hosts[mine], 1)
 }
 
 // eventLoops is how many a node runs. Under a full load, reading and replying take a third to a half of its processor time,

@@ -63,8 +63,8 @@ type Config struct {
 	Loops     int
 	Limits    frontend.Limits
 	Poison    bool
-	// PaceStep is as for host.NewPace.
-	PaceStep int
+	// PaceStep and Cores are as for host.Pace.
+	PaceStep, Cores int
 }
 
 // What all of a node's stores may keep in memory, and open.
@@ -172,6 +172,7 @@ func Run(ctx context.Context, c Config) error {
 func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep), mapChanged: c.Runtime.NewSignal()}
+	n.rounds.Cores = c.Cores
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}

@@ -49,6 +49,7 @@ type write struct {
 	done      func(*write)
 	responses []*raftpb.Message // what Raft may say once it is durable; the replica's own
 	submitted time.Duration
+	syncBegan time.Duration
 	counter   uint64 // of the record that holds its promise; 0 before the fsync
 }
 
@@ -99,7 +100,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 
 		l.mu.Lock()
 		for _, w := range writes {
-			w.counter = counter
+			w.counter, w.syncBegan = counter, started
 		}
 		l.release()
 		took := l.rt.Elapsed() - started
@@ -143,6 +144,9 @@ func (l *Log) release() {
 		l.Durable.Observe(now - w.submitted)
 		w.done(w)
 		n++
+	}
+	if n > 0 {
+		l.pace.NoteWrite(now - l.outstanding[n-1].syncBegan)
 	}
 	l.outstanding = slices.Delete(l.outstanding, 0, n)
 	l.noteOldest()

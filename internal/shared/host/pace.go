@@ -10,24 +10,42 @@ import (
 // Pace is a node's one rule for gathering work. Every stage of the commit path starts at most one batch in a round.
 //
 // A batch has a fixed cost, in wake-ups, system calls and syncs, that is far above the cost of one more request in it.
-// A node that started a batch whenever it could would spend all of its processors on those, at any load. So the round
-// grows with the load. It is zero on a quiet node, and a stage that has been idle for a round never waits.
+// A node that started a batch whenever it could would spend all of its processors on those, at any load.
+// So the round is the longer of two times:
+//
+//   - One grows with the node's rate of requests. It suits a large node.
+//   - The other follows how long a write takes to be synced and anchored. That grows when the node's processors,
+//     its disk or its anchors are short, whatever its rate, and fewer batches relieve all three.
+//     The fewer cores the node has, the fewer batches it can afford.
+//
+// Both are zero on a quiet node, and a stage that has been idle for a round never waits.
+// journal/pacing.md and journal/pacing-small-nodes.md have the measurements behind the constants.
 type Pace struct {
+	// Cores is the node's share of its machine. It may be set before the first use, and 0 means usualCores.
+	Cores int
+
 	rt    Runtime
 	step  int // Each so many requests a second add a millisecond.
 	round atomic.Int64
+	busy  atomic.Bool
 
 	mu       sync.Mutex
 	since    time.Duration // This is when the current measurement began.
 	requests float64
+	write    time.Duration // This is the moving average of the writes' times.
 }
 
 const (
-	// DefaultPaceStep suits a server. journal/pacing.md has the measurements behind it and maxRound.
+	// DefaultPaceStep suits a server.
 	DefaultPaceStep = 9000
-	maxRound        = 5 * time.Millisecond
 	// The first steps add nothing, since a node with so little to do has processor time to spare.
-	freeSteps = 2
+	freeSteps, maxSteps = 2, 5
+	// A write that takes no longer than quickWrite shows no shortage.
+	quickWrite, maxRound = time.Millisecond, 8 * time.Millisecond
+	// On so many cores, the round is as long as the rest of a write's time.
+	usualCores = 3
+	// A round that would gather fewer requests than this is not worth waiting for.
+	minGathered = 2
 	// A read costs only its leader, and writes nothing.
 	readsPerRequest = 8
 	paceWindow      = 50 * time.Millisecond
@@ -44,12 +62,31 @@ func (p *Pace) Count(requests, reads int) {
 	defer p.mu.Unlock()
 	p.requests += float64(requests) + float64(reads)/readsPerRequest
 	if now := p.rt.Elapsed(); now-p.since >= paceWindow {
-		// Go's timers fire up to a millisecond late, so a shorter round would not be kept.
-		steps := max(int(p.requests/(now-p.since).Seconds())/p.step-freeSteps, 0)
-		p.round.Store(int64(min(time.Duration(steps)*time.Millisecond, maxRound)))
+		p.setRound(p.requests / (now - p.since).Seconds())
 		p.since, p.requests = now, 0
 	}
 }
 
+// setRound picks whole milliseconds. Go's timers fire up to one late, so a shorter round would not be kept.
+func (p *Pace) setRound(rate float64) {
+	byRate := time.Duration(min(max(int(rate)/p.step-freeSteps, 0), maxSteps)) * time.Millisecond
+	byWrites := min((p.write-quickWrite)*usualCores/time.Duration(cmp.Or(p.Cores, usualCores)), maxRound).Truncate(time.Millisecond)
+	if rate*byWrites.Seconds() < minGathered {
+		byWrites = 0
+	}
+	p.round.Store(int64(max(byRate, byWrites)))
+	p.busy.Store(byRate > 0)
+}
+
+// NoteWrite notes how long a write took, from the start of its sync until it was anchored.
+func (p *Pace) NoteWrite(took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.write += (min(took, 2*maxRound) - p.write) / 16 // The bound keeps one stall from counting for long.
+}
+
 // Round is the least time from the start of one batch of a stage to the start of its next.
 func (p *Pace) Round() time.Duration { return time.Duration(p.round.Load()) }
+
+// Busy reports whether the node's rate alone calls for rounds.
+func (p *Pace) Busy() bool { return p.busy.Load() }

@@ -35,3 +35,30 @@ func TestTheRoundFollowsTheLoad(t *testing.T) {
 		t.Errorf("after a quiet minute the round is %v", pace.Round())
 	}
 }
+
+func TestTheRoundFollowsTheWritesOfASmallNode(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name             string
+		cores, perSecond int
+		write, round     time.Duration
+	}{
+		{"quick writes", 1, 2000, ms, 0},
+		{"one core", 1, 1000, 3200 * time.Microsecond, 6 * ms},
+		{"six cores", 6, 2000, 3200 * time.Microsecond, ms},
+		{"a stalled disk", 1, 1000, time.Minute, 8 * ms},
+		{"too few requests to gather", 1, 200, 4 * ms, 0},
+	} {
+		clock := new(stoppedClock)
+		pace := host.NewPace(clock, 0)
+		pace.Cores = c.cores
+		for range 200 {
+			clock.now += 10 * ms
+			pace.NoteWrite(c.write)
+			pace.Count(c.perSecond/100, 0)
+		}
+		if got := pace.Round(); got != c.round || pace.Busy() {
+			t.Errorf("%s: the round is %v, want %v, and busy is %v", c.name, got, c.round, pace.Busy())
+		}
+	}
+}
