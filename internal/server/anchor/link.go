@@ -47,6 +47,7 @@ type link struct {
 	delay  delay
 
 	history health.Anchor
+	linkConfirmations
 }
 
 func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }
@@ -56,7 +57,7 @@ func (l *link) disconnect(problem string) {
 		l.conn.Close()
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
-	l.written, l.holdings, l.delay = false, nil, delay{}
+	l.written, l.holdings, l.delay, l.linkConfirmations = false, nil, delay{}, linkConfirmations{}
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {

@@ -55,6 +55,7 @@ type server struct {
 	disk    *disk
 	boot    uint64
 	vouched map[voucher]bool
+	unsaved bool             // A request of this batch may have changed the state.
 	saves   [2]time.Duration // This is how long the last two took. A request may have waited for both.
 	loop
 }
@@ -112,11 +113,13 @@ func (s *server) answer(requests []request) error {
 	for i, r := range requests {
 		replies[i] = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
 	}
-	began := s.Runtime.Elapsed()
-	if err := s.timedSave(); err != nil {
-		return err
+	if s.unsaved {
+		began := s.Runtime.Elapsed()
+		if err := s.timedSave(); err != nil {
+			return err
+		}
+		s.saves, s.unsaved = [2]time.Duration{s.saves[1], s.Runtime.Elapsed() - began}, false
 	}
-	s.saves = [2]time.Duration{s.saves[1], s.Runtime.Elapsed() - began}
 	for i, r := range requests {
 		replies[i].SyncUs = max(s.saves[0].Microseconds(), s.saves[1].Microseconds(), 1)
 		// The holdings change only when a node writes for the first time.
@@ -149,7 +152,10 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	if r.Incarnation < node.Claimed || r.Incarnation == node.Claimed && r.Nonce != node.Nonce {
 		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_SUPERSEDED, Claimed: node.Claimed}
 	}
-	node.Claimed, node.Nonce = r.Incarnation, r.Nonce
+	if r.Confirm && r.Incarnation == node.Claimed {
+		return &pb.AnchorReply{Tag: r.Tag}
+	}
+	node.Claimed, node.Nonce, s.unsaved = r.Incarnation, r.Nonce, true
 	if r.Record == nil {
 		node.Moved = latest(node.Moved, r.Moved)
 		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Copied: node.Copies > 0, Record: node.Record, Moved: node.Moved}

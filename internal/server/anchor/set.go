@@ -52,6 +52,7 @@ type Set struct {
 	hurried            bool       // the node has stopped waiting for the last anchors, which may know of a higher claim
 	unknown            bool       // every anchor has answered, and none has a record
 	spares
+	confirmations
 }
 
 // Claims have tags with this bit. A write's tag is its record's counter.
@@ -123,7 +124,7 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record) {
 		l.heard = s.Runtime.Elapsed()
 	}
 	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves}
-	if record == nil {
+	if request.Confirm = tag&confirmTag == confirmTag; record == nil {
 		request.Moved = s.moved
 	}
 	l.conn.Send(request)
@@ -140,13 +141,14 @@ func (s *Set) lacksRecord(l *link) bool {
 	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
 }
 
-// write sends the newest record, if it is due. A slow anchor skips those that come while two are on their way.
+// write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while two are on their way.
 func (s *Set) write(l *link) {
-	if s.lacksRecord(l) && l.owed < 2 && s.due(l) {
+	if s.lacksRecord(l) && l.writesOwed() < 2 && s.due(l) {
 		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
 		l.delay.sent(l.sent, l.sentAt)
 		s.send(l, l.sent, s.record)
 	}
+	s.sendConfirmation(l)
 }
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
@@ -160,6 +162,8 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.Superseded(ErrSuperseded)
 	case reply.Status == pb.AnchorReply_SUPERSEDED:
 		s.raiseIncarnation(reply.Claimed + 1)
+	case reply.Tag&confirmTag == confirmTag:
+		s.countConfirmation(l, reply)
 	case s.move(reply.Moved):
 	case reply.Tag == s.round:
 		l.claim, l.claimBoot = reply, l.boot

@@ -311,8 +311,9 @@ type AnchorRequest struct {
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	Moves         uint32                 `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"` // of the anchor that is addressed
-	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`  // in a claim: the node's anchors that have ever moved
+	Moves         uint32                 `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"`     // of the anchor that is addressed
+	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`      // in a claim: the node's anchors that have ever moved
+	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +395,13 @@ func (x *AnchorRequest) GetMoved() []*AnchorInfo {
 		return x.Moved
 	}
 	return nil
+}
+
+func (x *AnchorRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
 }
 
 type AnchorReply struct {
@@ -736,7 +744,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
 	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xdd\x01\n" +
+	"mapVersion\"\xf7\x01\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -744,7 +752,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
-	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\"\x80\x03\n" +
+	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
+	"\aconfirm\x18\b \x01(\bR\aconfirm\"\x80\x03\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +

@@ -1,0 +1,83 @@
+package anchor
+
+import (
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A confirmation shows that no other copy of this node has started, as an anchored record does, but writes nothing.
+// It has the rules of a record: it goes only to boots that answered a sufficient round, and counts once a majority has
+// accepted its incarnation. An anchor of the first release takes it for a claim of no round, which does as well.
+
+const (
+	// A confirmation's tag has these bits, and its number.
+	confirmTag = claimTag | 1<<62
+	// maxUnconfirmed bounds the callbacks that wait while no majority answers.
+	maxUnconfirmed = 1024
+)
+
+// confirmations is a Set's state for this file. The Set's lock guards it.
+type confirmations struct {
+	asked, confirmed uint64   // These are the highest numbers that have been given out, and that a majority has accepted.
+	callbacks        []func() // Invariant: these belong to the last len(callbacks) numbers, up to asked.
+}
+
+// linkConfirmations is a link's state for this file.
+type linkConfirmations struct {
+	confirmSent, confirmAccepted uint64
+	confirming                   bool // An answer is owed. Those that are asked for meanwhile share the next request.
+}
+
+// Confirm asks the anchors whether this node still has its incarnation, and returns a number by which Confirmed will tell.
+// Done is called once they have said so, with the Set's lock held, unless that takes very long.
+func (s *Set) Confirm(done func()) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.asked++
+	if s.callbacks = append(s.callbacks, done); len(s.callbacks) > maxUnconfirmed {
+		s.callbacks = s.callbacks[1:]
+	}
+	for _, l := range s.links {
+		s.sendConfirmation(l)
+	}
+	return s.asked
+}
+
+// Confirmed reports whether a majority of anchors has accepted this incarnation since Confirm gave out a number.
+func (s *Set) Confirmed(number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return number <= s.confirmed
+}
+
+func (s *Set) sendConfirmation(l *link) {
+	if l.conn != nil && l.listed() && !l.confirming && max(l.confirmSent, s.confirmed) < s.asked {
+		l.confirmSent, l.confirming = s.asked, true
+		s.send(l, confirmTag|s.asked, nil)
+	}
+}
+
+// countConfirmation takes an anchor's acceptance, which holds for every earlier number too.
+func (s *Set) countConfirmation(l *link, reply *pb.AnchorReply) {
+	l.confirmAccepted, l.confirming = reply.Tag&^confirmTag, false
+	accepted := make([]uint64, 0, 8)
+	for _, l := range s.links {
+		accepted = append(accepted, l.confirmAccepted)
+	}
+	slices.Sort(accepted)
+	s.confirmed = max(s.confirmed, accepted[len(accepted)-s.majority()])
+	due := max(len(s.callbacks)-int(s.asked-s.confirmed), 0)
+	for _, done := range s.callbacks[:due] {
+		done()
+	}
+	s.callbacks = slices.Delete(s.callbacks, 0, due)
+}
+
+// writesOwed leaves out a confirmation, which must never hold up a record.
+func (l *link) writesOwed() int {
+	if l.confirming {
+		return l.owed - 1
+	}
+	return l.owed
+}
