@@ -24,6 +24,8 @@ const (
 	contactTimeout = 5 * time.Second
 	// pageTimeout is the same for a read that may bring megabytes over a slow link.
 	pageTimeout = 5 * time.Minute
+	// maxCrowdPause bounds how long a watch waits to ask again, while its node answers the rest of a crowd.
+	maxCrowdPause = time.Second
 )
 
 // WatchOption changes a watch's defaults.
@@ -87,6 +89,8 @@ type watch struct {
 	head     Head // the object's, when the watch last made contact
 	failures int  // since the watch last worked
 	troubled bool // and has reported that
+
+	notBefore time.Duration // The node has asked for no further watch until then.
 }
 
 func (w *watch) run(ctx context.Context) error {
@@ -151,6 +155,9 @@ func (w *watch) makeContact(ctx context.Context) error {
 
 // next waits for the versions that follow, and passes them on.
 func (w *watch) next(ctx context.Context) error {
+	if pause := w.notBefore - w.rt.Elapsed(); pause > 0 && !host.Sleep(ctx, w.rt, pause) {
+		return context.Cause(ctx)
+	}
 	at, start := w.at.Message(), w.rt.Elapsed()
 	_, w.seenEpoch = w.known.heads.Seen()
 	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Call: &pb.Request_Watch{Watch: &pb.Watch{
@@ -169,6 +176,7 @@ func (w *watch) next(ctx context.Context) error {
 	case len(reply.Proofs) == 0:
 		return w.readOn(ctx)
 	}
+	w.notBefore = w.rt.Elapsed() + min(time.Duration(reply.RetryAfterMs)*time.Millisecond, maxCrowdPause)
 	w.seen = Head{} // a watch names none, so only a read can show that a later epoch has the proven head
 	receipts, err := w.accept(reply)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -42,7 +43,8 @@ type report struct {
 func startCrowds(ctx context.Context, profile string, processes int) (all crowds, err error) {
 	for i := range processes {
 		first, end := i**watchers/processes, (i+1)**watchers/processes
-		cmd := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], profile, strconv.Itoa(first), strconv.Itoa(end))...)
+		// Real watchers share no processor with anyone, so these yield to the unrelated commits.
+		cmd := exec.CommandContext(ctx, "nice", slices.Concat(os.Args, []string{profile, strconv.Itoa(first), strconv.Itoa(end)})...)
 		cmd.Stderr = os.Stderr
 		in, _ := cmd.StdinPipe() // they fail only on a command that has started
 		out, _ := cmd.StdoutPipe()

@@ -17,6 +17,8 @@ import (
 const (
 	maxInterests = 1024 // This is the limit for one Follow.
 	maxFetching  = 256  // This many reads may be under way for one feed.
+	// deliveryTime is about what it takes to write one watcher its answer.
+	deliveryTime = 20 * time.Microsecond
 	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
 	followPause = frontend.RetryAfter
 )
@@ -230,6 +232,10 @@ func (f *feed) fetch(g *group) {
 // tell answers watchers. A crowd gets a task of its own, so that it holds up no other object.
 func (f *feed) tell(watchers []*watcher, news *pb.Reply) {
 	const crowd = 64
+	if len(watchers) >= crowd && news.Status == pb.Reply_OK {
+		// Reading a watcher's next request costs as much as answering it, and the last in the crowd would wait for both.
+		news.RetryAfterMs = uint32((time.Duration(len(watchers)) * deliveryTime).Milliseconds())
+	}
 	if do := func() { tell(watchers, news) }; len(watchers) < crowd {
 		f.outbox = append(f.outbox, do)
 	} else {
