@@ -37,7 +37,8 @@ func (p *Pipeline) Delete(ctx context.Context, object string, done func(Verdict,
 
 // DeletionsInDoubt is [Client.InDoubt] for the requests that would delete the object.
 func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Request, error) {
-	return c.inDoubt(ctx, object, func(*call, ID) Hash { return proof.DeletionDigest })
+	_, found, err := c.unsettled(ctx, object, func(r *Request) bool { return r.contents.digest == proof.DeletionDigest })
+	return found, err
 }
 
 // deleting returns the options of a write that deletes its object.

@@ -3,40 +3,52 @@ package ledgerlock
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // InDoubt returns the unsettled requests in the intent store that would commit these contents to the object, oldest first.
 // A caller that keeps no IDs can use it to tell a repeat from a new change. It sends none of them.
 //
-// It asks the cluster only if the object has intents, whose digests can't be compared without the object's keys.
+// It asks the cluster only if the object has intents of that size, whose digests can't be compared without the object's keys.
+// If that fails, the error matches [ErrUnknown], and is a [*VerdictError] with the ID of the newest of them.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
-	return c.inDoubt(ctx, object, func(k *call, id ID) Hash { return k.view.keys.Secret.Salt(object, id).Digest(contents) })
-}
-
-// inDoubt returns the unsettled requests that have the digest which a change would have under their IDs.
-func (c *Client) inDoubt(ctx context.Context, object string, digest func(*call, ID) Hash) ([]*Request, error) {
-	k, err := c.beginWrite(ctx, object)
-	if err != nil {
-		return nil, err
-	}
-	ids, err := k.intents.Unsettled(ctx, object)
-	if err != nil || len(ids) == 0 {
+	k, alike, err := c.unsettled(ctx, object, func(r *Request) bool {
+		return r.contents.digest != proof.DeletionDigest && len(r.parse().Ciphertext) == len(contents)+seal.Overhead
+	})
+	if err != nil || len(alike) == 0 {
 		return nil, err
 	}
 	if err := k.freshen(ctx); err != nil {
-		return nil, fmt.Errorf("cannot tell whether this repeats an earlier commit that has no verdict yet, %v: %w", ids, err)
+		cause := fmt.Errorf("cannot tell whether this repeats that earlier commit: %w", err)
+		return nil, Verdict{Object: object, ID: alike[len(alike)-1].ID(), Cause: cause}.Err()
 	}
-	var same []*Request
+	return slices.DeleteFunc(alike, func(r *Request) bool {
+		return r.contents.digest != k.view.keys.Secret.Salt(object, r.ID()).Digest(contents)
+	}), nil
+}
+
+// unsettled returns the wanted ones among an object's unsettled requests, and never that of an Update.
+func (c *Client) unsettled(ctx context.Context, object string, wanted func(*Request) bool) (k call, found []*Request, err error) {
+	if k, err = c.beginWrite(ctx, object); err != nil {
+		return k, nil, err
+	}
+	ids, err := k.intents.Unsettled(ctx, object)
+	if err != nil {
+		return k, nil, err
+	}
 	for _, id := range ids {
 		saved, err := k.saved(ctx, id)
 		if err != nil {
-			return nil, err
+			return k, nil, err
 		}
-		if saved != nil && saved.contents.change.IsZero() && saved.contents.digest == digest(&k, id) {
-			same = append(same, saved)
+		if saved != nil && saved.contents.change.IsZero() && wanted(saved) {
+			found = append(found, saved)
 		}
 	}
-	return same, nil
+	return k, found, nil
 }
 
 // Expected returns the version that the request would follow. It is required if the change is closed at any other,

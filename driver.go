@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -141,7 +142,7 @@ func (d *driver) load() (result, time.Duration) {
 func (d *driver) save() (result, time.Duration) {
 	if d.started {
 		if ended, err := d.saving.Poll(d.ctx); ended {
-			return saveResult(err), 0
+			return d.saveResult(err), 0
 		}
 		return result{}, host.Forever
 	}
@@ -150,17 +151,27 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	d.link = d.pool.NewCall(d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
-		return d.block(func() result { return saveResult(d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))) })
+		return d.block(func() result {
+			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))
+			if err != nil && d.ctx.Err() != nil {
+				err = fmt.Errorf("%w: %w", intent.ErrMayBeSaved, err)
+			}
+			return d.saveResult(err)
+		})
 	}
 	var err error
 	d.bufferHeld = true
 	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
-		return saveResult(err), 0
+		return d.saveResult(err), 0
 	}
 	return result{}, link.Patience
 }
 
-func saveResult(err error) result {
+// saveResult counts a request that may have been saved as sent, since the next call with its ID would send it.
+func (d *driver) saveResult(err error) result {
+	if errors.Is(err, intent.ErrMayBeSaved) {
+		d.sent = d.sending
+	}
 	if err != nil {
 		err = fmt.Errorf("cannot save the intent: %w", err)
 	}

@@ -103,7 +103,7 @@ func TestARepeatedCommitLineCommitsOnce(t *testing.T) {
 
 	id := d.doubt(true, "offline")
 	check(t, d.cluster.Kill("node-1"))
-	d.commit(failed, "offline", "--timeout", "300ms").says(id)
+	d.commit(unknown, "offline", "--timeout", "300ms").says(id)
 	check(t, d.cluster.Restart("node-1"))
 	d.commit(ok, "offline").commits(id, 1)
 }

@@ -70,8 +70,8 @@ What they missed on the server is mostly malformed input, newer formats, full qu
 4. **A damaged manifest let old rows win** (1 of 20,000; two replicas' stores differed). Pebble takes a damaged last record of its manifest for a torn write.
    In a new manifest only that record has the sequence number, so Pebble kept its tables and numbered new rows from the start. An old head could then come back
    over a newer one. A store whose tables are ahead of its next number now counts as damaged. Test: `TestACutManifestNeverLetsOldRowsWin`.
-5. **The checker took "sent nothing" to mean "can never be sent"** (1 of 8,000). The intent of such a call can be resumed by another call with its ID. The checker now
-   drops an offer only if no call with that ID went ahead.
+5. **The checker took "sent nothing" to mean "can never be sent"** (1 of 8,000). The intent of such a call can be resumed by another call with its ID. We first
+   loosened the checker, and later fixed the client ([failed-saves.md](failed-saves.md)).
 
 ## Where the simulator was wrong
 

@@ -78,9 +78,15 @@ func (c *conversation) change(ch change) error {
 }
 
 func (c *conversation) commit(ch change) error {
+	var earlier []byte
+	if ch.id != (ledgerlock.ID{}) {
+		earlier, _ = c.directory.Load(c.ctx, ch.object, ch.id) // The call meets the same error.
+	}
 	v, err := c.send(ch)
-	if err != nil {
+	if err != nil && earlier == nil {
 		return err
+	} else if err != nil {
+		v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // An earlier command may have sent it.
 	}
 	return c.concludeCommit(ch, v)
 }

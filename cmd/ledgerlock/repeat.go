@@ -11,7 +11,11 @@ import (
 // never printed its verdict, so this one is a repeat. A new ID is minted only with proof that every such ID is closed.
 func (c *conversation) commitOnce(ch change) error {
 	earlier, err := c.inDoubt(ch)
-	if err != nil {
+	if doubt, ok := errors.AsType[*ledgerlock.VerdictError](err); ok {
+		// That ID may be of other contents, so the advice to send these with it would be wrong.
+		defer note(c.cmd, "an earlier commit that may be this one has no verdict yet, and this one sent nothing. To keep trying, run the same line again")
+		return c.concludeWrite(doubt.Verdict)
+	} else if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if len(earlier) == 1 && ch.expectsAs(earlier[0]) {

@@ -22,7 +22,7 @@ import (
 // Store keeps requests from before they are sent until they have a verdict. It is safe for concurrent use.
 type Store interface {
 	// Save stores a request in place of any other with that object and ID, and returns once it would survive
-	// a power cut. It may keep the slice.
+	// a power cut. It may keep the slice. If it fails before ctx has ended, it must not have stored the request.
 	Save(ctx context.Context, object string, id proof.ID, request []byte) error
 	// Load returns the stored request, or nil if there is none.
 	Load(ctx context.Context, object string, id proof.ID) ([]byte, error)
@@ -34,6 +34,9 @@ type Store interface {
 
 // maxIntentBytes bounds the unsettled requests, which are also held in memory.
 const maxIntentBytes = 1 << 30
+
+// ErrMayBeSaved comes with the error of a save whose request may be in the store all the same.
+var ErrMayBeSaved = errors.New("it may have been saved all the same")
 
 var errClosed = errors.New("the state directory is closed")
 
@@ -63,6 +66,8 @@ type Directory struct {
 	current bool  // the writer holds the lock and has read the log, so nobody else has added to it
 	blocked error // why the writer can't have the lock
 	closed  bool
+	// These count the writes that may have put an intent on the disk. They differ while one is under way.
+	writesBegun, writesEnded uint64
 
 	holding  bool  // Settle waits for Release
 	held     []key // what it has been asked to drop meanwhile
@@ -162,18 +167,20 @@ type Saving struct {
 	directory *Directory
 	key       key
 	waiter    waiter
+	// writesBefore is the number of writes that had ended before the state had the request.
+	writesBefore uint64
 }
 
 // StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
 // or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
 func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
-	s := &Saving{d, key{object, id}, waiter{wake: wake, next: next}}
+	s := &Saving{directory: d, key: key{object, id}, waiter: waiter{wake: wake, next: next}}
 	s.waiter.sleeps.Store(next != nil)
-	return s, d.enqueue(change{s.key, saved{request, &s.waiter}})
+	return s, d.enqueue(s, change{s.key, saved{request, &s.waiter}})
 }
 
 // Poll reports whether the save has ended, as it does with ctx. If not, the saver will be notified when it has.
-// After an error the request must not be sent, and next is never started.
+// After an error the request must not be sent, and next is never started. Unless that matches ErrMayBeSaved, no log will ever have it.
 func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
 	d, w := s.directory, &s.waiter
 	w.sleeps.Store(false)
@@ -183,13 +190,18 @@ func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.leave(ctx, &d.savers, w)
-	if err != nil && d.state.intents[s.key].by == w {
-		d.settle(s.key) // it will never be sent, but may have reached the disk
+	switch {
+	case err == nil:
+	case d.state.intents[s.key].by != w || d.writesBegun != s.writesBefore:
+		err = fmt.Errorf("%w (%w)", err, ErrMayBeSaved)
+	default:
+		d.state.settle(s.key)
+		d.queue = slices.DeleteFunc(d.queue, func(c change) bool { return c.by == w })
 	}
 	return true, err
 }
 
-func (d *Directory) enqueue(c change) error {
+func (d *Directory) enqueue(s *Saving, c change) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
@@ -198,6 +210,7 @@ func (d *Directory) enqueue(c change) error {
 	case d.state.intentBytes+len(c.request) > maxIntentBytes:
 		return fmt.Errorf("the requests without a verdict are at their limit of %d bytes: reconcile their objects", maxIntentBytes)
 	}
+	s.writesBefore = d.writesEnded
 	d.state.save(c.key, c.saved)
 	d.queue = append(d.queue, c)
 	d.join(&d.savers, c.by)

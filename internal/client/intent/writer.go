@@ -1,11 +1,13 @@
 package intent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -307,8 +309,11 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	if l.rewrite == nil && (broken || l.end > d.tolerated()) {
 		d.startRewrite(!broken && !withHeads && d.busy())
 	}
+	var wroteNoIntent bool
+	d.writesBegun++
 	if r := l.rewrite; r != nil && (r.waiting || broken || withHeads) {
 		err = d.finishRewrite()
+		wroteNoIntent = noSpace(err) || host.IsReadOnly(err) // The new log never got its name.
 	} else {
 		if !withHeads {
 			now -= headsAfter
@@ -316,11 +321,21 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 		if l.records = l.records[:0]; r == nil { // Heads that move during a rewrite wait for the new log.
 			l.records = d.state.appendDirty(l.records, now)
 		}
-		err = d.unlocked(func() error { return l.append(batch, durable) })
+		err = d.unlocked(func() (err error) {
+			wroteNoIntent, err = l.append(batch, durable)
+			return err
+		})
+	}
+	if wroteNoIntent {
+		d.writesBegun--
+	} else {
+		d.writesEnded++
 	}
 	l.failed = err != nil
 	return err
 }
+
+func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (d *Directory) busy() bool { return len(d.state.intents) >= host.Crowd }
 
@@ -336,23 +351,26 @@ func (d *Directory) tolerated() int64 {
 	return garbageFactor*size + garbageSlack
 }
 
-func (l *logFile) append(batch []change, durable bool) error {
+// append also reports whether it ran out of space before the end of its first intent.
+func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ error) {
+	firstEnds := 0
 	for _, c := range batch {
 		if c.request == nil {
 			l.records = appendRecord(l.records, kindSettled, c.object, c.id[:])
 		} else {
 			l.records = appendRecord(l.records, kindIntent, c.object, c.id[:], c.request)
+			firstEnds = cmp.Or(firstEnds, len(l.records))
 		}
 	}
-	if _, err := l.file.WriteAt(l.records, l.end); err != nil {
-		return err
+	if n, err := l.file.WriteAt(l.records, l.end); err != nil {
+		return noSpace(err) && n < firstEnds, err
 	}
 	if l.end += int64(len(l.records)); !durable {
-		return nil
+		return false, nil
 	}
 	if err := l.file.Sync(); err != nil || l.named {
-		return err
+		return false, err
 	}
 	l.named = true // the process that made this edition may have died before it synced the directory
-	return l.dir.SyncDir()
+	return false, l.dir.SyncDir()
 }

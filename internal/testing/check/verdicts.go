@@ -31,16 +31,10 @@ func transactions(events []*Event) []*transaction {
 		}
 	}
 	for _, t := range all {
-		offers, resumed := slices.Clone(t.offers), false
 		for _, e := range t.answers {
 			if e.Outcome == NotSent {
 				t.withdraw(e)
 			}
-			resumed = resumed || e.Op == Write && e.Outcome != NotSent
-		}
-		// A call that sent nothing may still have left its intent, which another call with the ID sends.
-		if resumed || len(t.offers) > 0 {
-			t.offers = offers
 		}
 	}
 	return all
