@@ -39,3 +39,9 @@ func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
 	p.keepHome(nil)
 	p.distrust(c, errSlowNode)
 }
+
+// hasBetterThan reports whether an address leads to the slow node that the client is leaving, and it has heard of others.
+func (p *Pool) hasBetterThan(address string) bool {
+	c := p.main
+	return c != nil && errors.Is(c.doubt, errSlowNode) && c.direct && c.address == address && len(p.search.learned) > 0
+}

@@ -129,8 +129,10 @@ func (p *Pool) startRound(first bool) {
 		return
 	}
 	address := s.stable[s.next%len(s.stable)]
-	p.startDial(address, 0)
-	// A learned address never takes the turn of a stable one.
+	if !first || !p.hasBetterThan(address) {
+		p.startDial(address, 0)
+	}
+	// Otherwise a learned address never takes the turn of a stable one.
 	if s.dials > 1 || address == s.avoid || s.moves > 0 {
 		if p.recall(); len(s.learned) > 0 {
 			s.nextLearned++

@@ -154,6 +154,7 @@ func (s *Set) write(l *link) {
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	l.owed--
 	l.heard = s.Runtime.Elapsed()
+	l.noteReply(reply)
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	switch {
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
@@ -170,7 +171,6 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.closeRound()
 	case reply.Tag&claimTag == 0:
 		l.stored, l.written = max(l.stored, reply.Tag), true
-		l.noteReply(reply)
 		if l.delay.answered(reply.Tag, l.heard); l.delay.usual < s.Timeout/4 {
 			l.timeouts = 0
 		}

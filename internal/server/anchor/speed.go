@@ -11,8 +11,11 @@ import (
 
 // noteReply must see a reply before the link's delay does.
 func (l *link) noteReply(reply *pb.AnchorReply) {
+	sync := time.Duration(reply.SyncUs) * time.Microsecond
 	if l.delay.timed == reply.Tag {
-		l.history.Answered(l.heard, l.heard-l.delay.timedAt, time.Duration(reply.SyncUs)*time.Microsecond)
+		l.history.Answered(l.heard, l.heard-l.delay.timedAt, sync)
+	} else if !l.written { // A write that took too long may have cost it the last connection.
+		l.history.Answered(l.heard, sync, sync)
 	}
 }
 
