@@ -129,11 +129,12 @@ func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 			if way.cause == pb.Slowness_PROCESSOR {
 				return // From outside, an anchor that is late in everything has no one cause.
 			}
-			var status *pb.NodeStatus
-			c.eventually(func() bool { // The cause comes with an answer.
-				status = c.a.status()
-				return status.Anchors[0].Slowness.GetCause() != pb.Slowness_UNKNOWN
-			})
+			status := c.a.status()
+			must.Equal(t, status.Anchors[0].Slowness != nil, true)
+			// The cause comes with an answer, for which the node must first have doubled its time-out a few times.
+			for end := c.Now() + time.Minute; status.Anchors[0].Slowness.GetCause() == pb.Slowness_UNKNOWN && c.Now() < end; status = c.a.status() {
+				c.RunFor(time.Second)
+			}
 			must.Equal(t, status.Anchors[0].Slowness.GetCause(), way.cause)
 			must.Equal(t, status.Anchors[1].Slowness, nil)
 			must.Equal(t, status.Slowness, nil)
