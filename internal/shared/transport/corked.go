@@ -10,8 +10,8 @@ import (
 // corked is the connection under TLS. Between cork and uncork it gathers what is written.
 type corked struct {
 	net.Conn
-	// pass is set during a server's handshake, which holds a slot except while it reads.
-	pass *pass
+	// turn limits the handshake.
+	turn turn
 	// polled takes the place of Conn once a poller has the connection.
 	polled io.ReadWriter
 	// answered is called, and cleared, when a dialer reads its first byte.
@@ -27,10 +27,8 @@ func (c *corked) Read(p []byte) (int, error) {
 	if c.polled != nil {
 		return c.polled.Read(p)
 	}
-	if c.pass != nil {
-		c.pass.pause()
-		defer c.pass.resume()
-	}
+	c.turn.pause()
+	defer c.turn.resume()
 	n, err := c.Conn.Read(p)
 	if c.answered != nil && n > 0 {
 		c.answered()
@@ -52,6 +50,7 @@ func (c *corked) Write(p []byte) (int, error) {
 	if c.polled != nil {
 		return c.polled.Write(p)
 	}
+	c.turn.pause() // After a write, a handshake reads or ends.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.promised {

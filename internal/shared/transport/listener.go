@@ -3,10 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -29,7 +29,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	refusals := &expiryLog{log: log}
 	l = &tlsListener{
 		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
-		Listener: tcp, log: log, gate: newGate(),
+		Listener: tcp, log: log, limiter: newLimiter(),
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
 			id, err := t.Credentials.CA.Check(cert)
@@ -48,14 +48,14 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	return l, nil
 }
 
-// queue makes a client's handshake wait at the gate. The cluster's own go ahead, or a storm of clients would keep
+// queue makes a client's handshake wait for the limiter. The cluster's own go ahead, or a storm of clients would keep
 // nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.pass == nil {
-		if l.gate.queues() {
+	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.turn.limiter == nil {
+		if l.limiter.queues() {
 			raw.promise() // or the client would take this node for one that hangs, and queue at another too
 		}
-		if raw.pass = l.gate.enter(); raw.Conn.(*socket).hungUp() {
+		if raw.turn.begin(l.limiter); raw.Conn.(*socket).hungUp() {
 			return nil, errors.New("the client has stopped waiting")
 		}
 	}
@@ -67,7 +67,7 @@ type tlsListener struct {
 	config  *tls.Config
 	log     *slog.Logger
 	sockets *sockets
-	gate    *gate
+	limiter *limiter
 	expired func(notAfter time.Time) bool
 }
 
@@ -75,8 +75,8 @@ func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.exp
 
 func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 
-// SpareHandshakes allows for each of the gate's slots, which can do about five times as many.
-func (l *tlsListener) SpareHandshakes() int { return 400 * cap(l.gate.slots) }
+// SpareHandshakes is about a tenth of what the node's threads could do.
+func (l *tlsListener) SpareHandshakes() int { return 400 * max(1, runtime.GOMAXPROCS(0)/2) }
 
 func (l *tlsListener) Serve(handle func(Stream)) error {
 	for {
@@ -113,21 +113,12 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 		return nil, err
 	}
 	err := s.Handshake()
-	if s.raw.pass != nil {
-		s.raw.pass.pause()
-		s.raw.pass = nil
-	}
-	if err != nil {
+	if s.raw.turn.end(); err != nil {
 		return nil, err
 	}
-	certificates := s.ConnectionState().PeerCertificates
-	if s.peer, err = pki.IdentityOf(certificates[0]); err != nil {
+	if s.peer, err = pki.IdentityOf(s.ConnectionState().PeerCertificates[0]); err != nil {
 		return nil, err
 	}
-	// crypto/tls keeps the parsed certificates for as long as the connection lasts, and never reads them again.
-	// They are over half of what the garbage collector has to mark for a connection.
-	for _, c := range certificates {
-		*c = x509.Certificate{}
-	}
+	trim(s.Conn)
 	return s, raw.SetDeadline(time.Time{})
 }

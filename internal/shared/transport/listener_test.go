@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,11 +26,22 @@ func holder(issuer *pki.Issuer, role pki.Role) TLS {
 	return TLS{Credentials: must.Get(issuer.Issue(pki.Identity{Role: role, Name: "a"}, time.Now()))}
 }
 
+func oneSlot() *limiter {
+	return &limiter{slots: make(chan struct{}, 1), entrance: make(chan struct{}, 1)}
+}
+
+// take begins a handshake.
+func take(l *limiter) *turn {
+	t := new(turn)
+	t.begin(l)
+	return t
+}
+
 func newPorch(t *testing.T) *porch {
 	p := &porch{issuer: must.Get(pki.NewIssuer(time.Now()))}
 	p.tlsListener = must.Get(holder(p.issuer, pki.Node).Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
 	t.Cleanup(func() { _ = p.Close() })
-	p.gate.slots = make(chan struct{}, 1)
+	p.limiter = oneSlot()
 	certificate := p.config.GetCertificate
 	p.config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		p.answered.Add(1)
@@ -57,15 +69,15 @@ func await(condition func() bool) {
 
 func TestNodesGetInWhileClientsQueueForHandshakes(t *testing.T) {
 	p := newPorch(t)
-	ahead, client := p.gate.enter(), make(chan error)
+	ahead, client := take(p.limiter), make(chan error)
 	go func() { client <- p.visit(t.Context(), holder(p.issuer, pki.Client)) }()
-	await(func() bool { return len(p.gate.door) == 1 })
+	await(p.limiter.queues)
 	must.Do(p.visit(t.Context(), holder(p.issuer, pki.Node)))
 	must.Do(p.visit(t.Context(), holder(p.issuer, pki.Admin)))
 	if n := p.answered.Load(); n != 2 {
 		t.Fatalf("%d hellos were answered while the slot was taken", n)
 	}
-	ahead.pause()
+	ahead.end()
 	must.Do(<-client)
 }
 
@@ -73,19 +85,19 @@ func TestClientThatStoppedWaitingCostsNoHandshake(t *testing.T) {
 	for name, linger := range map[string]int{"closed": -1, "reset": 0} {
 		t.Run(name, func(t *testing.T) {
 			p := newPorch(t)
-			ahead, impatient := p.gate.enter(), holder(p.issuer, pki.Client)
+			ahead, impatient := take(p.limiter), holder(p.issuer, pki.Client)
 			impatient.DialFunc = func(ctx context.Context, address string) (net.Conn, error) {
 				conn := must.Get(DialFunc(nil).Dial(ctx, address))
 				return conn, conn.(*net.TCPConn).SetLinger(linger)
 			}
 			ctx, giveUp := context.WithCancel(t.Context())
 			go func() {
-				await(func() bool { return len(p.gate.door) == 1 })
+				await(p.limiter.queues)
 				giveUp()
 			}()
 			must.Fail(t, p.visit(ctx, impatient), "canceled")
 			must.Do(p.visit(t.Context(), holder(p.issuer, pki.Node))) // the hang-up arrives meanwhile
-			ahead.pause()
+			ahead.end()
 			must.Do(p.visit(t.Context(), holder(p.issuer, pki.Client)))
 			if n := p.answered.Load(); n != 2 {
 				t.Errorf("%d hellos were answered for 2 who stayed", n)
@@ -106,15 +118,15 @@ func TestFailedHandshakesGiveTheirSlotBack(t *testing.T) {
 
 func TestHandshakeThatHasBegunGoesAheadOfNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gate{slots: make(chan struct{}, 1), door: make(chan struct{}, 1), busy: func() bool { return false }}
-		begun := g.enter()
+		l := oneSlot()
+		begun := take(l)
 		begun.pause()
-		ahead, entered := g.enter(), 0
+		ahead, entered := take(l), 0
 		for range 10 {
 			go func() {
-				p := g.enter()
+				next := take(l)
 				entered++
-				p.pause()
+				next.end()
 			}()
 		}
 		synctest.Wait()
@@ -122,42 +134,70 @@ func TestHandshakeThatHasBegunGoesAheadOfNewOnes(t *testing.T) {
 			if begun.resume(); entered > 1 {
 				t.Errorf("it waited for %d new ones", entered)
 			}
-			begun.pause()
+			begun.end()
 		}()
 		synctest.Wait()
-		ahead.pause()
+		ahead.end()
 	})
 }
 
-func TestBusyNodeDelaysACrowdByASecondInAll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // on a fake clock
-		g := &gate{slots: make(chan struct{}, 1), door: make(chan struct{}, 1), busy: func() bool { return true }}
-		const crowd = 2000
-		start, done := time.Now(), make(chan time.Duration)
-		for range crowd {
-			go func() {
-				p := g.enter()
-				p.pause()
-				p.resume()
-				p.pause()
-				done <- time.Since(start)
-			}()
+// stalledConn is a connection whose peer reads nothing.
+type stalledConn struct {
+	net.Conn
+	writing *atomic.Int32
+}
+
+func (c stalledConn) Write(p []byte) (int, error) {
+	c.writing.Add(1)
+	return c.Conn.Write(p)
+}
+
+func TestDialsThatWaitForTheNetworkHoldUpNoOther(t *testing.T) {
+	p := newPorch(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	var writing atomic.Int32
+	var dials sync.WaitGroup
+	crowd := 2 * cap(dialLimiter().slots)
+	for range crowd {
+		stalled := holder(p.issuer, pki.Client)
+		stalled.DialFunc = func(context.Context, string) (net.Conn, error) {
+			near, _ := net.Pipe()
+			return stalledConn{near, &writing}, nil
 		}
-		first, last := <-done, time.Duration(0)
-		for range crowd - 1 {
-			last = <-done
-		}
-		if first < 2*maxYield || first > 3*maxYield || last != maxPolite {
-			t.Errorf("the first was in after %v, and the last after %v", first, last)
-		}
-	})
+		dials.Go(func() { must.Fail(t, p.visit(ctx, stalled), "canceled") })
+	}
+	await(func() bool { return int(writing.Load()) == crowd })
+	must.Do(p.visit(t.Context(), holder(p.issuer, pki.Client)))
+	giveUp()
+	dials.Wait()
+	must.Equal(t, len(dialLimiter().slots), 0)
+}
+
+func TestTrimDropsWhatTheHandshakeLeft(t *testing.T) {
+	issuer := must.Get(pki.NewIssuer(time.Now()))
+	l := must.Get(holder(issuer, pki.Node).Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
+	defer l.Close()
+	accepted := make(chan Stream)
+	go func() { _ = l.Serve(func(s Stream) { accepted <- s }) }()
+	dialed := must.Get(holder(issuer, pki.Client).Dial(t.Context(), l.Addr().String(), pki.Node, time.Minute))
+	defer dialed.Close()
+	s := (<-accepted).(*tlsStream)
+	defer s.Close()
+	must.Equal(t, handshakeBuffer(s.Conn).Cap(), 0)
+	must.Equal(t, s.ConnectionState().PeerCertificates[0] == noCertificate, true)
+	must.Equal(t, s.Peer().Name, "a")
+
+	must.Get(dialed.Write([]byte("x")))
+	got := make([]byte, 1)
+	must.Get(s.Read(got))
+	must.Equal(t, string(got), "x")
 }
 
 func TestQueuedClientHearsFromTheNodeAtOnce(t *testing.T) {
 	p := newPorch(t)
-	ahead, first, second := p.gate.enter(), make(chan error), make(chan error)
+	ahead, first, second := take(p.limiter), make(chan error), make(chan error)
 	go func() { first <- p.visit(t.Context(), holder(p.issuer, pki.Client)) }()
-	await(p.gate.queues)
+	await(p.limiter.queues)
 	heard := make(chan struct{})
 	go func() {
 		second <- p.visit(OnAnswer(t.Context(), func() { close(heard) }), holder(p.issuer, pki.Client))
@@ -168,7 +208,7 @@ func TestQueuedClientHearsFromTheNodeAtOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	must.Equal(t, p.answered.Load(), 0)
-	ahead.pause()
+	ahead.end()
 	must.Do(<-first)
 	must.Do(<-second)
 }

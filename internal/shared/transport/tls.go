@@ -79,7 +79,13 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		}
 		return nil
 	}))
-	if err := s.HandshakeContext(ctx); err != nil {
+	if t.Credentials.Identity.Role == pki.Client {
+		s.raw.turn.begin(dialLimiter())
+	}
+	if err = ctx.Err(); err == nil {
+		err = s.HandshakeContext(ctx)
+	}
+	if s.raw.turn.end(); err != nil {
 		return nil, errors.Join(err, ignoreClosed(raw.Close()))
 	}
 	return s, nil
