@@ -20,6 +20,7 @@ type watchers struct {
 	anchorWatcher
 	raftWatcher
 	requestWatcher
+	readWatcher
 }
 
 // seen is what the watchers keep about one process.
@@ -34,6 +35,7 @@ func (s *sim) startWatchers() {
 	s.startAnchorWatcher()
 	s.startRaftWatcher()
 	s.startRequestWatcher()
+	s.startReadWatcher()
 	s.OnConnect = s.tap
 }
 

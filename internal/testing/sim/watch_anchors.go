@@ -33,16 +33,18 @@ type incarnation struct {
 
 type nodeSeen struct {
 	incarnation *incarnation
-	sent        *pb.Record         // the newest
-	onDisk      uint64             // the highest counter of this incarnation that was found durable
-	claims      []claim            // that anchors have granted
-	admitted    []*machine.Process // the anchors that it has written to
+	sent        *pb.Record            // the newest
+	onDisk      uint64                // the highest counter of this incarnation that was found durable
+	claims      []claim               // that anchors have granted
+	admitted    []*machine.Process    // the anchors that it has written to
+	confirmed   map[int]time.Duration // for each anchor, when the latest confirmation that it accepted was sent
 }
 
 type claim struct {
 	sentAt  time.Duration
 	anchor  int
 	suspect bool
+	confirm bool      // it is only a confirmation
 	atLeast *pb.Stamp // of the record in the answer
 }
 
@@ -55,10 +57,25 @@ func (s *sim) startAnchorWatcher() {
 	s.incarnations = make([][]*incarnation, s.nodeCount)
 }
 
+// checkAdmitted checks a record or a confirmation on its way to an anchor.
+func (s *sim) checkAdmitted(at scene) {
+	node := at.actor
+	if anchor := at.pipe.To; anchor.Alive() && !slices.Contains(node.admitted, anchor) {
+		if node.admitted = append(node.admitted, anchor); !s.sufficient(node, at.other.since) {
+			s.failf("%s wrote to %s with no sufficient round of claims since that started", node, at.other)
+		}
+	}
+}
+
 func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 	node, record := at.actor, request.Record
 	if node.set != at.other.set {
 		s.failf("%s speaks to %s, which is of another set", node, at.other)
+		return
+	}
+	if request.Confirm {
+		s.checkAdmitted(at)
+		l.claims = append(l.claims, claim{sentAt: s.Now(), confirm: true})
 		return
 	}
 	if record == nil {
@@ -72,11 +89,7 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		node.incarnation = &incarnation{request.Incarnation, node.data, record, make([]*pb.Record, len(node.set.anchors)), nil}
 		s.incarnations[node.index] = append(s.incarnations[node.index], node.incarnation)
 	}
-	if anchor := at.pipe.To; anchor.Alive() && !slices.Contains(node.admitted, anchor) {
-		if node.admitted = append(node.admitted, anchor); !s.sufficient(node, at.other.since) {
-			s.failf("%s wrote to %s with no sufficient round of claims since that started", node, at.other)
-		}
-	}
+	s.checkAdmitted(at)
 	w := recordWrite{incarnation: node.incarnation, record: record}
 	if !at.other.replaced() {
 		at.other.unfilled = slices.DeleteFunc(at.other.unfilled, func(m *member) bool { return m == node.member })
@@ -177,6 +190,15 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	}
 	if reply.Status != pb.AnchorReply_OK {
 		s.counts["anchor answers "+reply.Status.String()]++
+		return
+	}
+	if c.confirm {
+		if node.confirmed == nil {
+			node.confirmed = map[int]time.Duration{}
+		}
+		if at.pipe.To == node.process {
+			node.confirmed[anchor.index] = max(node.confirmed[anchor.index], c.sentAt)
+		}
 		return
 	}
 	if !isWrite {

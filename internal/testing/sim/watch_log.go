@@ -2,6 +2,7 @@ package sim
 
 import (
 	"hash/crc32"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -29,6 +30,8 @@ type shardLog struct {
 	committed map[uint64]uint64      // terms, by index
 	promises  map[uint64]*pb.Promise // the newest that each replica has anchored
 	firstSent map[uint64]int         // for each index, the count of all shards' entries when the latest new one was sent
+	highest   uint64                 // the highest index that is known to be committed
+	readRound time.Duration          // when the latest round of heartbeats for reads began that a follower has answered
 }
 
 // sawEntry checks that an index and a term name one entry, with one log before it.
@@ -78,6 +81,7 @@ func (s *sim) sawCommit(l *shardLog, last point, index uint64) {
 	if !l.majority(point{index, term}, func(p *pb.Promise) bool { return !l.lacks(lastOf(p), point{index, term}) }) {
 		s.failf("entry %d of term %d of shard %d is called committed, and the anchored promises are %v", index, term, l.id, l.promises)
 	}
+	l.highest = max(l.highest, index)
 	for at := (point{index, term}); at.index > 0 && l.committed[at.index] != at.term; {
 		if other := l.committed[at.index]; other != 0 {
 			s.failf("shard %d has committed entry %d in term %d and in term %d", l.id, at.index, other, at.term)

@@ -57,6 +57,9 @@ func (s *sim) raftFrame(at scene, frame []byte) {
 	if kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp {
 		return
 	}
+	if kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp {
+		s.sawHeartbeat(at, l, m)
+	}
 	// The promise may have moved on to a later term while the message waited.
 	covered := func(inThisTerm bool) {
 		if promise.Term < term || promise.Term == term && !inThisTerm {

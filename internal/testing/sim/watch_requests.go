@@ -10,13 +10,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// requestWatcher checks that a commit leaves a client only after its intent is synced, that nothing is
-// stated before its entry is committed, and that a read is answered at an entry that came after it.
+// requestWatcher checks that a commit leaves a client only after its intent is synced,
+// and that nothing is stated before its entry is committed.
 // It also follows what statements say and the library doesn't report: fences' nonces, and refusals.
 type requestWatcher struct {
 	fences   map[fenceNumber]proof.Writer
 	attempts map[proof.ID]attempts
-	nonces   map[proof.ID]int // how many entries there were when each was first sent
 }
 
 type fenceNumber struct {
@@ -34,7 +33,7 @@ type applianceSeen struct {
 }
 
 func (s *sim) startRequestWatcher() {
-	s.nonces, s.fences, s.attempts = map[proof.ID]int{}, map[fenceNumber]proof.Writer{}, map[proof.ID]attempts{}
+	s.fences, s.attempts = map[fenceNumber]proof.Writer{}, map[proof.ID]attempts{}
 }
 
 func (p *program) keepDurable() {
@@ -76,10 +75,7 @@ func (s *sim) request(at scene, request *pb.Request) {
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
 		s.reach(callSent, at)
 	case *pb.Request_Open, *pb.Request_Read:
-		nonce := proof.ID(slices.Concat(request.GetOpen().GetNonce(), request.GetRead().GetNonce()))
-		if _, again := s.nonces[nonce]; !again {
-			s.nonces[nonce] = s.entries
-		}
+		s.sawRead(proof.ID(slices.Concat(request.GetOpen().GetNonce(), request.GetRead().GetNonce())))
 		s.reach(callSent, at)
 	}
 }
@@ -100,9 +96,8 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 	if !l.majority(point{index: stated.Index}, func(p *pb.Promise) bool { return p.GetLastIndex() >= stated.Index }) {
 		s.failf("%s signed a statement at entry %d of shard %d, and the anchored promises are %v", at.actor, stated.Index, l.id, l.promises)
 	}
-	if before, ok := s.nonces[stated.ID]; ok && l.firstSent[stated.Index] != 0 && l.firstSent[stated.Index] <= before {
-		s.failf("%s answered a read at entry %d of shard %d, which was proposed before the read was sent", at.actor, stated.Index, l.id)
-	}
+	s.sawAnswer(at, &stated, reply.Proofs[0])
+	l.highest = max(l.highest, stated.Index)
 	s.sawStatement(&stated)
 	s.reach(proofSent, at)
 }
