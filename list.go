@@ -84,10 +84,14 @@ func (c *Client) readable(prefix string) (prefixes []string, err error) {
 type span struct {
 	entries []*pb.Listing_Entry // not yet yielded
 	rest    *pb.List            // asks for those that follow; nil if none do
+	ahead   *pageAhead          // is the call with that request, if it has been started
 }
 
 // merge yields the entries of all spans in order. It reports whether it reached the end.
 func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, error) bool) (finished bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := &pager{client: c}
 	var ready []*span // by their first entries
 	for unsorted := []*span{{rest: all}}; len(unsorted)+len(ready) > 0; {
 		if len(unsorted) == 0 {
@@ -107,7 +111,7 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 		case s.rest == nil:
 			unsorted = unsorted[:last]
 		default:
-			beyond, err := c.turnPage(ctx, s)
+			beyond, err := pages.turn(ctx, s)
 			if err != nil {
 				return false, err
 			}
@@ -119,10 +123,10 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 	return true, nil
 }
 
-// turnPage fetches a span's next entries. If its shard ends before it does, the result is the part beyond.
-func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error) {
+// turn fetches a span's next entries. If its shard ends before it does, the result is the part beyond.
+func (p *pager) turn(ctx context.Context, s *span) (beyond *span, err error) {
 	asked := s.rest
-	reply, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: asked}})
+	reply, err := p.fetch(ctx, s)
 	if err == nil {
 		err = link.StatusError(reply)
 	}
@@ -135,6 +139,7 @@ func (c *Client) turnPage(ctx context.Context, s *span) (beyond *span, err error
 	}
 	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
 		s.rest = part(asked, page.Next, asked.First, page.Last)
+		p.fetchAhead(ctx, s)
 	}
 	if page.Last < asked.Last {
 		beyond = &span{rest: part(asked, asked.After, page.Last+1, asked.Last)}

@@ -22,7 +22,10 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := checkRate(rate); err != nil {
 		return Report{}, err
 	}
-	s, err := f.survey(ctx, id, q.Prefix)
+	s, err := f.newSurvey(id, q.Prefix)
+	if err == nil { // The trusted records tell whether the ID is in use. The listing can wait until the revert has stored its own.
+		err = s.readRecords(ctx, slices.Concat(s.homes, s.above()), nil)
+	}
 	if err != nil {
 		return Report{}, err
 	}

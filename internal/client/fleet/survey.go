@@ -26,13 +26,23 @@ type survey struct {
 	// homes are where this profile keeps the record: the prefix, or else those parts of it that the profile may write.
 	homes []string
 
-	heads   []Head          // in order, without the records' own objects
-	reports map[string]bool // those of the heads that agents report to
-	records map[string]*record
-	lengths []int // of the prefixes of the records that have a segment, rising
+	hasListed bool
+	heads     []Head          // in order, without the records' own objects
+	reports   map[string]bool // those of the heads that agents report to
+	records   map[string]*record
+	lengths   []int // of the prefixes of the records that have a segment, rising
 }
 
 func (f Fleet) survey(ctx context.Context, id proof.ID, prefix string) (*survey, error) {
+	s, err := f.newSurvey(id, prefix)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.refresh(ctx)
+}
+
+// newSurvey returns one that has read nothing yet.
+func (f Fleet) newSurvey(id proof.ID, prefix string) (*survey, error) {
 	_, err := proof.IDOf(id[:])
 	switch {
 	case err != nil:
@@ -51,7 +61,7 @@ func (f Fleet) survey(ctx context.Context, id proof.ID, prefix string) (*survey,
 			}
 		}
 	}
-	return s, s.refresh(ctx)
+	return s, nil
 }
 
 // refresh brings the survey up to date. It reads the homes first: see the last rule in the package's comment.
@@ -63,35 +73,30 @@ func (s *survey) refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var above []string
-	for end := range s.prefix + "." { // each prefix that ends at a whole character, the last being s.prefix
-		if p := s.prefix[:end]; s.Identity.CanRead(p) && !slices.Contains(s.homes, p) {
-			above = append(above, p)
-		}
-	}
+	above := s.above()
 	if err := s.readRecords(ctx, above, nil); err != nil {
 		return err
 	}
 	for _, p := range slices.Concat(s.homes, above) {
 		delete(listed, p)
 	}
-	if err := s.readRecords(ctx, slices.Sorted(maps.Keys(listed)), listed); err != nil {
-		return err
-	}
-	lengths := map[int]bool{}
-	for p, r := range s.records {
-		if r.segments > 0 {
-			lengths[len(p)] = true
+	return s.readRecords(ctx, slices.Sorted(maps.Keys(listed)), listed)
+}
+
+// above returns the prefixes of the survey's own that the profile may read, apart from the homes.
+func (s *survey) above() (above []string) {
+	for end := range s.prefix + "." { // each prefix that ends at a whole character, the last being s.prefix
+		if p := s.prefix[:end]; s.Identity.CanRead(p) && !slices.Contains(s.homes, p) {
+			above = append(above, p)
 		}
 	}
-	s.lengths = slices.Sorted(maps.Keys(lengths))
-	return nil
+	return above
 }
 
 // listHeads reads the heads, and returns how many segments the ID has at each prefix.
 func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
 	segments, mark := map[string]int{}, segmentMark(s.id)
-	s.heads, s.reports = nil, map[string]bool{}
+	s.hasListed, s.heads, s.reports = true, nil, map[string]bool{}
 	return segments, s.list(ctx, s.prefix, func(head Head) {
 		if !proof.IsRolloutRecord(head.Object) {
 			s.heads = append(s.heads, head)
@@ -124,7 +129,7 @@ func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[
 		}
 	}
 	sweep := s.sweep(widthFor(proof.MaxContents), nil)
-	return sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
+	err := sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
 		r := s.records[prefixes[i]]
 		if listed == nil {
 			return r.read(ctx, s.Client, math.MaxInt, sweep.answered)
@@ -134,6 +139,14 @@ func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[
 		}
 		return nil
 	})
+	lengths := map[int]bool{}
+	for p, r := range s.records {
+		if r.segments > 0 {
+			lengths[len(p)] = true
+		}
+	}
+	s.lengths = slices.Sorted(maps.Keys(lengths))
+	return err
 }
 
 // covering yields the records whose prefixes a name starts with, from the widest.
@@ -224,7 +237,7 @@ func (s *survey) store(ctx context.Context, homes []string, c change, match stri
 	})
 }
 
-// amend lets write add to the records of some homes, and then refreshes the survey if any has grown.
+// amend lets write add to the records of some homes, and then refreshes the survey if any has grown, or if it has yet to list.
 func (s *survey) amend(ctx context.Context, homes []string, write func(context.Context, *record, func()) error) error {
 	grown := false
 	for _, home := range homes {
@@ -235,7 +248,7 @@ func (s *survey) amend(ctx context.Context, homes []string, write func(context.C
 		}
 		grown = grown || r.segments > before
 	}
-	if !grown {
+	if !grown && s.hasListed {
 		return nil
 	}
 	return s.refresh(ctx)
