@@ -55,6 +55,7 @@ Never run it on data from an earlier time. The cluster could then report a commi
 		},
 	}
 	earlier := cmd.Flags().Bool("earlier-copies", false, "the data was copied more than once, and each time was a move")
+	output := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
 		for _, path := range folders {
 			marked, err := folder.ConfirmMove(path, *earlier)
@@ -65,7 +66,7 @@ Never run it on data from an earlier time. The cluster could then report a commi
 			if len(marked) > 0 {
 				text += "\nIt was a copy before that, and still counts as one for " + strings.Join(marked, ", ") + ". If that was a move too, add --earlier-copies."
 			}
-			if err := printLine(cmd, "%s", text); err != nil {
+			if err := output.print(cmd, map[string]any{"folder": path, "still_a_copy_for": marked}, text); err != nil {
 				return err
 			}
 		}

@@ -57,7 +57,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 				return err
 			}
 			if len(plan.Objects) == 0 && prefix != "" {
-				return fmt.Errorf("no object starts with %s", quote(prefix))
+				return codeNotFound.errorf("no object starts with %s", quote(prefix))
 			}
 			return c.audit(plan, func(plan ledgerlock.Audit) (ledgerlock.AuditCounts, error) { return c.Audit(c.ctx, plan) })
 		})
@@ -102,7 +102,7 @@ func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (
 		text = fmt.Sprintf("authors: %s\n%s", authors, text)
 	}
 	if err = cmp.Or(err, unprinted, c.print(c.cmd, summary, text)); err == nil && n.Findings > 0 {
-		return exitError
+		return codeBadProof.errorf("the audit has %s", plural(n.Findings, "finding"))
 	}
 	return err
 }

@@ -159,13 +159,14 @@ func backupSeedCommand() *cobra.Command {
 		Long: `Put a backup's shards into a node's folder, on its own machine. Its stale replicas take them in, and copy only
 the rest from their peers. A replica still rejoins only with all that it promised, so this can roll nothing back.`,
 		Args: arguments("DIR", "FOLDER"),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			shards, err := deploy.Seed(folder.ReadOnly(args[0]), args[1])
-			if err != nil {
-				return err
-			}
-			return printLine(cmd, "Seeded the shards %v. Start the node, if it is not running.", shards)
-		},
+	}
+	output := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		shards, err := deploy.Seed(folder.ReadOnly(args[0]), args[1])
+		if err != nil {
+			return err
+		}
+		return output.print(cmd, map[string]any{"seeded": shards}, fmt.Sprintf("Seeded the shards %v. Start the node, if it is not running.", shards))
 	}
 	return cmd
 }

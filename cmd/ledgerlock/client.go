@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 )
 
@@ -24,11 +24,10 @@ type clientFlags struct {
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f, flags := new(clientFlags), cmd.Flags()
+	f, flags := addJSONFlag(cmd), cmd.Flags()
 	flags.StringVar(&f.profile, "profile", "", "the profile's `file` (default $LEDGERLOCK_PROFILE)")
 	flags.StringVar(&f.state, "state", "", "the state `directory` (default $LEDGERLOCK_STATE, or one under ~/.local/state/ledgerlock)")
 	flags.DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying")
-	flags.BoolVar(&f.json, "json", false, "print JSON")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if f.timeout <= 0 {
 			return usageErrorf("--timeout must be positive")
@@ -100,7 +99,7 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	}()
 	ctx, cancel := context.WithCancelCause(cmd.Context())
 	defer cancel(nil)
-	timer := time.AfterFunc(f.timeout, func() { cancel(fmt.Errorf("timed out after %s", f.timeout)) })
+	timer := time.AfterFunc(f.timeout, func() { cancel(link.Timeoutf("timed out after %s", f.timeout)) })
 	defer timer.Stop()
 	return talk(&conversation{client, f, cmd, ctx, timer, directory})
 }

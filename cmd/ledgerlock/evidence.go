@@ -32,7 +32,7 @@ It changes nothing. No command dismisses evidence: a halt ends with accept-loss,
 				return err
 			}
 			if halts = slices.DeleteFunc(halts, func(h admin.Halt) bool { return len(args) > 0 && h.Shard != uint32(shard) }); len(args) > 0 && len(halts) == 0 {
-				return fmt.Errorf("no node that answers reports a halt of shard %d", shard)
+				return codeNotFound.errorf("no node that answers reports a halt of shard %d", shard)
 			}
 			var texts []string
 			for _, halt := range halts {

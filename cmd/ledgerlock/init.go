@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -113,22 +114,24 @@ Give people profiles of their own, with enroll --role.
 Without --topology it is a development cluster on loopback.`,
 		Args: arguments(),
 	}
-	f := addLayoutFlags(cmd)
+	f, output := addLayoutFlags(cmd), addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		t, err := f.create(cmd)
 		if err != nil {
 			return err
 		}
-		return f.report(cmd, t)
+		return f.report(cmd, output, t)
 	}
 	return cmd
 }
 
 // report says what has been made, and what to do next.
-func (f *layoutFlags) report(cmd *cobra.Command, t *topology.Topology) error {
+func (f *layoutFlags) report(cmd *cobra.Command, output *clientFlags, t *topology.Topology) error {
 	var table table
+	var machines []map[string]string
 	for _, m := range append(t.Nodes, t.Anchors...) {
 		table.row(quote(filepath.Join(f.dir, m.Name)), m.Address)
+		machines = append(machines, map[string]string{"name": m.Name, "address": m.Address, "folder": filepath.Join(f.dir, m.Name)})
 	}
 	next := "Start them all with: " + commandLine("up", nil, []string{"--dir", f.dir})
 	if f.topology != "" {
@@ -138,5 +141,6 @@ func (f *layoutFlags) report(cmd *cobra.Command, t *topology.Topology) error {
 		note(cmd, "a set of three anchors can't survive a power cut, or another anchor's restart, while one of them is dead: "+
 			"its nodes then wait until an admin replaces the dead one. A set of five survives that, so use five in production")
 	}
-	return printLine(cmd, "%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, next, quote(f.adminProfile()))
+	return output.print(cmd, map[string]any{"profile": f.adminProfile(), "machines": machines},
+		fmt.Sprintf("%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, next, quote(f.adminProfile())))
 }

@@ -17,7 +17,7 @@ func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
 	var data []byte
 	err := withInput(cmd, path, func(name string, input io.Reader) (err error) {
 		if data, err = io.ReadAll(io.LimitReader(input, limit+1)); int64(len(data)) > limit {
-			return fmt.Errorf("%s is over the limit of %d bytes", name, limit)
+			return codeInvalid.errorf("%s is over the limit of %d bytes", name, limit)
 		}
 		return err
 	})
@@ -40,7 +40,7 @@ func addContentsFlags(cmd *cobra.Command) *contentsFlags {
 func (f *contentsFlags) read(cmd *cobra.Command, path string) ([]byte, error) {
 	contents, err := readInput(cmd, path, ledgerlock.MaxContents)
 	if err == nil && len(contents) == 0 && !f.allowEmpty {
-		return nil, fmt.Errorf("%s is empty, so nothing was sent. If that is meant, add --allow-empty", inputName(path))
+		return nil, codeInvalid.errorf("%s is empty, so nothing was sent. If that is meant, add --allow-empty", inputName(path))
 	}
 	return contents, err
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -45,7 +44,7 @@ func keysStatusCommand() *cobra.Command {
 				return err
 			}
 			if status.Keys.Active == 0 {
-				return errors.New("the control group does not answer; ledgerlock status says why")
+				return codeUnavailable.errorf("the control group does not answer; ledgerlock status says why")
 			}
 			return f.print(cmd, status.Keys, describeKeys(status.Keys))
 		})

@@ -59,9 +59,9 @@ If the command is interrupted, run it again.`,
 
 func unconfirmed(given, command string) error {
 	if given != "" {
-		return fmt.Errorf("%s does not confirm what is shown, so nothing has been changed. To accept that:\n  %s", quote(given), command)
+		return codeUnconfirmed.errorf("%s does not confirm what is shown, so nothing has been changed. To accept that:\n  %s", quote(given), command)
 	}
-	return fmt.Errorf("nothing has been changed. To accept this:\n  %s", command)
+	return codeUnconfirmed.errorf("nothing has been changed. To accept this:\n  %s", command)
 }
 
 func planJSON(p *rescue.Plan) any {

@@ -50,17 +50,24 @@ func run(ctx context.Context) exitCode {
 		parsed = err == nil
 		return err
 	}
+	results := &resultWriter{Writer: os.Stdout}
+	root.SetOut(results)
 	cmd, err := root.ExecuteContextC(ctx)
 	if code, reported := errors.AsType[exitCode](err); reported || err == nil {
 		return code
 	}
+	exit, code := exitError, codeOf(err, context.Cause(ctx))
 	if !parsed || errors.As(err, new(usageError)) {
+		exit, code = exitUsage, codeUsage
 		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // cobra indents its suggestions with tabs
 		fmt.Fprintf(cmd.ErrOrStderr(), "See: %s --help\n", cmd.CommandPath())
-		return exitUsage
+	} else {
+		note(cmd, "%v", err)
 	}
-	note(cmd, "%v", err)
-	return exitError
+	if asksForJSON(cmd, os.Args[1:], parsed) {
+		printError(cmd, results, code, err)
+	}
+	return exit
 }
 
 func rootCommand() *cobra.Command {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -39,6 +38,6 @@ func checkReach(prefix string, objects []string) error {
 	if !inWord(utf8.DecodeLastRuneInString(prefix)) || longer < 0 || whole < 0 {
 		return nil
 	}
-	return fmt.Errorf("the prefix %q covers %q, and also covers %q: end it with a separator, such as /. If both are meant, add --open-prefix",
+	return codeInvalid.errorf("the prefix %q covers %q, and also covers %q: end it with a separator, such as /. If both are meant, add --open-prefix",
 		prefix, objects[whole], objects[longer])
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
@@ -18,6 +20,7 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 		Args:    arguments("NAME"),
 	}
 	keyFile := cmd.Flags().String("key-file", defaultKeyFile, "the private key's `file`")
+	output := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		request, made, err := enrolment.Request(args[0], *keyFile)
 		if err != nil {
@@ -26,8 +29,7 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 		if made {
 			note(cmd, "made a private key in %s", quote(*keyFile))
 		}
-		_, err = cmd.OutOrStdout().Write(request)
-		return err
+		return output.print(cmd, map[string]string{"request": string(request), "key_file": *keyFile}, strings.TrimSuffix(string(request), "\n"))
 	}
 	return cmd
 }

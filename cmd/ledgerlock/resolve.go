@@ -56,7 +56,7 @@ func (c *conversation) checkSpelling(object string, id ledgerlock.ID) error {
 	case err != nil:
 		return fmt.Errorf("nothing was closed: %w\n%s", err, elsewhere)
 	case head.Version == 0:
-		return fmt.Errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", object, elsewhere)
+		return codeNotFound.errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", object, elsewhere)
 	}
 	note(c.cmd, "this verdict is for %q alone. %s", object, elsewhere)
 	return nil

@@ -86,7 +86,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if err := r.Write(layout.dir, t); err != nil {
 				return err
 			}
-			return layout.report(cmd, t)
+			return layout.report(cmd, f, t)
 		})
 	}
 	return cmd

@@ -111,10 +111,10 @@ func (o *objectChoice) choose(c *conversation, list string) ([]string, error) {
 	case err != nil:
 		return nil, err
 	case len(existing) == 0:
-		return nil, fmt.Errorf("no object starts with %s", quote(o.prefix))
+		return nil, codeNotFound.errorf("no object starts with %s", quote(o.prefix))
 	case o.match != "":
 		if existing = slices.DeleteFunc(existing, func(name string) bool { return !fleet.Matches(o.match, name) }); len(existing) == 0 {
-			return nil, fmt.Errorf("no object under %s matches %s", quote(o.prefix), quote(o.match))
+			return nil, codeNotFound.errorf("no object under %s matches %s", quote(o.prefix), quote(o.match))
 		}
 	case o.from != "":
 		if existing, err = o.withFiles(c.cmd, existing); err != nil {
@@ -144,7 +144,7 @@ func (o *objectChoice) listed(list string, existing []string) (chosen []string, 
 		case name != harmless(name):
 			err = fmt.Errorf("%s has a control character: give one name a line", quote(name))
 		case !o.create:
-			err = fmt.Errorf("%s does not exist; --create would make it", quote(name))
+			err = codeNotFound.errorf("%s does not exist; --create would make it", quote(name))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", quote(o.objects), i+1, err)
@@ -171,7 +171,7 @@ func (o *objectChoice) withFiles(cmd *cobra.Command, objects []string) (chosen [
 		}
 	}
 	if len(chosen) == 0 {
-		return nil, fmt.Errorf("no object under %s has a file, such as %s", quote(o.prefix), quote(o.from+"/"+without[0]))
+		return nil, codeNotFound.errorf("no object under %s has a file, such as %s", quote(o.prefix), quote(o.from+"/"+without[0]))
 	}
 	if len(without) > 0 {
 		note(cmd, "passing by %s with no file under %s, such as %q", plural(len(without), "object"), quote(o.from), without[0])

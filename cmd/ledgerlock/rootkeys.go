@@ -27,21 +27,23 @@ func rootKeysCommand() *cobra.Command {
 }
 
 func rootNewCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use: "new", Short: "Print a new root key, as a line for the file root-keys", Args: arguments(),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			// A shell has made that file, usually for all to read.
-			if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-				if err := os.Stdout.Chmod(0o600); err != nil {
-					note(cmd, "others may be able to read the key's file: %v", err)
-				}
-			}
-			key := seal.NewRootKey()
-			note(cmd, "the new root key's ID is %s", key.ID())
-			// The line end before it keeps it apart from a last line that has none.
-			return printLine(cmd, "\n%s", key.Line())
-		},
 	}
+	output := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// A shell has made that file, usually for all to read.
+		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+			if err := os.Stdout.Chmod(0o600); err != nil {
+				note(cmd, "others may be able to read the key's file: %v", err)
+			}
+		}
+		key := seal.NewRootKey()
+		note(cmd, "the new root key's ID is %s", key.ID())
+		// The line end before it keeps it apart from a last line that has none.
+		return output.print(cmd, map[string]string{"id": key.ID(), "line": key.Line()}, "\n"+key.Line())
+	}
+	return cmd
 }
 
 func rootUseCommand() *cobra.Command {

@@ -104,7 +104,7 @@ func once(id uint32) func(*pb.ClusterMap) (*pb.ShardInfo, error) {
 	return func(m *pb.ClusterMap) (*pb.ShardInfo, error) {
 		s := m.Shard(id)
 		if s == nil {
-			return nil, fmt.Errorf("there is no shard %d", id)
+			return nil, codeNotFound.errorf("there is no shard %d", id)
 		}
 		if before = cmp.Or(before, s); s.Last != before.Last {
 			s = nil

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -43,9 +42,9 @@ It exits 0 only if every shard serves and every replica has joined.`,
 				return err
 			}
 			if report.Healthy {
-				return errors.New("the cluster serves, but has problems")
+				return codeUnhealthy.errorf("the cluster serves, but has problems")
 			}
-			return errors.New("the cluster is not healthy")
+			return codeUnhealthy.errorf("the cluster is not healthy")
 		})
 	}
 	return cmd

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,9 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 			case errors.Is(err, io.EOF):
 				v, err = ledgerlock.Verify(start, ca)
 			}
+			if err != nil && !errors.As(err, new(*fs.PathError)) {
+				return codedError{err, codeBadProof}
+			}
 			return err
 		})
 		if err != nil {
@@ -64,7 +68,7 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 				return err
 			}
 			if !v.Matches(contents) {
-				return errors.New("the verdict is sound, but it is not about these contents")
+				return codeBadProof.errorf("the verdict is sound, but it is not about these contents")
 			}
 		}
 		if history.Object == "" {

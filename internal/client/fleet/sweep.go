@@ -3,11 +3,11 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -92,7 +92,7 @@ func (s *sweep) runPipelined(ctx context.Context, n int, job func(ctx context.Co
 	})
 	for !done.Wait(context.WithoutCancel(ctx), sweepTick) {
 		if s.patience > 0 && s.silence() > s.patience {
-			abort(fmt.Errorf("no answer for %s", s.patience))
+			abort(link.Timeoutf("no answer for %s", s.patience))
 		}
 		s.tick()
 	}

@@ -18,12 +18,15 @@ const (
 	CAKeyVariable = "LEDGERLOCK_CA_KEY"
 )
 
+// ErrNotIssuer is for a profile other than the first admin's.
+var ErrNotIssuer = errors.New("can't issue certificates")
+
 // Issuer returns the CA, with the key from the profile or else from the key's own file, which nothing else reads.
 // Only the first admin may issue: anyone else could be revoked, and yet make themselves a new certificate.
 func (p *Profile) Issuer() (*pki.Issuer, error) {
 	ca, who := p.Credentials.CA, p.Credentials.Identity
 	if !who.FirstAdmin() {
-		return nil, fmt.Errorf("the profile of %s has no ca_key, and can't issue certificates: use the admin.toml that init wrote, with its %s", who, CAKeyFile)
+		return nil, fmt.Errorf("the profile of %s has no ca_key, and %w: use the admin.toml that init wrote, with its %s", who, ErrNotIssuer, CAKeyFile)
 	}
 	if p.CAKey != nil {
 		return &pki.Issuer{CA: ca, Key: p.CAKey, Restore: p.Credentials.Restore()}, nil

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -29,7 +30,7 @@ import (
 // Rescuer returns an admin for backups and losses.
 func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin, error) {
 	if who := admin.Credentials.Identity; who.Role != pki.Admin {
-		return nil, fmt.Errorf("permission denied: %s may not administer the cluster", who)
+		return nil, fmt.Errorf("%w: %s may not administer the cluster", link.ErrDenied, who)
 	}
 	return rescue.New(rescue.Config{
 		Runtime: host.Real, Network: transport.TLS{Credentials: admin.Credentials}, CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,

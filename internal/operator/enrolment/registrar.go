@@ -56,7 +56,7 @@ func (r *Registrar) Close() {
 }
 
 func (r *Registrar) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, r.timeout, fmt.Errorf("timed out after %s", r.timeout))
+	return context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
 }
 
 // requireLevel makes sure, if the cluster is asked, that all its nodes have a feature level.

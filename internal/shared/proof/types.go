@@ -24,13 +24,16 @@ const (
 	MaxObjectName = 512
 )
 
+// ErrObjectName starts the errors of CheckObject.
+var ErrObjectName = errors.New("an object name")
+
 // CheckObject says why a name can't be an object's.
 func CheckObject(name string) error {
 	switch {
 	case name == "" || len(name) > MaxObjectName:
-		return fmt.Errorf("an object name has 1 to %d bytes, and this one has %d", MaxObjectName, len(name))
+		return fmt.Errorf("%w has 1 to %d bytes, and this one has %d", ErrObjectName, MaxObjectName, len(name))
 	case !utf8.ValidString(name):
-		return errors.New("an object name must be valid UTF-8")
+		return fmt.Errorf("%w must be valid UTF-8", ErrObjectName)
 	}
 	return nil
 }

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// errorCode is what scripts match on. docs/commands.md lists them, and none may change its meaning.
+type errorCode string
+
+const (
+	codeUsage       errorCode = "usage"
+	codeNotFound    errorCode = "not_found"
+	codeDenied      errorCode = "denied"
+	codeInvalid     errorCode = "invalid"
+	codeBadProof    errorCode = "bad_proof"
+	codeUnavailable errorCode = "unavailable"
+	codeUnhealthy   errorCode = "unhealthy"
+	codeUnconfirmed errorCode = "unconfirmed"
+	codeInterrupted errorCode = "interrupted"
+	codeFile        errorCode = "file"
+	codeFailed      errorCode = "failed"
+)
+
+// codedError is an error of the command's own that has a code.
+type codedError struct {
+	error
+	code errorCode
+}
+
+func (e codedError) Unwrap() error { return e.error }
+
+func (c errorCode) errorf(format string, args ...any) error {
+	return codedError{fmt.Errorf(format, args...), c}
+}
+
+// knownErrors are in order: the first that matches counts.
+var knownErrors = []struct {
+	code errorCode
+	errs []error
+}{
+	{codeDenied, []error{ledgerlock.ErrDenied, profile.ErrNotIssuer, transport.ErrCertificate}},
+	{codeInvalid, []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, admin.ErrNotRevocable}},
+	{codeNotFound, []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout}},
+	{"dropped", []error{ledgerlock.ErrDropped}},
+	{"too_old", []error{ledgerlock.ErrTooOld}},
+	{"lost", []error{ledgerlock.ErrLost}},
+	{"rolled_back", []error{ledgerlock.ErrRolledBack}},
+	{codeBadProof, []error{ledgerlock.ErrBadProof}},
+	{"in_use", []error{host.ErrLocked}},
+}
+
+// codeOf classifies the error with which a command has ended. Signal is what has interrupted it, or nil.
+func codeOf(err, signal error) errorCode {
+	if coded, ok := errors.AsType[codedError](err); ok {
+		return coded.code
+	}
+	for _, known := range knownErrors {
+		if slices.ContainsFunc(known.errs, func(target error) bool { return errors.Is(err, target) }) {
+			return known.code
+		}
+	}
+	switch {
+	case signal != nil && errors.Is(err, signal):
+		return codeInterrupted
+	case errors.As(err, new(link.Timeout)), errors.Is(err, context.DeadlineExceeded):
+		return codeUnavailable
+	case errors.As(err, new(*fs.PathError)):
+		return codeFile
+	}
+	return codeFailed
+}
+
+// resultWriter notes whether a command has printed anything.
+type resultWriter struct {
+	io.Writer
+	used bool
+}
+
+func (w *resultWriter) Write(p []byte) (int, error) {
+	w.used = w.used || len(p) > 0
+	return w.Writer.Write(p)
+}
+
+// printError writes an error as one JSON object, in place of the command's result. If a result has been printed,
+// such as the status of an unhealthy cluster, the object goes to standard error, so that scripts can still parse that result.
+func printError(cmd *cobra.Command, results *resultWriter, code errorCode, err error) {
+	out := cmd.OutOrStdout()
+	if results.used {
+		out = cmd.ErrOrStderr()
+	}
+	_ = json.NewEncoder(out).Encode(struct { // The exit code still tells of the failure.
+		Code  errorCode `json:"code"`
+		Error string    `json:"error"`
+	}{code, err.Error()})
+	if buffered, ok := out.(*bufio.Writer); ok {
+		_ = buffered.Flush()
+	}
+}
+
+// asksForJSON reports whether a command line has --json. One that could not be parsed is searched for it.
+func asksForJSON(cmd *cobra.Command, args []string, parsed bool) (asks bool) {
+	if parsed {
+		asks, _ = cmd.Flags().GetBool("json") // A command without the flag has been refused it.
+		return asks
+	}
+	for _, arg := range args {
+		if arg == "--" {
+			break
+		} else if value, ok := strings.CutPrefix(arg, "--json="); ok {
+			asks, _ = strconv.ParseBool(value)
+		} else if arg == "--json" {
+			asks = true
+		}
+	}
+	return asks
+}
+
+// addJSONFlag is for a command that has a result, but uses no profile.
+func addJSONFlag(cmd *cobra.Command) *clientFlags {
+	f := new(clientFlags)
+	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
+	return f
+}
