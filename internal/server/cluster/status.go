@@ -12,6 +12,12 @@ import (
 // Status asks every node about itself, and has every group commit an entry. The answer is fit for admins only.
 func (c *Cluster) Status() *pb.ClusterStatus {
 	timeout, roster := 3*c.Timeout(), c.roster.Load()
+	// Where every node is slow, a shard that serves may take several writes over its entry.
+	const writesPerEntry, maxWrites = 4, 6 * time.Second
+	var writes time.Duration
+	if own := c.Health.Own(); !own.Slow {
+		writes = min(writesPerEntry*min(own.Delay, 2*own.LastWrite), maxWrites)
+	}
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
 	var mu sync.Mutex
 	missing, arrived := len(nodes)+len(groups), c.Runtime.NewSignal()
@@ -34,14 +40,14 @@ func (c *Cluster) Status() *pb.ClusterStatus {
 	}
 	for i, g := range roster.Shards {
 		pace(i)
-		c.router.AskWithin(timeout, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
+		c.router.AskWithin(timeout+writes, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
 	}
 	for i, p := range roster.members {
 		pace(i)
 		c.Runtime.Go(func() { into(&nodes[i])(p.askStatus(timeout)) })
 	}
 	const maxAllowance = 5 * time.Second // After a slower dial, the connection is there for the next status.
-	arrived.Wait(c.Ctx, timeout+c.Election+min(c.Dialer.Allowance(), maxAllowance))
+	arrived.Wait(c.Ctx, timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance))
 
 	mu.Lock()
 	defer mu.Unlock()

@@ -98,6 +98,10 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 
 // compare returns why the node is slower than most of its peers, or nil if it isn't.
 func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slowness {
+	// A peer that is slow itself is no measure, unless all are.
+	if healthy := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.Slow }); len(healthy) > 0 {
+		peers = healthy
+	}
 	if len(peers) == 0 {
 		return nil
 	}

@@ -39,7 +39,9 @@ func TestScenarios(t *testing.T) {
 			if local.Race && (s.Name == "identity" || s.Name == "disaster") {
 				t.Skip("it takes over a minute with the race detector, under which package e2e runs the same commands")
 			}
-			t.Parallel()
+			if t.Parallel(); s.traced {
+				needTracer(t)
+			}
 			size := Size{Clients: 50, Rate: 150, Duration: 2 * time.Second}
 			if s.mixed {
 				size.Clients, size.Duration = 20, 15*time.Second

@@ -23,6 +23,7 @@ type Scenario struct {
 	mixed       bool          // every kind of call
 	replays     bool          // of old requests
 	proxied     bool          // the links between machines can fail
+	traced      bool          // it needs strace
 }
 
 const (
@@ -51,6 +52,22 @@ var Scenarios = []Scenario{
 	{
 		Name: "cut-node", About: "a node is cut off from the other machines",
 		Size: Size{Clients: 256, Rate: peakRate, Duration: 5 * time.Second}, script: cutNode, timeout: usualTimeout, proxied: true,
+	},
+	{
+		Name: "slow-disk", About: "an anchor's fsyncs are slow, and then a node's",
+		Size: Size{Clients: 256, Rate: peakRate, Duration: 15 * time.Second}, script: slowDisk, timeout: usualTimeout, traced: true,
+	},
+	{
+		Name: "slow-network", About: "a node's links to the other machines are slow, and then another's are lossy",
+		Size: Size{Clients: 256, Rate: peakRate, Duration: 15 * time.Second}, script: slowNetwork, timeout: usualTimeout, proxied: true,
+	},
+	{
+		Name: "starved-node", About: "a node runs for only a fifth of the time",
+		Size: Size{Clients: 256, Rate: peakRate, Duration: 10 * time.Second}, script: starvedNode, timeout: usualTimeout,
+	},
+	{
+		Name: "all-slow", About: "every node's fsyncs are slow, and one is killed",
+		Size: Size{Clients: 256, Rate: peakRate, Duration: 20 * time.Second}, script: allSlow, timeout: time.Minute, traced: true,
 	},
 	{
 		Name: "crowd", About: "a node gets more connections than it may open files",

@@ -44,6 +44,11 @@ var machineFaults = []machineFault{
 	{name: "on slow links", ofLinks: true, do: func(s strike) error {
 		return s.suffer(weather{Delay: between(s.random, 5*time.Millisecond, 300*time.Millisecond)}, true, true)
 	}},
+	{name: "starved", do: func(s strike) error {
+		mend, err := s.cluster.starve(s.machine)
+		s.hold()
+		return errors.Join(err, mend())
+	}},
 	{name: "disk full", do: strike.fillDisk},
 	{name: "restored", losesData: true, do: func(s strike) error {
 		return s.offline(func() error { return s.cluster.RestoreData(s.machine, s.saved[s.random.IntN(len(s.saved))]) })

@@ -98,6 +98,10 @@ var themes = []theme{
 		[]string{"node kill", "node power loss", "node power loss everywhere", "anchor kill", "client kill", "client power loss"},
 		[]moment{logWritten, logWritten, restamped, joined, intentWritten},
 	},
+	{ // slow leaders that give way, and successors that fail meanwhile
+		[]string{"node slow disk", "node slow network", "node starved processor", "node slow disks everywhere", "node disk stall", "node kill", "node restore"},
+		[]moment{elected, voteAsked, voteGranted, entriesSent},
+	},
 	{ // requests in doubt
 		[]string{"client stream held", "client restore", "client wipe", "client clone", "client frames repeated", "client reset", "node kill"},
 		[]moment{commitSent, callSent, proofSent, keysSent},

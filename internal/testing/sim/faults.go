@@ -44,6 +44,13 @@ func allFaults() (all []fault) {
 	add("frames from a stranger", (*sim).trespass, client)
 	add("seal broken", (*sim).forge, client)
 
+	add("slow disk", slowDownOne(slowDisk), node, anchor)
+	add("capped IOPS", slowDownOne(capSyncs), node)
+	add("slow network", slowDownOne(slowNetwork), node, anchor)
+	add("lost packets", slowDownOne(losePackets), node)
+	add("starved processor", slowDownOne(starve), node, anchor)
+	add("slow disks everywhere", (*sim).slowDownAll, node)
+
 	add("disk stall", (*sim).stall, node, node, anchor, client)
 	add("failed write", (*sim).failWrite, node, anchor, client)
 	add("little space", (*sim).limitDisk, node, node, anchor)
@@ -72,6 +79,7 @@ type faults struct {
 	last            *program      // the latest victim
 	maxSkew         time.Duration // of any node's clock, unless there is a skewed one
 	skewed          *program      // the only node whose clock is ever wrong, or nil
+	staysSlow       *program      // the one machine that is still slow after the storm, or nil
 	victims         []*member     // the nodes whose disks may be damaged
 	rotting         *member       // the one node whose damage may show only later, or nil
 	recorded        []recording

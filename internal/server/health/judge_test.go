@@ -1,0 +1,185 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+const (
+	election = 300 * time.Millisecond
+	interval = election / IntervalsPerElection
+	ms       = time.Millisecond
+)
+
+var (
+	quick    = Sample{Write: 3 * ms, Sync: ms, Lateness: ms, Cores: 1, MaxCores: 4}
+	slowDisk = Sample{Write: 50 * ms, Sync: 25 * ms, Lateness: ms, Cores: 1, MaxCores: 4}
+	starved  = Sample{Write: 90 * ms, Sync: 30 * ms, Lateness: 30 * ms, Cores: 0.3, MaxCores: 4}
+	// waiting has a quick disk and processor, so its writes wait for its anchors.
+	waiting = Sample{Write: 90 * ms, Sync: ms, Lateness: ms, Cores: 1, MaxCores: 4}
+)
+
+// rig is three nodes that report to each other.
+type rig struct {
+	now         time.Duration
+	judges      [3]*Judge
+	samples     [3]Sample
+	delays      [3]time.Duration // These are added to what each sends, and stay below an interval.
+	silent      [3]bool
+	sameAnchors bool
+	everSlow    [3]bool
+}
+
+func newRig() *rig {
+	r := &rig{judges: [3]*Judge{New(election), New(election), New(election)}, samples: [3]Sample{quick, quick, quick}, sameAnchors: true}
+	r.run(5 * time.Second)
+	return r
+}
+
+func (r *rig) run(d time.Duration) {
+	for end := r.now + d; r.now < end; {
+		r.now += interval
+		var reports [3][3]*pb.HealthReport
+		for i, j := range r.judges {
+			others := []Peer{{uint32(i+1) % 3, r.sameAnchors}, {uint32(i+2) % 3, r.sameAnchors}}
+			j.Observe(r.now, r.samples[i], others)
+			r.everSlow[i] = r.everSlow[i] || j.Own().Slow
+			for _, other := range others {
+				reports[i][other.ID] = j.ReportFor(other.ID, r.now)
+			}
+		}
+		for from, sent := range reports {
+			for to, report := range sent {
+				if report != nil && !r.silent[from] {
+					r.judges[to].Hear(uint32(from), report, r.now+r.delays[from]+ms/10)
+				}
+			}
+		}
+	}
+}
+
+// until returns how long it takes the first node to be slow, or healthy again.
+func (r *rig) until(slow bool) time.Duration {
+	began := r.now
+	for r.judges[0].Own().Slow != slow && r.now < began+time.Hour {
+		r.run(interval)
+	}
+	return r.now - began
+}
+
+func TestSlowNodeFindsItsCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		trouble      func(*rig)
+		cause        pb.Slowness_Cause
+		clientsLeave bool
+	}{
+		"disk":                      {func(r *rig) { r.samples[0] = slowDisk }, pb.Slowness_DISK, false},
+		"processor":                 {func(r *rig) { r.samples[0] = starved }, pb.Slowness_PROCESSOR, true},
+		"network to its peers":      {func(r *rig) { r.delays[0] = 30 * ms }, pb.Slowness_NETWORK, true},
+		"network to shared anchors": {func(r *rig) { r.samples[0] = waiting }, pb.Slowness_NETWORK, true},
+		"anchors of its own":        {func(r *rig) { r.samples[0], r.sameAnchors = waiting, false }, pb.Slowness_ANCHORS, false},
+		"beside a dead peer":        {func(r *rig) { r.samples[0], r.silent[1] = slowDisk, true }, pb.Slowness_DISK, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			c.trouble(r)
+			must.Equal(t, r.until(true) <= 1200*ms, true)
+			r.run(time.Minute)
+			must.Equal(t, r.judges[0].Slowness().GetCause(), c.cause)
+			must.Equal(t, r.judges[0].DelaysClients(), c.clientsLeave)
+			must.Equal(t, r.everSlow, [3]bool{true, false, false})
+			seen, _ := r.judges[2].Of(0, r.now)
+			must.Equal(t, seen.Slow, true)
+		})
+	}
+}
+
+func TestNobodyIsSlow(t *testing.T) {
+	for name, story := range map[string]func(*rig){
+		"all are, each a little later than the last": func(r *rig) {
+			for i := range r.samples {
+				r.samples[i] = slowDisk
+				r.run(interval)
+			}
+		},
+		"all are very slow, and one more so": func(r *rig) {
+			r.samples = [3]Sample{{Write: 2 * time.Second}, {Write: 600 * ms}, {Write: 600 * ms}}
+		},
+		"one has a hiccup now and then": func(r *rig) {
+			for range 20 {
+				r.samples[0] = Sample{Write: 400 * ms}
+				r.run(4 * interval)
+				r.samples[0] = quick
+				r.run(3 * time.Second)
+			}
+		},
+		"one is slower by too little to matter": func(r *rig) { r.samples[0].Write = 15 * ms },
+		"one is late from its own work":         func(r *rig) { r.samples[0] = starved; r.samples[0].Cores = 3.8 },
+		"one has no peer to compare with":       func(r *rig) { r.silent = [3]bool{false, true, true}; r.run(time.Second); r.samples[0] = slowDisk },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			story(r)
+			r.run(time.Minute)
+			must.Equal(t, r.everSlow, [3]bool{})
+		})
+	}
+}
+
+func TestSlowPeerIsNoMeasure(t *testing.T) {
+	r := newRig()
+	r.samples[1] = Sample{Write: time.Second, Sync: time.Second}
+	r.run(2 * time.Second)
+	r.samples[0] = slowDisk
+	r.run(2 * time.Second)
+	must.Equal(t, r.everSlow, [3]bool{true, true, false})
+}
+
+func TestProbationDoublesWithEachRelapse(t *testing.T) {
+	r := newRig()
+	relapse := func(trouble Sample) (probation time.Duration) {
+		r.samples[0] = trouble
+		r.run(3 * time.Second)
+		r.samples[0] = quick
+		r.run(2500 * ms) // The bad samples leave the window.
+		must.Equal(t, r.judges[0].Slowness().GetRecovering(), true)
+		must.Equal(t, r.judges[0].DelaysClients(), false)
+		return r.until(false).Round(time.Second)
+	}
+	for _, seconds := range []time.Duration{10, 19, 38, 77, 154, 307, 600, 600} {
+		must.Equal(t, relapse(slowDisk), seconds*time.Second)
+	}
+	r.run(11 * time.Minute)
+	must.Equal(t, relapse(starved), 38*time.Second)
+}
+
+func TestNodeWithoutWritesProvesNothing(t *testing.T) {
+	r := newRig()
+	r.samples[0] = slowDisk
+	r.until(true)
+	r.samples = [3]Sample{}
+	r.run(time.Hour)
+	must.Equal(t, r.judges[0].Own().Slow, true)
+}
+
+func TestAnchorIsJudgedAgainstItsSet(t *testing.T) {
+	find := func(took [3]time.Duration, sync, later time.Duration) *pb.Slowness {
+		set := []*Anchor{{}, {}, {}}
+		for now := range time.Duration(windowSamples) {
+			for i, a := range set {
+				a.Answered(now*interval, took[i], sync)
+				a.EndInterval(now*interval, 0)
+			}
+		}
+		return set[0].Among(set, windowSamples*interval+later, election)
+	}
+	one := [3]time.Duration{50 * ms, ms, ms}
+	must.Equal(t, find(one, 30*ms, 0).GetCause(), pb.Slowness_DISK)
+	must.Equal(t, find(one, ms, 0).GetCause(), pb.Slowness_NETWORK)
+	must.Equal(t, find(one, 0, 0).Cause, pb.Slowness_UNKNOWN)
+	must.Equal(t, find(one, ms, time.Hour), nil)
+	must.Equal(t, find([3]time.Duration{50 * ms, 50 * ms, ms}, ms, 0), nil)
+}
