@@ -46,3 +46,9 @@ A witness that can't be replaced is only logged. An anchor's writes need no new 
 
 The tests of the last line of defence now confirm the restore as a move, which leaves the anchors as a snapshot of a block device would. Their assertions are the same.
 The simulator's watcher used to count an anchor's syncs, which a witness's syncs would confuse. It now looks for the acknowledged record in the disk's durable bytes.
+
+## The second that is left
+
+A copy of a running anchor escapes if it is written back over the same files, and the anchor was killed before its next witness. That anchor then lacks at most one second of promises, and counts as restarted.
+To notice it, something outside the files' contents would have to change with every write. The files' change times do, but `chown -R` sets them just as `cp -a` does.
+Renaming a marker with each write would work, and would put a change of the directory on the path of every commit. We built neither.

@@ -89,7 +89,7 @@ Damage that erases a record's first bytes and spares its name is still open to t
 | The warning | Why it stays |
 |---|---|
 | A missing or unmounted `data/` is taken for a wiped disk | Emptying `data/` is the documented repair, and looks the same. A node copies its replicas, and an anchor counts against the budget, so no answer is wrong. The systemd unit waits for the mount. |
-| A split's parent keeps its copy of the child's objects | It is sealed and served to nobody, and a retention is no promise of erasure. Dropping it takes a new kind of collection in the store, which every replica must do alike. |
+| A split's parent keeps its copy of the child's objects | A retention now drops the contents. See [residual-faults.md](residual-faults.md). |
 | An export's reader can test a guess at the head | The released `verify --contents` needs that salt. The file has mode 0600. |
 | A contents retention that is set late drops what is overdue at once | That is what was asked for. `6m` could be a slip for six months, but minutes are a documented and sensible value, so it is not refused. |
 | A lost shard's stores stay until an admin deletes them | They may be the last copy of something. |

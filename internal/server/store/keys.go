@@ -22,6 +22,7 @@ import (
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
 //	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go), or a hole
 //	s name                       modified, then a value of the state machine's own
+//	t                            the entry that ended a split, then the next object whose contents may be its child's, if any
 //	u                            the key at which the scrub goes on
 //	v locator version position   nothing: finds the receipt of a milestone
 //
@@ -33,21 +34,22 @@ import (
 const Format = 1
 
 const (
-	appliedRow   = 'a'
-	collectedRow = 'b'
-	contentsRow  = 'c'
-	sweptRow     = 'd'
-	ageRow       = 'e'
-	seedRow      = 'f'
-	pinRow       = 'g'
-	markRow      = 'm'
-	pointersRow  = 'p'
-	objectRow    = 'h'
-	idRow        = 'i'
-	recordsRow   = 'r'
-	valueRow     = 's'
-	scrubRow     = 'u'
-	versionRow   = 'v'
+	appliedRow    = 'a'
+	collectedRow  = 'b'
+	contentsRow   = 'c'
+	sweptRow      = 'd'
+	ageRow        = 'e'
+	seedRow       = 'f'
+	pinRow        = 'g'
+	markRow       = 'm'
+	pointersRow   = 'p'
+	objectRow     = 'h'
+	idRow         = 'i'
+	recordsRow    = 'r'
+	valueRow      = 's'
+	bequeathedRow = 't'
+	scrubRow      = 'u'
+	versionRow    = 'v'
 )
 
 // MaxRecords is the most records that one entry can make.

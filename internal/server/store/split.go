@@ -15,7 +15,8 @@ import (
 
 // A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
 // the split. Those rows don't change after that entry, so any later state of any of the parent's stores gives the
-// same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends.
+// same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends,
+// and a retention drops their contents (bequeathed.go).
 
 const bequestPrefix = "heir/"
 
@@ -52,6 +53,18 @@ func parseBequest(data []byte, b *pb.Bequest) error {
 	return nil
 }
 
+// eachBequest passes on the stored bequests, with their names and the entries that last changed them.
+func eachBequest(r pebble.Reader, visit func(name string, modified uint64, b *pb.Bequest)) error {
+	return scan(r, namedKey(valueRow, bequestPrefix), namedKey(valueRow, bequestPrefix+"\xff"), func(key, row []byte) error {
+		b := new(pb.Bequest)
+		err := parseBequest(namedValue(row), b)
+		if err == nil {
+			visit(string(key[1:]), modifiedIn(row), b)
+		}
+		return err
+	})
+}
+
 // HasBequest reports whether the split that makes a child has been applied.
 func (s *Store) HasBequest(child uint32) bool {
 	data, _ := s.Value(bequestName(child)) // whoever reads it for a transfer finds any error
@@ -78,17 +91,13 @@ func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
 		return nil, err
 	}
 	c := &Cut{Snapshot: snapshot, last: math.MaxUint64, forHeir: heir != nil}
-	from := namedKey(valueRow, bequestPrefix)
 	err = s.db.use(func(*pebble.DB) error {
-		return scan(snapshot.snapshot, from, append(from[:len(from):len(from)], 0xff), func(key, row []byte) error {
-			b := new(pb.Bequest)
-			err := parseBequest(namedValue(row), b)
-			if heir != nil && string(key[1:]) == bequestName(heir.Id) {
+		return eachBequest(snapshot.snapshot, func(name string, _ uint64, b *pb.Bequest) {
+			if heir != nil && name == bequestName(heir.Id) {
 				c.Bequest = b
 			} else if b.Spent {
 				c.last = min(c.last, b.First-1)
 			}
-			return err
 		})
 	})
 	if err == nil && c.Bequest.GetSpent() {

@@ -110,8 +110,10 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 		return err
 	})
 	from, to := due.from, due.to
-	if err != nil || from >= to {
+	if err != nil {
 		return false, err
+	} else if from >= to {
+		return s.dropBequeathed(from)
 	}
 	s.littered = s.littered || due.late || advice.Urgent
 	done := 0
