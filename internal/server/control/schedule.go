@@ -30,6 +30,8 @@ type Scheduler struct {
 	seen uint64                   // the generation that due is for
 	due  time.Duration            // of the next rotation
 	sent map[uint32]time.Duration // when each shard was last sent its keys
+	// early is set if that generation came before it was due, so at an admin's call.
+	early bool
 
 	mu        sync.Mutex
 	asking    map[uint32]bool      // groups that owe an answer
@@ -63,7 +65,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		// The wall clock only carries the schedule across a change of leader, and within bounds.
 		period := time.Duration(state.Map.Settings.RotateEveryMs) * time.Millisecond
 		left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
-		s.seen, s.due = active, now+min(max(left, period/2), period)
+		s.early, s.seen, s.due = now < s.due, active, now+min(max(left, period/2), period)
 	}
 	if least := state.Map.Settings.LeastGeneration; now >= s.due || active < least {
 		if roots := usableRoots(state, s.Roots.Current()); len(roots) > 0 {
@@ -81,7 +83,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		}
 		slowest = min(slowest, cmp.Or(installed.GetKeyGeneration(), active))
 	}
-	s.sendKeys(state.Keyring, behind, now)
+	s.sendKeys(state.Keyring, behind, now, !s.early && state.InstalledRevision >= revision)
 	// Overloaded shards may never all have the newest keys at once. What they have all left behind is retired even so.
 	if !s.everywhere(state.Map, active, revision) {
 		active, revision = slowest, 0
@@ -122,8 +124,8 @@ func (s *Scheduler) everywhere(m *pb.ClusterMap, generation, revision uint64) (a
 	return all
 }
 
-// sendKeys fills the window with the shards whose last turn is longest ago.
-func (s *Scheduler) sendKeys(keyring *pb.Keyring, behind []uint32, now time.Duration) {
+// sendKeys fills the window with the shards whose last turn is longest ago. The keys are unhurried if no admin waits for them.
+func (s *Scheduler) sendKeys(keyring *pb.Keyring, behind []uint32, now time.Duration, unhurried bool) {
 	room := window
 	s.mu.Lock()
 	behind = slices.DeleteFunc(behind, func(shard uint32) bool {
@@ -137,7 +139,7 @@ func (s *Scheduler) sendKeys(keyring *pb.Keyring, behind []uint32, now time.Dura
 	for _, shard := range behind[:min(max(room, 0), len(behind))] {
 		s.sent[shard] = now
 		s.ask(shard, func() *pb.Request {
-			return &pb.Request{Shard: shard, Call: &pb.Request_InstallKeys{InstallKeys: keyring}}
+			return &pb.Request{Shard: shard, Unhurried: unhurried, Call: &pb.Request_InstallKeys{InstallKeys: keyring}}
 		})
 	}
 }

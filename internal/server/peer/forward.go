@@ -24,7 +24,7 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin bool) bool {
 	p.tag++
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
-		ForAdmin: forAdmin, WouldMove: r.WouldMove, Caller: r.Caller, TurnMs: r.TurnMs, TurnToken: r.TurnToken,
+		ForAdmin: forAdmin, WouldMove: r.WouldMove, Caller: r.Caller, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
 	}
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)

@@ -40,7 +40,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		g.watchers.Serve(c, c.Request.GetFollow())
 	case g.splitNotReady(c.Request.GetSplit()):
 		c.Answer(new(pb.Reply))
-	case g.shouldDelayRotation(c.Request.GetInstallKeys(), r):
+	case g.shouldDelayRotation(c.Request, r):
 		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
 	case !c.Fits(r.Backlog(), g.set.maxQueued()):
 		c.Busy("the shard is overloaded")
@@ -79,15 +79,23 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, scratch *ledger.S
 	return nil, nil
 }
 
+// scheduledRest is how long a shard keeps a generation before it takes one that no admin waits for, unless half a period is less.
+const scheduledRest = 30 * time.Second
+
 // shouldDelayRotation reports whether new keys should wait for the requests that were sealed before the shard had this leader, or its
 // last generation. The control group rotates on while a shard is down or slow, so its keys could close them all.
 // An emergency is meant to, and never waits.
-func (g *Shard) shouldDelayRotation(keyring *pb.Keyring, r *replica.Replica) bool {
+func (g *Shard) shouldDelayRotation(request *pb.Request, r *replica.Replica) bool {
+	keyring := request.GetInstallKeys()
 	if keyring == nil || g.Id == control.Group || g.overdue() {
 		return false
 	}
 	s, active := g.set, uint64(g.ledger.Load().Generation())
-	justRotated := s.Runtime.Elapsed()-time.Duration(g.rotated.Load()) < min(2*s.Election, s.period()/2)
+	rotated, rest := time.Duration(g.rotated.Load()), 2*s.Election
+	if request.Unhurried && rotated != 0 && !g.ledger.Load().Held() { // A new epoch serves only once it has its keys.
+		rest = max(rest, scheduledRest)
+	}
+	justRotated := s.Runtime.Elapsed()-rotated < min(rest, s.period()/2)
 	recent, emergency := r.Tenure() < 2*s.Election || justRotated, keyring.InTurnSince > active
 	return recent && !emergency && active > 0 && keyring.Active > active
 }

@@ -471,6 +471,8 @@ type Request struct {
 	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
 	// and one without gives the turn up.
 	TurnToken uint64 `protobuf:"fixed64,22,opt,name=turn_token,json=turnToken,proto3" json:"turn_token,omitempty"`
+	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
+	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -627,6 +629,13 @@ func (x *Request) GetTurnToken() uint64 {
 		return x.TurnToken
 	}
 	return 0
+}
+
+func (x *Request) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -2215,7 +2224,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa4\f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc3\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2234,7 +2243,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x17\n" +
 	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12\x1d\n" +
 	"\n" +
-	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12&\n" +
+	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1d\n" +
+	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +
