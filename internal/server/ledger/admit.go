@@ -102,7 +102,7 @@ type Scratch struct {
 // admission is a commit as it enters the log.
 type admission struct {
 	request           pb.Request
-	seen              pb.Head
+	seen, expected    pb.Head
 	commit            pb.Request_Commit
 	transaction       pb.Transaction
 	wraps             [2]*pb.Wrap
@@ -139,10 +139,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	a.binding = proof.Binding(gate.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller, gate)
-	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {
-		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
-		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen
-	}
+	l.logHeads(a, request, gate)
 	if seal.IsProvisional(t) && l.skipsSecondWrap(s, t) {
 		return nil, ErrRewrap
 	}

@@ -430,6 +430,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Expected = m.Expected.CloneVT()
 	r.Writer = m.Writer.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
+	r.ExpectsPrevious = m.ExpectsPrevious
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1675,6 +1676,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 		return false
 	}
 	if string(this.Binding) != string(that.Binding) {
+		return false
+	}
+	if this.ExpectsPrevious != that.ExpectsPrevious {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3260,6 +3264,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsPrevious {
+		i--
+		if m.ExpectsPrevious {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Binding) > 0 {
 		i -= len(m.Binding)
 		copy(dAtA[i:], m.Binding)
@@ -4791,6 +4805,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Binding)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectsPrevious {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7693,6 +7710,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Binding = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsPrevious", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12508,6 +12545,26 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Binding = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsPrevious", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
