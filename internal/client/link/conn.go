@@ -224,12 +224,13 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	return w
 }
 
-// gap is how long after the last write a request may wait for others.
+// gap is how long after the last write a request may wait for others. A client of many nodes has few requests for each
+// in one Gather, and every packet costs its node as much as several commits. So it waits an eighth of what a call takes anyway.
 func (c *conn) gap() time.Duration {
 	if len(c.pending) < host.Crowd {
 		return 0
 	}
-	return host.Gather
+	return min(max(c.took/8, host.Gather), 4*host.Gather)
 }
 
 // slowness is the silence that is to be expected of a node that has lately been alive but slow.
