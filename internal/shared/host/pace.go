@@ -40,10 +40,11 @@ const (
 	DefaultPaceStep = 9000
 	// The first steps add nothing, since a node with so little to do has processor time to spare.
 	freeSteps, maxSteps = 2, 5
-	// A write that takes no longer than quickWrite shows no shortage.
-	quickWrite, maxRound = time.Millisecond, 8 * time.Millisecond
+	// A write shows no shortage if it takes no longer than quickWrite, and quickPerCore for each of the node's cores.
+	quickWrite, quickPerCore = 1500 * time.Microsecond, 500 * time.Microsecond
+	maxRound                 = 8 * time.Millisecond
 	// On so many cores, the round is as long as the rest of a write's time.
-	usualCores = 3
+	usualCores = 6
 	// A round that would gather fewer requests than this is not worth waiting for.
 	minGathered = 2
 	// A read costs only its leader, and writes nothing.
@@ -70,7 +71,8 @@ func (p *Pace) Count(requests, reads int) {
 // setRound picks whole milliseconds. Go's timers fire up to one late, so a shorter round would not be kept.
 func (p *Pace) setRound(rate float64) {
 	byRate := time.Duration(min(max(int(rate)/p.step-freeSteps, 0), maxSteps)) * time.Millisecond
-	byWrites := min((p.write-quickWrite)*usualCores/time.Duration(cmp.Or(p.Cores, usualCores)), maxRound).Truncate(time.Millisecond)
+	cores := time.Duration(cmp.Or(p.Cores, usualCores))
+	byWrites := min((p.write-quickWrite-cores*quickPerCore)*usualCores/cores, maxRound).Truncate(time.Millisecond)
 	if rate*byWrites.Seconds() < minGathered {
 		byWrites = 0
 	}

@@ -43,9 +43,10 @@ func TestTheRoundFollowsTheWritesOfASmallNode(t *testing.T) {
 		cores, perSecond int
 		write, round     time.Duration
 	}{
-		{"quick writes", 1, 2000, ms, 0},
-		{"one core", 1, 1000, 3200 * time.Microsecond, 6 * ms},
-		{"six cores", 6, 2000, 3200 * time.Microsecond, ms},
+		{"quick writes", 1, 2000, 2 * ms, 0},
+		{"one core", 1, 1000, 3100 * time.Microsecond, 6 * ms},
+		{"four cores", 4, 20_000, 4 * ms, 0},
+		{"four cores that are short", 4, 20_000, 5600 * time.Microsecond, 3 * ms},
 		{"a stalled disk", 1, 1000, time.Minute, 8 * ms},
 		{"too few requests to gather", 1, 200, 4 * ms, 0},
 	} {
