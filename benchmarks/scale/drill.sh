@@ -6,7 +6,7 @@
 # Runs a fleet and its faults on many machines. docs/scale.md has the steps.
 #
 # HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet".
-# It needs anchors in threes, one admin, and 12 nodes or more for the whole timetable.
+# It needs anchors in threes, one admin, and 7 nodes or more for the whole timetable.
 # DIR holds ledgerlock and ledgerlock-faults.
 # "prepare" adds a new cluster and the timetable, DIR/steps, which may be edited. Copy DIR to every machine.
 # "play" is the part of the machine on line LINE of HOSTS, with the timetable beginning at START, in RFC 3339.
@@ -40,8 +40,10 @@ timetable() {
 		  "330s:restore-shard:\($refusing | names)", "355s:return:\($refusing | names)",
 		  "385s:partition", "425s:partition-ends",
 		  "455s:power-cut:\($unpowered | names)",
-		  "485s:destroy:\($destroyed | names)", "500s:replace:\($destroyed | names)",
-		  "620s:end"' "$1"
+		  "485s:slow-disk:\($restored[:1] | names)", "515s:slow-ends:\($restored[:1] | names)",
+		  "560s:slow-network:\($unpowered[:1] | names)", "590s:slow-ends:\($unpowered[:1] | names)",
+		  "635s:destroy:\($destroyed | names)", "650s:replace:\($destroyed | names)",
+		  "830s:end"' "$1"
 }
 
 prepare() {

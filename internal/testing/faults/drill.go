@@ -22,6 +22,8 @@ type Drill struct {
 	Entries int
 	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
 	Bound, Skew time.Duration
+	// Recovery is how long after the last step the cluster may take to be healthy, since a replacement may start late.
+	Recovery time.Duration
 }
 
 // Step is one line of a drill's timetable.
@@ -44,6 +46,7 @@ type act struct {
 	disk       func(*machine, context.Context) error
 	needs      string // an act that must have come before, on the same machines
 	harmless   bool   // calls may not wait because of it
+	slows      bool   // The machines stay alive, and the cluster must find that they are slow.
 }
 
 // The acts that a part refers to by name.
@@ -86,6 +89,9 @@ var acts = map[string]act{
 
 	"partition":      {about: "you cut off the machines of the first fifth of the appliances", victims: firstFifth},
 	actPartitionEnds: {about: "you end that", victims: firstFifth, needs: "partition"},
+	"slow-disk":      {about: "you make the machines' disks slow; the status must name them before the next step", onMachines: true, slows: true},
+	"slow-network":   {about: "you delay their packets, with the same condition", onMachines: true, slows: true},
+	"slow-ends":      {about: "you end either", onMachines: true},
 	"power-cut":      {about: "you cut the machines' power, and start them again", onMachines: true},
 	"destroy":        {about: "you destroy them", onMachines: true},
 	"replace":        {about: "you start new ones from the same folders, with no data", onMachines: true, needs: "destroy"},

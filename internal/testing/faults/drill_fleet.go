@@ -96,7 +96,7 @@ func (d *Drill) Admin(ctx context.Context, profilePath, recordPath, digestPath s
 	watcher.Go(func() { a.watch(watching) })
 	var failures error
 	err = d.follow(ctx, func(s Step) error {
-		if err := a.step(ctx, s); err != nil { // the other machines go on, so this one does too
+		if err := errors.Join(a.expectSlow(s), a.step(ctx, s)); err != nil { // the other machines go on, so this one does too
 			failures = errors.Join(failures, fmt.Errorf("%v: %w", s, err))
 		}
 		return nil
@@ -114,6 +114,8 @@ type drillAdmin struct {
 	mu   sync.Mutex
 	out  io.Writer
 	last *admin.Status
+	// unnoticed are the machines that the last step made slow, and that no status has named since.
+	unnoticed []string
 }
 
 func (a *drillAdmin) say(format string, args ...any) {
@@ -122,9 +124,27 @@ func (a *drillAdmin) say(format string, args ...any) {
 	fmt.Fprintf(a.out, "%7.1fs  %s\n", time.Since(a.Start).Seconds(), fmt.Sprintf(format, args...))
 }
 
+// expectSlow takes the machines that a step makes slow. It fails if the status has missed one of the step before.
+func (a *drillAdmin) expectSlow(s Step) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	missed := a.unnoticed
+	if a.unnoticed = nil; acts[s.Act].slows {
+		a.unnoticed = slices.Clone(s.Machines)
+	}
+	if len(missed) > 0 {
+		return fmt.Errorf("no status has named %s as slow", strings.Join(missed, ", "))
+	}
+	return nil
+}
+
 func (a *drillAdmin) step(ctx context.Context, s Step) (err error) {
 	a.say("%v%s", s, a.costs())
-	ctx, cancel := context.WithTimeout(ctx, a.Bound)
+	limit := a.Bound
+	if s.Act == actEnd {
+		limit = max(limit, a.Recovery)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	switch began := time.Now(); s.Act {
 	case actRotate, actEmergency:
@@ -168,12 +188,19 @@ func (a *drillAdmin) watch(ctx context.Context) {
 			continue
 		}
 		pause = max(statusEvery, time.Duration(len(status.Nodes))*statusPerNode)
-		a.mu.Lock()
-		a.last = status
-		a.mu.Unlock()
+		a.note(status)
 		if problems := status.Problems(); len(problems) != said {
 			said = len(problems)
 			a.say("%d problems  %s", said, strings.Join(problems[:min(said, examples)], "; "))
 		}
+	}
+}
+
+func (a *drillAdmin) note(status *admin.Status) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.last = status
+	for _, slow := range status.SlowMachines() {
+		a.unnoticed = slices.DeleteFunc(a.unnoticed, func(name string) bool { return strings.HasPrefix(slow, name+":") })
 	}
 }

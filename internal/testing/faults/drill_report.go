@@ -73,6 +73,9 @@ func (d *Drill) whole(digests []*digest) error {
 	return nil
 }
 
+// reactionTime is what a cluster is given to move its work away from a slow machine.
+const reactionTime = 3 * time.Second
+
 // describe prints the figures from a step until a time.
 func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error {
 	from, a := d.time(s), acts[s.Act]
@@ -87,6 +90,10 @@ func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error 
 		}
 		line(fmt.Sprint("shard ", shard), "no verdict, "+t.doubts(until, t.inShard(shard))+" after the next step")
 		line("the other shards", window.latency(from, until, not(t.inShard(shard))))
+	case a.slows:
+		reacted := min(from+int64(reactionTime), until)
+		line(fmt.Sprint("the first ", reactionTime), window.latency(from, reacted, everyone))
+		line("after that", window.latency(reacted, until, everyone))
 	case a.victims == nil:
 		line("everyone", window.latency(from, until, everyone))
 	default:

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
@@ -116,5 +117,23 @@ func TestBadStepsAreRefused(t *testing.T) {
 		if _, err := ParseSteps(steps); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", steps, err, want)
 		}
+	}
+}
+
+func TestASlowMachineMustBeNamed(t *testing.T) {
+	steps, err := ParseSteps("1s:slow-disk:node-1,node-10 2s:slow-ends:node-1,node-10 3s:end")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := new(drillAdmin)
+	if err := a.expectSlow(steps[0]); err != nil {
+		t.Fatal(err)
+	}
+	a.note(&admin.Status{Nodes: []admin.NodeStatus{{Name: "node-1"}, {Name: "node-10", Slow: &admin.Slowness{Detail: "its disk is slow"}}}})
+	if err := a.expectSlow(steps[1]); err == nil || !strings.Contains(err.Error(), "named node-1 as") {
+		t.Errorf("only node-10 was named, and the next step says: %v", err)
+	}
+	if err := a.expectSlow(steps[2]); err != nil {
+		t.Errorf("the step after that says: %v", err)
 	}
 }
