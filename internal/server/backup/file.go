@@ -28,6 +28,8 @@ const (
 	heading = "ledgerlock backup %d\n"
 	// Manifest is the name of the file that holds a pb.Backup.
 	Manifest = "manifest"
+	// syncEvery is in bytes. A log on the same disk would wait for a whole file that was synced at once.
+	syncEvery = 4 << 20
 )
 
 // PartName is the name of a shard's file.
@@ -46,7 +48,9 @@ func save(dir host.Dir, name string, frames func(write func(transport.Outgoing) 
 		add := func(b []byte) error {
 			digest.Write(b)
 			n, err := f.WriteAt(b, size)
-			size += int64(n)
+			if size += int64(n); err == nil && size/syncEvery > (size-int64(n))/syncEvery {
+				err = f.Sync()
+			}
 			return err
 		}
 		if err := add(fmt.Appendf(nil, heading, Format)); err != nil {

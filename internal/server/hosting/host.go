@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
@@ -56,10 +57,11 @@ type Config struct {
 // Host is a node's replicas.
 type Host struct {
 	Config
-	learned host.Signal  // This says that there is a newer map.
-	joined  atomic.Bool  // This is set once the node has joined its anchors and started its replicas.
-	shares  atomic.Int64 // The node's memory is divided among this many replicas.
-	seeding atomic.Bool  // This is set while an admin sends a backup.
+	background *background.Share
+	learned    host.Signal  // This says that there is a newer map.
+	joined     atomic.Bool  // This is set once the node has joined its anchors and started its replicas.
+	shares     atomic.Int64 // The node's memory is divided among this many replicas.
+	seeding    atomic.Bool  // This is set while an admin sends a backup.
 	// anchoredAtStart is the version of the map that the anchors held when the node joined them.
 	anchoredAtStart atomic.Uint64
 	failures        failures
@@ -72,7 +74,10 @@ type Host struct {
 
 // New returns a Host that has no replicas until Run.
 func New(c Config) *Host {
-	return &Host{Config: c, learned: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()}}
+	return &Host{
+		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime),
+		learned: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()},
+	}
 }
 
 // FollowMap says that the node has learned a newer map.
@@ -223,9 +228,11 @@ func (h *Host) openHosted(rep *hosted) error {
 func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config {
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", g.Id), h.WAL.Pins(g.Id)
+	compactions := h.background.NewJob()
+	stores.Rest = func(busy time.Duration) { compactions.Rest(h.Ctx, background.Routine, busy) }
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
-		Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
+		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
 	})
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -53,7 +54,7 @@ func (m *member) checkpointIfDue() {
 		m.compact()
 	}
 	switch {
-	case m.checkpointing:
+	case m.checkpointing, m.midEntry:
 	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
 		m.unstored, m.limit, m.overdue = 0, 0, false
 		m.advise(m.state)
@@ -97,8 +98,12 @@ func (r *Replica) tidy(write func() error) error {
 
 func (m *member) checkpointed(c *checkpoint) error {
 	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
-	if m.state.Collecting() { // a backlog gets half of the time, and leaves the disk to commits for the rest
-		m.nextCollect = m.Runtime.Elapsed() + c.took
+	if m.state.Collecting() {
+		rest := max(m.collection.Charge(background.Routine, c.took), c.took) // Its steps are long.
+		if disk := m.Log.Disk(); disk.spare() < disk.Reserve { // Commits will soon wait for this very space.
+			rest = c.took
+		}
+		m.nextCollect = m.Runtime.Elapsed() + rest
 	}
 	m.compact()
 	return c.err
@@ -123,6 +128,8 @@ func (m *member) keep() int {
 	return m.Sizes.Keep * min(max(m.outrun-usualRounds, 1), maxKeeps)
 }
 
-// swamped reports whether entries are being applied much faster than the store takes them.
+// swamped reports whether entries come much faster than they are applied, or than the store takes them.
 // The member then takes no more for a while, which bounds its memory.
-func (m *member) swamped() bool { return m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint }
+func (m *member) swamped() bool {
+	return m.overfull || m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint
+}

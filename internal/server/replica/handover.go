@@ -77,13 +77,13 @@ func (m *member) relieves(follower uint64, short bool) bool {
 	return m.retiring || m.stays(follower) && (m.mustGo() || short && m.hasRoom(follower))
 }
 
-// keepsUp reports whether a follower has nearly all that is committed, and answers.
+// keepsUp reports whether a follower has nearly all that is committed, applies it, and answers.
 func (m *member) keepsUp(follower uint64) (keepsUp bool) {
 	commit := m.raft.BasicStatus().GetCommit()
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		keepsUp = keepsUp || id == follower && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit
 	})
-	return keepsUp && m.heardLately(follower)
+	return keepsUp && m.heardLately(follower) && !m.lagging[follower]
 }
 
 // heardLately reports whether a replica has sent anything within two heartbeats.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -29,6 +30,7 @@ type event struct {
 	message      *raftpb.Message
 	anchored     *write
 	checkpointed *checkpoint
+	finished     *error // the outcome of applying the rest of an entry in the background
 	promisedTerm uint64
 	damaged      error
 	retire       bool
@@ -53,7 +55,11 @@ type member struct {
 	heard       map[uint64]time.Duration // from each peer, last
 	behind      behindError              // set when the member must leave to catch up
 
+	// These are its part in the node's background work.
+	collection, recovery *background.Job
+
 	proposer
+	applier
 	checkpointer
 	handover
 	membership
@@ -64,6 +70,7 @@ type member struct {
 // participate takes part in Raft until ctx ends or there is a reason to leave.
 func (r *Replica) participate(ctx context.Context) (err error) {
 	m := &member{Replica: r, state: r.store.Load(), Sizes: r.Share(), heard: map[uint64]time.Duration{}}
+	m.lagging, m.collection, m.recovery = map[uint64]bool{}, r.Background.NewJob(), r.Background.NewJob()
 	if m.machine, err = r.Machine(m.state); err != nil {
 		return err
 	}
@@ -102,12 +109,18 @@ func (m *member) run(ctx context.Context) (err error) {
 		if err != nil || m.behind.leader != 0 {
 			return err
 		}
+		if len(m.runs) > 0 && !m.midEntry { // The entry that needed the disk is done.
+			m.checkpointIfDue()
+			if err = m.applyCommitted(ctx); err != nil {
+				return err
+			}
+		}
 		if m.resting = false; !m.throttled() {
 			m.propose()
 		}
 		m.advanceHandover()
 		if m.raft.HasReady() {
-			err = m.process(m.raft.Ready().Messages)
+			err = m.process(ctx, m.raft.Ready().Messages)
 			continue
 		}
 		m.inbox.Wait(ctx, m.idleTime(nextTick))
@@ -125,7 +138,7 @@ func (m *member) leave(ctx context.Context, cause error) error {
 			cause = cmp.Or(cause, m.handle(e))
 		}
 		m.dropCalls()
-		if m.checkpointing { // even if ctx has ended, since the replica's files may be deleted next
+		if m.checkpointing || m.reading { // even if ctx has ended, since the replica's files may be deleted next
 			m.inbox.Wait(context.Background(), host.Forever)
 		} else if len(m.writes) > 0 && ctx.Err() == nil {
 			m.inbox.Wait(ctx, host.Forever)
@@ -153,6 +166,8 @@ func (m *member) handle(e event) error {
 		m.release()
 	case e.checkpointed != nil:
 		return m.checkpointed(e.checkpointed)
+	case e.finished != nil:
+		return m.finished(*e.finished)
 	case e.promisedTerm > m.raft.BasicStatus().GetTerm():
 		// Any answer from a later term makes Raft move to it, and a follower does nothing else with this one.
 		_ = m.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &m.id, To: &m.id, Term: &e.promisedTerm, Reject: new(true)})
@@ -171,6 +186,7 @@ func (m *member) step(message *raftpb.Message) {
 	m.heard[message.GetFrom()] = m.Runtime.Elapsed()
 	m.probing = m.probing || message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
 	m.hearSpace(message)
+	m.hearLag(message)
 	if len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
 		return // the leader will send them again
 	}
@@ -205,18 +221,19 @@ func (m *member) tick() {
 	m.noteLeader()
 	m.noteShortage()
 	m.reviewFollowers()
+	m.reviewApplying()
+	m.claimNode()
 	m.checkpointIfDue()
 }
 
 // process does what Raft asks. Applying comes last, so that it holds up no write or message.
-func (m *member) process(messages []*raftpb.Message) error {
-	var apply *raftpb.Message
+func (m *member) process(ctx context.Context, messages []*raftpb.Message) error {
 	for _, message := range messages {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
 			m.persist(message)
 		case message.GetTo() == raft.LocalApplyThread:
-			apply = message
+			m.queueCommitted(message)
 		case message.GetType() == raftpb.MsgPreVote:
 			m.send(message)
 		case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !m.probing:
@@ -227,15 +244,7 @@ func (m *member) process(messages []*raftpb.Message) error {
 	}
 	m.probing = false
 	m.release()
-	for _, e := range apply.GetEntries() {
-		if err := m.applyAny(e); err != nil {
-			return err
-		}
-	}
-	m.deliver(apply.GetResponses())
-	m.noteLeader()
-	m.checkpointIfDue()
-	return nil
+	return m.applyCommitted(ctx)
 }
 
 // persist starts a write. Its responses are the votes and acknowledgements, the leader's own included,
@@ -298,6 +307,7 @@ func (m *member) voteAnchored() bool {
 
 func (m *member) send(message *raftpb.Message) {
 	m.tellSpace(message)
+	m.tellLag(message)
 	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
 		m.noteOutrun()

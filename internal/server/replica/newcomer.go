@@ -1,18 +1,9 @@
 package replica
 
-import (
-	"context"
-	"slices"
-	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-)
+import "slices"
 
 // A replica that is added to a group copies a follower's store before it joins Raft. It copies slowly, so that
 // the source's callers hardly notice.
-
-const unhurriedRate = 96 << 20 // bytes a second
 
 // newcomer reports whether the replica was added to a running group, and has never joined it.
 func (r *Replica) newcomer() bool {
@@ -25,9 +16,4 @@ func (r *Replica) condition() string {
 		return "new"
 	}
 	return "stale"
-}
-
-// pace waits after a frame of an unhurried transfer.
-func (r *Replica) pace(ctx context.Context, frame *pb.Transfer) {
-	host.Sleep(ctx, r.Runtime, time.Duration(frame.SizeVT())*time.Second/unhurriedRate)
 }

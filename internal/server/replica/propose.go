@@ -20,8 +20,10 @@ type Call interface {
 
 // Machine is the replicated state machine.
 type Machine interface {
-	// Apply applies a committed entry.
+	// Apply applies a committed entry. After ErrNeedsDisk it is called again, by another task, for the rest.
 	Apply(*Entry) error
+	// Prefetch returns the reads that would warm the store for the rest of an entry, and for later requests.
+	Prefetch(e *Entry, later []store.Request) []func()
 }
 
 // Entry is a committed entry. Its data is the proposer's serial number, the time, a sized list with each
@@ -33,6 +35,8 @@ type Entry struct {
 	// Calls are those that waited for it, if this replica proposed it. The ones that log a request
 	// are in the order of Requests. Apply must answer each, or drop it if it fails.
 	Calls []Call
+
+	beforeRead func() // This is set while a task that may wait applies the rest.
 }
 
 const (
@@ -213,6 +217,7 @@ func (m *member) apply(e *raftpb.Entry) error {
 	m.state.Begin(pointOf(e))
 	m.appliedTerm = e.GetTerm()
 	m.unstored += weight(e)
+	m.grown.Add(int64(weight(e)))
 	place := m.places[e.GetIndex()]
 	delete(m.places, e.GetIndex())
 	if len(e.Data) > 0 { // a new leader's first entry is empty

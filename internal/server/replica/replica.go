@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -57,6 +58,8 @@ type Config struct {
 	Timeout func() time.Duration
 	// Health knows how quick this node and its peers are.
 	Health *health.Judge
+	// Background is the node's share for copies, scrubs and collection.
+	Background *background.Share
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
 	// Drop takes back a call that this replica won't answer. Its request may still take effect.
@@ -92,6 +95,7 @@ type Replica struct {
 	ownDisk
 	scrubber
 	shortage
+	pacing
 	importing *store.Import              // what peers have sent so far, in this repair; may be nil
 	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
 	copied    int                        // bytes, in the last transfer

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -120,7 +121,9 @@ func (r *Replica) Scrub() bool {
 		return false
 	}
 	s := r.store.Load()
+	began := r.Runtime.Elapsed()
 	step, err := s.Scrub(scrubStep)
+	r.nextScrub = r.Runtime.Elapsed() + r.Background.NewJob().Charge(background.Routine, r.Runtime.Elapsed()-began)
 	r.note(s, err, false)
 	for _, chunk := range step.Damaged {
 		r.toMend(unmended{chunk: chunk})

@@ -25,10 +25,13 @@ const (
 func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
+	pacer := r.newSourcePacer(request)
 	send := func(frame *pb.Transfer) error {
+		defer pacer.begin()
 		progress(sourcePatience)
-		if conn.Send(frame); request.Unhurried {
-			r.pace(ctx, frame)
+		pacer.mark(frame)
+		if conn.Send(frame); frame.Offer == nil {
+			pacer.rest(ctx, frame)
 		}
 		return conn.Drain(ctx, 2*transferFrame)
 	}
@@ -170,6 +173,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	rows.Restart()
 	defer r.closeOwnDisk()
 	r.copied, r.resumed = 0, r.Runtime.Elapsed()
+	pacer := r.newCopyPacer(r.newcomer() || r.unborn() && !r.ready)
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
@@ -182,6 +186,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if err := r.awaitRoom(ctx, rows, log, frame); err != nil {
 			return nil, err
 		}
+		pacer.begin()
 		if err := rows.Add(frame.Rows); errors.Is(err, store.ErrBadRow) {
 			return nil, sourceError{err}
 		} else if err != nil {
@@ -189,6 +194,9 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		}
 		if rows.Took(frame.Progress, log.StoreIndex); frame.Damaged {
 			return nil, sourceError{errSourceDamaged}
+		}
+		if !frame.End && !(r.planting && r.Shard().Loss != nil) { // A restored shard serves nobody until its seed is in.
+			pacer.rest(ctx, frame.Urgency, frame.SizeVT())
 		}
 		for _, e := range frame.Entries {
 			if e.Index > stored {

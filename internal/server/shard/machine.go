@@ -48,8 +48,10 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
+	if !e.Resumed() {
 	m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
 	m.store.Warm(requests)
+	}
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
 		m.touched += len(c.(*frontend.Call).Entry)
 	}
@@ -58,11 +60,23 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		if len(calls) > 0 {
 			c = calls[0].(*frontend.Call)
 		}
-		if c != nil && len(c.Entry) == 0 {
-			err = m.apply(c.Request, nil, at, c)
-		} else {
-			err = m.applyLogged(requests[0], at, c)
+		logged := c == nil || len(c.Entry) > 0
+		var request *pb.Request
+		if !logged {
+			request = c.Request
+		} else if request, err = m.decoder.Decode(requests[0].Data); err != nil {
+			err = fmt.Errorf("entry %d is malformed: %w", at.Index, err)
+			break
+		}
+		if m.needsDisk(request) && !e.MayRead(requests, calls) {
+			err, calls = replica.ErrNeedsDisk, nil // The entry keeps them.
+			break
+		}
+		if logged {
+			err = m.applyLogged(request, requests[0], at, c)
 			requests = requests[1:]
+		} else {
+			err = m.apply(request, nil, at, c)
 		}
 		if c != nil && err == nil {
 			calls = calls[1:]
@@ -77,11 +91,7 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	return err
 }
 
-func (m *machine) applyLogged(logged store.Request, at ledger.Position, c *frontend.Call) error {
-	request, err := m.decoder.Decode(logged.Data)
-	if err != nil {
-		return fmt.Errorf("entry %d is malformed: %w", at.Index, err)
-	}
+func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledger.Position, c *frontend.Call) error {
 	at.Place, at.Checksum = logged.Place, logged.Checksum
 	return m.apply(request, logged.Data, at, c)
 }

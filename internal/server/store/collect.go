@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -138,6 +137,7 @@ func (s *Store) Collect() error {
 	var r Retention
 	var swept, dropped bool
 	err := s.db.use(func(p *pebble.DB) (err error) {
+		s.db.compactions.review(p, advice)
 		r, err = storedRetention(p)
 		return err
 	})
@@ -182,7 +182,7 @@ func (s *Store) reclaim(p *pebble.DB, r Retention) error {
 	}
 	for _, end := range ends {
 		if err == nil {
-			err = p.Compact(context.Background(), end[:1], end, true)
+			err = s.db.compact(p, end[:1], end)
 		}
 	}
 	return err

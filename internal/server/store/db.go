@@ -57,12 +57,17 @@ type Config struct {
 	Bulk    int                  // bytes of records above which a checkpoint gives them a file of their own
 	Objects int                  // the most that stay in memory; 0 means the default
 	Elapsed func() time.Duration // the monotonic clock
+	// Rest holds a compaction back after a step of some length. It may be nil.
+	Rest func(busy time.Duration)
 }
 
 // db is Pebble without a log of its own: what is written is durable once flush returns.
 type db struct {
 	mu     sync.RWMutex // held for reading by every use of pebble
 	pebble *pebble.DB   // nil once closed
+	// following is held for reading by every use but a look-up, since it may follow a pointer into the log. It is taken before mu.
+	following   sync.RWMutex
+	compactions compactions
 
 	options *pebble.Options
 	dir     string
@@ -81,9 +86,9 @@ type db struct {
 }
 
 func openDB(c Config) (*db, error) {
-	d := &db{failed: make(chan struct{})}
+	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}}
 	options := &pebble.Options{
-		FS: bufferedFS{c.FS}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FS: pacedFS{bufferedFS{c.FS}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
@@ -145,6 +150,13 @@ func (d *db) fail(err error) {
 
 // use runs f unless the store is closed.
 func (d *db) use(f func(*pebble.DB) error) error {
+	d.following.RLock()
+	defer d.following.RUnlock()
+	return d.lookUp(f)
+}
+
+// lookUp is use for a read of Pebble's rows alone. It never waits for quiet, and so never for a copy or a scrub.
+func (d *db) lookUp(f func(*pebble.DB) error) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.pebble == nil {
@@ -200,8 +212,8 @@ func (d *db) await(flush <-chan struct{}) error {
 // quiet waits for the reads that are under way, and reports whether no snapshot is open.
 // If so, nobody can still follow a pointer that has been deleted.
 func (d *db) quiet() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.following.Lock()
+	defer d.following.Unlock()
 	for range d.snapshots.Range {
 		return false
 	}
@@ -217,7 +229,7 @@ func (d *db) close() error {
 	for snapshot := range d.snapshots.Range {
 		_ = snapshot.(*pebble.Snapshot).Close()
 	}
-	err := d.pebble.Close()
+	err := d.compactions.await(d.pebble.Close)
 	d.pebble = nil
 	return err
 }
@@ -237,7 +249,7 @@ func get(r pebble.Reader, key []byte) ([]byte, error) {
 
 // getNamed returns the value of an object's or a state machine's row, or nil.
 func (d *db) getNamed(row byte, name string) (value []byte, err error) {
-	err = d.use(func(p *pebble.DB) error {
+	err = d.lookUp(func(p *pebble.DB) error {
 		value, err = get(p, namedKey(row, name))
 		return err
 	})

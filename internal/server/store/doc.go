@@ -5,7 +5,8 @@
 // The replica's task makes all changes. Any task may read.
 //
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
-//	objects.go, cache.go                 the objects in memory
+//	compaction.go                        pacing Pebble's compactions
+//	objects.go, cache.go, cached.go      the objects in memory
 //	store.go, table.go, records.go       changes in memory
 //	author.go                            a record's author
 //	index.go                             finding records by ID and by version

@@ -125,7 +125,7 @@ func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Foun
 
 // scanBefore visits the rows whose keys are a prefix and then a position before end.
 func (s *Store) scanBefore(prefix []byte, end position, visit func(key, row []byte)) error {
-	return s.db.use(func(p *pebble.DB) error {
+	return s.db.lookUp(func(p *pebble.DB) error {
 		return scan(p, prefix, end.appendTo(slices.Clip(prefix)), func(key, row []byte) error {
 			visit(key, row)
 			return nil
@@ -156,7 +156,7 @@ func (s *Store) read(at position) (found Found, err error) {
 		}
 	}
 	s.mu.Unlock()
-	err = s.db.use(func(p *pebble.DB) error {
+	err = s.db.lookUp(func(p *pebble.DB) error {
 		chunk, closer, err := p.Get(at.chunk().key(recordsRow))
 		if err != nil {
 			return err

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"context"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -29,5 +27,5 @@ func (im *Import) Abandon() error {
 	if err != nil || s.db.options.DisableAutomaticCompactions {
 		return err
 	}
-	return s.db.use(func(p *pebble.DB) error { return p.Compact(context.Background(), from, to, true) })
+	return s.db.use(func(p *pebble.DB) error { return s.db.compact(p, from, to) })
 }

@@ -125,12 +125,13 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 // Value returns what SetValue last stored under a name, or nil.
 func (s *Store) Value(name string) ([]byte, error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, t := range s.tables() {
 		if v, ok := t.values[name]; ok {
+			s.mu.Unlock()
 			return v.data, nil
 		}
 	}
+	s.mu.Unlock() // Every commit needs the lock. The row is at least as new as the value was just now.
 	return s.db.getNamed(valueRow, name)
 }
 

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// This file foresees what Apply will read. It only decides which task applies a request, and what is in the store's
+// caches by then, so a wrong guess costs time and changes no answer.
+
+// NeedsDisk reports whether applying a request now may read the disk or use keys. A new commit on the head, and a read
+// by a client that has seen the head, do neither.
+func (l *Ledger) NeedsDisk(request *pb.Request) bool {
+	if request.Object == "" || request.GetEvidence() != nil {
+		return request.GetProbe() == nil
+	}
+	object, cached := l.store.Cached(request.Object)
+	seen := proof.Version(request.Seen.GetVersion())
+	id, hasID := idIn(request)
+	return !cached || seen != 0 && seen < object.Head.Version || hasID && object.MayHave(id)
+}
+
+// idIn returns the ID whose record a request is about.
+func idIn(request *pb.Request) (_ proof.ID, ok bool) {
+	var id []byte
+	switch call := request.Call.(type) {
+	case *pb.Request_Commit:
+		id = call.Commit.GetId()
+	case *pb.Request_Resolve:
+		id = call.Resolve.GetId()
+	case *pb.Request_Lookup:
+		id = call.Lookup.GetId()
+	}
+	if len(id) != len(proof.ID{}) {
+		return proof.ID{}, false
+	}
+	return proof.ID(id), true
+}
+
+// Prefetch gathers the reads of requests that are about to be applied.
+type Prefetch struct {
+	// Reads may run in any tasks, at once. They drop their errors, which Apply will meet again.
+	Reads  []func()
+	ledger *Ledger
+	heads  map[seenHead]bool
+}
+
+type seenHead struct {
+	object  string
+	version proof.Version
+}
+
+// NewPrefetch returns an empty one.
+func (l *Ledger) NewPrefetch() *Prefetch { return &Prefetch{ledger: l, heads: map[seenHead]bool{}} }
+
+// Add takes the next request. Its object's name must stay valid until the reads have run.
+func (p *Prefetch) Add(request *pb.Request) {
+	// Of two requests on one head, such as a commit and its retry, the second will find that head replaced.
+	seen := seenHead{request.Object, proof.Version(request.Seen.GetVersion())}
+	second := p.heads[seen]
+	if p.heads[seen] = true; seen.object == "" || !second && !p.ledger.NeedsDisk(request) {
+		return
+	}
+	id, hasID := idIn(request)
+	s := p.ledger.store
+	p.Reads = append(p.Reads, func() {
+		object, _ := s.Object(seen.object)
+		if second || seen.version < object.Head.Version {
+			_, _ = s.ByVersion(seen.object, seen.version)
+		}
+		if hasID {
+			_, _ = s.ByID(seen.object, id)
+		}
+	})
+}

@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// The member applies entries itself for as long as that needs only memory, as it does for new commits. At the first
+// request that may read the disk, another task takes over the rest of that entry, and later entries wait for it.
+// The member meanwhile goes on writing, acknowledging and voting, so a cold store holds up no quorum.
+//
+// When a read turns out slow, that task makes the reads of all waiting requests at once, before it applies any more.
+// Requests are still applied one at a time and in the log's order, so no answer depends on any of this.
+
+// ErrNeedsDisk is how a Machine stops partway through an entry, after Entry.MayRead has said no.
+var ErrNeedsDisk = errors.New("the rest of the entry must be applied by a task that may wait")
+
+// MayRead reports whether the machine may go on to a request that may read the disk. It is given what is left of the entry,
+// that request included.
+func (e *Entry) MayRead(requests []store.Request, calls []Call) bool {
+	if e.Requests, e.Calls = requests, calls; e.Resumed() {
+		e.beforeRead()
+	}
+	return e.Resumed()
+}
+
+// Resumed reports whether this is the rest of an entry that the machine has begun.
+func (e *Entry) Resumed() bool { return e.beforeRead != nil }
+
+const (
+	// slowRead is longer than a look-up takes in the store's caches.
+	slowRead = 250 * time.Microsecond
+	// parallelReads is about as many as keep a disk busy.
+	parallelReads = 32
+	// laggingHint, as the index in the answer to a heartbeat, says that the follower is far behind in applying.
+	// Raft ignores that field there, as the first release does.
+	laggingHint = 1
+)
+
+type applier struct {
+	committed []*raftpb.Entry // These wait to be applied. No element is overwritten, so a reader may look at them.
+	runs      []committedRun  // This is how Raft handed them over.
+	// midEntry is set while the store holds only a part of an entry, and then no checkpoint may begin. It stays set after a failure.
+	midEntry bool
+	reading  bool // A task is applying the rest of that entry. It owns the machine, the entry and the reader.
+	overfull bool // So much waits behind it that the member takes no more entries.
+	reader   reader
+	movedAt  time.Duration   // This is about when that task last made progress.
+	lagging  map[uint64]bool // This is what each follower has last said of itself.
+}
+
+type committedRun struct {
+	last      uint64
+	at        time.Duration
+	responses []*raftpb.Message
+}
+
+// queueCommitted takes Raft's request to apply some entries.
+func (m *member) queueCommitted(apply *raftpb.Message) {
+	if len(m.committed) == 0 {
+		m.committed = slices.Clip(apply.Entries)
+	} else {
+		m.committed = append(m.committed, apply.Entries...)
+	}
+	m.runs = append(m.runs, committedRun{apply.Entries[len(apply.Entries)-1].GetIndex(), m.Runtime.Elapsed(), apply.Responses})
+}
+
+// applyCommitted applies entries until none is left, or one needs the disk.
+func (m *member) applyCommitted(ctx context.Context) error {
+	for len(m.committed) > 0 && !m.midEntry {
+		e := m.committed[0]
+		m.committed = m.committed[1:]
+		err := m.applyAny(e)
+		if m.midEntry = err != nil; errors.Is(err, ErrNeedsDisk) {
+			m.finishInBackground(ctx)
+		} else if err != nil {
+			return err
+		}
+	}
+	done := 0
+	for ; done < len(m.runs) && m.runs[done].last <= m.applied.Load(); done++ {
+		m.deliver(m.runs[done].responses)
+	}
+	m.runs = slices.Delete(m.runs, 0, done)
+	m.noteLeader()
+	m.checkpointIfDue()
+	return nil
+}
+
+func (m *member) finishInBackground(ctx context.Context) {
+	r, ahead := &m.reader, m.committed
+	m.reading, m.movedAt = true, m.Runtime.Elapsed()
+	m.Runtime.Go(func() {
+		fetched := false
+		r.began = m.Runtime.Elapsed()
+		m.entry.beforeRead = func() {
+			if r.noteRead(m.Runtime); r.cold && !fetched {
+				m.prefetch(ctx, ahead)
+				fetched, r.cold, r.began = true, false, m.Runtime.Elapsed()
+			}
+		}
+		err := m.machine.Apply(&m.entry)
+		r.noteRead(m.Runtime)
+		m.inbox.Put(event{finished: &err})
+	})
+}
+
+// finished takes the outcome of finishInBackground.
+func (m *member) finished(err error) error {
+	if m.reading, m.overfull = false, false; err == nil {
+		m.midEntry = false
+		m.applied.Store(m.entry.Index)
+	}
+	return err
+}
+
+// reader is what the tasks that finish entries know of the disk.
+type reader struct {
+	moved atomic.Bool   // A read has ended since the member's last tick.
+	began time.Duration // The current request began then.
+	cold  bool          // A request has been slow since the last prefetch.
+	// fetched is the index up to which the logged requests have been prefetched.
+	fetched uint64
+}
+
+func (r *reader) noteRead(rt host.Runtime) {
+	now := rt.Elapsed()
+	r.cold, r.began = r.cold || now-r.began > slowRead, now
+	r.moved.Store(true)
+}
+
+// prefetch makes the reads for the rest of the current entry, and for some later ones.
+func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
+	r := &m.reader
+	var later []store.Request
+	var decoded Entry
+	for _, e := range ahead {
+		if e.GetIndex() > r.fetched && e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
+			_, _ = decoded.decode(e.GetIndex(), e.Data, wal.Place{}) // Applying it reports any error.
+			later, r.fetched = append(later, decoded.Requests...), e.GetIndex()
+		}
+	}
+	reads := m.machine.Prefetch(&m.entry, later)
+	var next atomic.Int64
+	tasks := host.NewGroup(m.Runtime)
+	for range min(parallelReads, len(reads)) {
+		tasks.Go(func() {
+			for i := next.Add(1); i <= int64(len(reads)) && ctx.Err() == nil; i = next.Add(1) {
+				reads[i-1]()
+				r.moved.Store(true)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// readWaiting is how long the member's entries have stood still for the disk.
+func (m *member) readWaiting() time.Duration {
+	if !m.reading {
+		return 0
+	}
+	return m.Runtime.Elapsed() - m.movedAt
+}
+
+// lags reports whether committed entries have waited so long that this member would keep callers waiting as a new leader.
+func (m *member) lags() bool {
+	return len(m.runs) > 0 && m.Runtime.Elapsed()-m.runs[0].at > m.ElectionTimeout/2
+}
+
+// reviewApplying runs on each tick.
+func (m *member) reviewApplying() {
+	if m.reader.moved.Swap(false) {
+		m.movedAt = m.Runtime.Elapsed()
+	}
+	_, last := m.tail.end()
+	m.overfull = m.reading && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
+}
+
+// tellLag adds the hint to a message that is about to be sent.
+func (m *member) tellLag(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgHeartbeatResp && m.lags() {
+		message.Index = new(uint64(laggingHint))
+	}
+}
+
+// hearLag takes the hint from a message that has arrived.
+func (m *member) hearLag(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		m.lagging[message.GetFrom()] = message.GetIndex() == laggingHint
+	}
+}

@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// needsDisk reports whether applying a request may wait for the disk. The control group keeps its state only in its store.
+func (m *machine) needsDisk(request *pb.Request) bool {
+	return m.ledger == nil || m.ledger.NeedsDisk(request)
+}
+
+// Prefetch implements replica.Machine.
+func (m *machine) Prefetch(e *replica.Entry, later []store.Request) []func() {
+	if m.ledger == nil {
+		return nil
+	}
+	prefetch := m.ledger.NewPrefetch()
+	var decoder pb.RequestDecoder // The machine's own holds the request that is being applied.
+	addLogged := func(requests []store.Request) {
+		for _, logged := range requests {
+			if request, err := decoder.Decode(logged.Data); err == nil {
+				prefetch.Add(request)
+			}
+		}
+	}
+	addLogged(e.Requests)
+	for _, call := range e.Calls {
+		if c := call.(*frontend.Call); len(c.Entry) == 0 {
+			prefetch.Add(c.Request)
+		}
+	}
+	addLogged(later)
+	return prefetch.Reads
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble has no limit on the speed of a compaction, so a compaction rests as it writes its tables.
+
+const (
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// compactionStep is the number of bytes that a compaction writes between two rests.
+	compactionStep = 512 << 10
+	// maxSublevels is where compactions stop resting, since each look-up reads a table of every sublevel.
+	maxSublevels = 16
+)
+
+// compactions paces those of one store.
+type compactions struct {
+	rest    func(busy time.Duration)
+	elapsed func() time.Duration
+	awaited atomic.Int32 // This many callers wait for one to end.
+	behind  atomic.Bool
+}
+
+// await runs something that waits for compactions. They don't rest meanwhile.
+func (c *compactions) await(f func() error) error {
+	c.awaited.Add(1)
+	defer c.awaited.Add(-1)
+	return f()
+}
+
+// compact gives back the space of the rows that were dropped between two keys.
+func (d *db) compact(p *pebble.DB, from, to []byte) error {
+	return d.compactions.await(func() error { return p.Compact(context.Background(), from, to, true) })
+}
+
+// review finds whether compactions have fallen behind, or the disk needs the space that they free.
+func (c *compactions) review(p *pebble.DB, advice Advice) {
+	c.behind.Store(advice.Urgent || p.Metrics().Levels[0].Sublevels > maxSublevels)
+}
+
+type pacedFS struct {
+	vfs.FS
+	compactions *compactions
+}
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err != nil || category != compactionCategory || fs.compactions.rest == nil {
+		return f, err
+	}
+	return &pacedFile{File: f, compactions: fs.compactions, began: fs.compactions.elapsed()}, nil
+}
+
+func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
+
+type pacedFile struct {
+	vfs.File
+	compactions *compactions
+	began       time.Duration // This is when the current step began.
+	written     int
+}
+
+func (f *pacedFile) Write(b []byte) (int, error) {
+	if c := f.compactions; f.written >= compactionStep {
+		if c.awaited.Load() == 0 && !c.behind.Load() {
+			c.rest(c.elapsed() - f.began)
+		}
+		f.began, f.written = c.elapsed(), 0
+	}
+	f.written += len(b)
+	return f.File.Write(b)
+}

@@ -1,0 +1,164 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// Open makes a store's reads take the time that its node's disk asks for.
+func (fs watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, fs.server.disk}, nil
+}
+
+type timedFile struct {
+	vfs.File
+	disk *machine.Disk
+}
+
+func (f timedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.disk.ChargeRead(len(b))
+	return f.File.ReadAt(b, offset)
+}
+
+// coldStores is a cluster that has just started, with verdicts that are only on its disks.
+type coldStores struct {
+	*cluster
+	verdicts []ledgerlock.Verdict // Each is in a block of its own.
+}
+
+const coldVerdicts = 100
+
+func newColdStores(t *testing.T) coldStores {
+	c := coldStores{cluster: newCluster(t)}
+	c.sizes = replica.Sizes{Segment: 1 << 20, Checkpoint: 8 << 20, Keep: 1 << 20}
+	each(c.nodes, (*server).restart)
+	k := c.newClient()
+	for i := range 20 * coldVerdicts {
+		v := get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return k.Put(ctx, fmt.Sprint(object, i%coldVerdicts*20+i/coldVerdicts), []byte("old"))
+		})
+		if i%20 == 0 {
+			c.verdicts = append(c.verdicts, v)
+		}
+	}
+	k.process.Kill()
+	c.RunFor(4 * patience) // A checkpoint takes them all.
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	c.RunFor(4 * moment) // The first scrub, which would warm the stores, is not due yet.
+	return c
+}
+
+// coldCalls are the kinds of request that make a replica look for an old record. Each must be answered with the kind of statement beside it.
+var coldCalls = map[string]struct {
+	request func(ledgerlock.Verdict) *pb.Request
+	answer  proof.Kind
+}{
+	"resolve": {func(v ledgerlock.Verdict) *pb.Request {
+		return &pb.Request{Object: v.Object, Call: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: v.ID[:]}}}
+	}, proof.Receipt},
+	"lookup": {func(v ledgerlock.Verdict) *pb.Request {
+		return &pb.Request{Object: v.Object, Call: &pb.Request_Lookup{Lookup: &pb.Lookup{Id: v.ID[:]}}}
+	}, proof.Receipt},
+}
+
+// askAll sends a call about each old verdict to node a, and returns a function that reports whether all have their answers.
+func (c coldStores) askAll(kind string) (answered func() bool) {
+	var calls []*exchange
+	for _, v := range c.verdicts {
+		calls = append(calls, c.send(applianceID, c.a, coldCalls[kind].request(v)))
+	}
+	return func() bool {
+		for ; len(calls) > 0 && calls[0].ended(); calls = calls[1:] {
+			must.Equal(c.t, calls[0].statement().Kind, coldCalls[kind].answer)
+		}
+		return len(calls) == 0
+	}
+}
+
+func TestAFollowerThatReadsAColdStoreStillAcknowledges(t *testing.T) {
+	c := newColdStores(t)
+	c.c.kill()
+	l := c.startLoad(1, 100, 10*time.Millisecond)
+	c.RunFor(4 * moment)
+	c.b.disk.ReadTime, l.worst = 100*time.Millisecond, 0
+	answered := c.askAll("resolve")
+	c.RunFor(2 * time.Second)
+	if l.commits < 100 || l.worst > moment {
+		t.Fatalf("%d commits, of which the slowest took %v", l.commits, l.worst)
+	}
+	must.Equal(t, answered(), true)
+	must.Equal(t, c.eventually(func() bool { return c.b.replica().GetApplied() >= c.a.replica().GetApplied()-20 }), true)
+}
+
+func TestALeaderReadsAColdStoreInParallelAndKeepsLeading(t *testing.T) {
+	const readTime = 20 * time.Millisecond
+	for _, kind := range []string{"resolve", "lookup"} {
+		t.Run(kind, func(t *testing.T) {
+			c := newColdStores(t)
+			term := c.a.replica().Term
+			each(c.nodes, func(s *server) { s.disk.ReadTime = readTime })
+			began := c.Now()
+			must.Equal(t, c.RunUntil(patience, c.askAll(kind)), true)
+			must.Equal(t, c.send(applianceID, c.a, readRequest()).wait().GetStatus(), pb.Reply_OK)
+			if took := c.Now() - began; took > coldVerdicts*readTime/3 {
+				t.Errorf("the calls took %v, as if the store had been read for one after another", took)
+			}
+			c.RunFor(time.Second)
+			must.Equal(t, c.a.replica().GetTerm(), term)
+		})
+	}
+}
+
+func TestALeaderWhoseReadsHangGivesWay(t *testing.T) {
+	c := newColdStores(t)
+	c.a.disk.ReadTime = time.Hour
+	c.askAll("resolve")
+	c.awaitLeader(c.b, c.c)
+	c.fill(1, 3)
+
+	// It acknowledges every entry, but could serve none.
+	term := c.b.replica().GetTerm()
+	c.RunFor(patience)
+	must.Equal(t, c.b.replica().GetTerm(), term)
+}
+
+// A checkpoint in the middle of an entry would claim all of it, and a restart would then skip the rest.
+func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
+	c := newColdStores(t)
+	c.c.kill()
+	c.b.disk.ReadTime, c.a.disk.SyncTime = time.Hour, moment/10 // Calls gather into few entries.
+	var closed []ledgerlock.Verdict
+	var closing []*exchange
+	for _, old := range c.verdicts[:20] {
+		v := ledgerlock.Verdict{Object: old.Object + "-new", ID: c.newID()}
+		c.send(applianceID, c.a, coldCalls["resolve"].request(old))
+		closed, closing = append(closed, v), append(closing, c.send(applianceID, c.a, coldCalls["resolve"].request(v)))
+	}
+	for _, call := range closing {
+		must.Equal(t, call.statement().Kind, proof.Closure)
+	}
+	c.RunFor(4 * patience) // A checkpoint comes due.
+	c.a.kill()
+	c.b.restart()
+	c.c.start()
+	c.awaitLeader(c.b)
+	for _, v := range closed {
+		must.Equal(t, c.send(applianceID, c.b, coldCalls["lookup"].request(v)).statement().Kind, proof.Closure)
+	}
+}
