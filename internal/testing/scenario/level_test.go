@@ -90,7 +90,7 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	dialed := c.c.downgrade()
 	must.Equal(t, dialed[pb.Hello_LEVELED_RAFT] && !dialed[pb.Hello_RAFT], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
-	officer := c.officer()
+	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
 	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 0, and the cluster uses level 1")
 
 	for _, level := range []uint32{0, pb.Level} {
