@@ -24,6 +24,10 @@ import (
 // workPerWait is how long a leader must be busy for each unit of time that it may wait.
 const workPerWait = 3
 
+// headStart is how many times as fast it earns while all followers are close. An overload then begins with some credit,
+// and the first slow write of a follower does not end it.
+const headStart = 8
+
 // maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
 func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.ElectionTimeout) }
 
@@ -50,6 +54,9 @@ func (m *member) throttled() bool {
 	gain := m.lookedAt - now
 	if m.earning {
 		gain = (now - m.lookedAt) / workPerWait
+		if !m.tail.outweighs(m.slowestInStep(), m.applied.Load(), m.Sizes.Keep/2) {
+			gain *= headStart
+		}
 	}
 	had := m.credit
 	if m.credit = min(max(had+gain, 0), m.maxCredit()); had > 0 && m.credit == 0 {
