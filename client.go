@@ -3,13 +3,10 @@ package ledgerlock
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
-	"weak"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
@@ -47,11 +44,12 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	for _, opt := range opts {
 		opt(&s)
 	}
-	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: p.Credentials, DialFunc: link.Reporting(s.Dial)}
-	}
 	ca := p.Credentials.CA
-	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifierFor(ca), intents: s.Intents}
+	verifier := verifierFor(ca, true)
+	if s.Network == nil {
+		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial)}
+	}
+	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore = p.Credentials.Restore()
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	if c.state, c.sharesState = s.SharedState, s.SharedState != nil; !c.sharesState {
@@ -119,22 +117,4 @@ func (c *Client) Close() error {
 		return nil
 	}
 	return c.state.Close()
-}
-
-// verifiers lets the clients of one cluster share the signatures that they have checked.
-var verifiers = struct {
-	sync.Mutex
-	byCA map[string]weak.Pointer[proof.Verifier]
-}{byCA: map[string]weak.Pointer[proof.Verifier]{}}
-
-func verifierFor(ca *pki.CA) *proof.Verifier {
-	verifiers.Lock()
-	defer verifiers.Unlock()
-	v := verifiers.byCA[string(ca.Certificate.Raw)].Value()
-	if v == nil {
-		maps.DeleteFunc(verifiers.byCA, func(_ string, old weak.Pointer[proof.Verifier]) bool { return old.Value() == nil })
-		v = proof.NewVerifier(ca)
-		verifiers.byCA[string(ca.Certificate.Raw)] = weak.Make(v)
-	}
-	return v
 }

@@ -45,7 +45,7 @@ func verifierOf(caPEM []byte) (*proof.Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the CA certificate: %w", err)
 	}
-	return verifierFor(ca), nil
+	return verifierFor(ca, false), nil
 }
 
 // exportedFact verifies a proof that stands alone.

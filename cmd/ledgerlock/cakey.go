@@ -9,7 +9,7 @@ import (
 )
 
 func caCommand() *cobra.Command {
-	return parentCommand("ca", "Look after the CA's key", caSplitCommand())
+	return parentCommand("ca", "Look after the CA's key, or replace the CA", caSplitCommand(), caRotateCommand(), caStatusCommand(), caRetireCommand())
 }
 
 func caSplitCommand() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 )
 
-// maxVerdict is many times the size of any verdict or CA certificate.
+// maxVerdict is many times the size of any verdict.
 const maxVerdict = 64 << 10
 
 func verifyCommand() *cobra.Command {
@@ -34,7 +34,7 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 	contentsFile := cmd.Flags().String("contents", "", "also check that the verdict, or the history's head, is about this `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("ca"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ca, err := readInput(cmd, *caFile, maxVerdict)
+		ca, err := readInput(cmd, *caFile, profile.MaxFile)
 		if err != nil {
 			return err
 		}

@@ -31,10 +31,17 @@ export class Trust {
 
   /** Ignores dates and host names, as the protocol requires. */
   checkCertificate(certificate: X509Certificate, role: "node" | "signer"): void {
-    check(certificate.verify(this.#ca.publicKey), `the ${role}'s certificate is not from this cluster's CA`);
+    check(certificate.verify(this.#ca.publicKey) || this.#lists(certificate), `the ${role}'s certificate is not from this cluster's CA`);
     // Node puts a name in quotes if it has unusual characters.
     const actual = /^URI:"?ledgerlock:\/\/([a-z]+)\//.exec(certificate.subjectAltName ?? "")?.[1];
     check(actual === role, `the certificate is not a ${role}'s`);
+  }
+
+  /** A CA that has replaced a leaked one lists the keys that count without its signature. */
+  #lists({ subjectAltName, publicKey }: X509Certificate): boolean {
+    if (publicKey.asymmetricKeyType !== "ed25519") return false;
+    const entry = `${subjectAltName ?? ""}?key=${publicKey.export({ format: "jwk" }).x ?? ""}`;
+    return this.#ca.subjectAltName?.split(", ").includes(entry) ?? false;
   }
 
   /** Verifies a proof in exported form. The caller checks that its statement is the one it asked for. */

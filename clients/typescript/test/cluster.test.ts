@@ -1,7 +1,7 @@
 // The client against real clusters.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { randomBytes } from "node:crypto";
+import { X509Certificate, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import fs, { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
@@ -86,6 +86,21 @@ test("deletes an object, and gets authors", async (t) => {
   await proven(client.commit(object, TWO), "committed");
   assert.deepEqual((await proven(client.delete(object, { id }), "committed")).receipt, receipt);
   await expectHead(client, object, 3n, TWO);
+});
+
+test("takes the listed keys of a CA that has replaced another", async (t) => {
+  const rotated = new Cluster();
+  await rotated.start("--nodes", "1", "--anchors", "1");
+  t.after(() => rotated.stop());
+  const before = expectOutcome(await (await openClient(t, rotated.profile)).commit("app/a", ONE), "committed");
+  await rotated.run(["keys", "ca", "rotate"]);
+  await rotated.run(["renew", rotated.profile]);
+  expectOutcome(await (await openClient(t, rotated.profile)).commit("app/a", TWO), "committed");
+  assert.deepEqual(verify(stringify(before), caOf(rotated)), before);
+  const namesake = new X509Certificate(readFileSync(join(other.directory, "node-1", "signer-certificate.pem")));
+  assert.throws(() => {
+    new Trust(caOf(rotated)).checkCertificate(namesake, "signer");
+  }, VerificationError);
 });
 
 test("commits on any head, and on an expected version", async (t) => {

@@ -129,7 +129,10 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 			p.learn(reply.Nodes)
 		}
 		for _, certificate := range reply.Certificates {
-			_ = p.verifier.Learn(certificate) // a bad one fails the proofs that name it
+			if p.verifier.Learn(certificate) != nil { // It may be from a new CA, which the profile has by now.
+				transport.Reload(p.network)
+				_ = p.verifier.Learn(certificate) // A bad one fails the proofs that name it.
+			}
 		}
 		if w := p.deliver(c, reply); w != nil {
 			w.wake.Notify()

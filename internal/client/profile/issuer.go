@@ -31,17 +31,21 @@ func (p *Profile) Issuer() (*pki.Issuer, error) {
 	if p.CAKey != nil {
 		return &pki.Issuer{CA: ca, Key: p.CAKey, Restore: p.Credentials.Restore()}, nil
 	}
-	path := os.Getenv(CAKeyVariable)
-	if path == "" && p.Path != "" {
-		path = filepath.Join(filepath.Dir(p.Path), CAKeyFile)
-	}
-	key, err := ParseFile(path, func(text []byte) (ed25519.PrivateKey, error) { return parseCAKey(text, ca) })
+	key, err := ParseFile(p.CAKeyPath(), func(text []byte) (ed25519.PrivateKey, error) { return parseCAKey(text, ca) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("issuing a certificate needs the CA's key: put %s beside the profile, or its path in %s (%w)", CAKeyFile, CAKeyVariable, err)
 	} else if err != nil {
 		return nil, err
 	}
 	return &pki.Issuer{CA: ca, Key: key, Restore: p.Credentials.Restore()}, nil
+}
+
+// CAKeyPath is where the CA's key is kept, unless it is in the profile.
+func (p *Profile) CAKeyPath() string {
+	if path := os.Getenv(CAKeyVariable); path != "" || p.Path == "" {
+		return path
+	}
+	return filepath.Join(filepath.Dir(p.Path), CAKeyFile)
 }
 
 func parseCAKey(text []byte, ca *pki.CA) (ed25519.PrivateKey, error) {

@@ -92,6 +92,16 @@ func ReplaceCertificate(text []byte, replace func(der []byte) (*pki.Credentials,
 	return nil, errors.New("it holds no intact certificate of a client, an admin or a machine")
 }
 
+// ReplaceCA changes the CA's certificate in a profile, and keeps all else.
+func ReplaceCA(text []byte, ca *pki.CA) []byte {
+	return certificateText.ReplaceAllFunc(text, func(block []byte) []byte {
+		if found, err := ParseCA(block); err == nil && !found.Certificate.Equal(ca.Certificate) {
+			return bytes.TrimSpace(CertificatePEM(ca.Certificate))
+		}
+		return block
+	})
+}
+
 // RequestPEM makes a certificate request (PKCS #10), which shows that its maker has the key.
 func RequestPEM(name string, key ed25519.PrivateKey) ([]byte, error) {
 	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: name}}, key)

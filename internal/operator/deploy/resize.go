@@ -20,7 +20,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -39,7 +38,7 @@ func NewResizer(path string) (*Resizer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Resizer{path: path, profile: p, pool: link.New(host.Real, transport.TLS{Credentials: p.Credentials}, p.Addresses, proof.NewVerifier(p.Credentials.CA))}, nil
+	return &Resizer{path: path, profile: p, pool: connect(p)}, nil
 }
 
 // Close ends its connections.
@@ -69,6 +68,9 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 		return err
 	}
 	if err := r.checkRootKeys(ctx, c.rootKeys); err != nil {
+		return err
+	}
+	if err := r.checkRetired(ctx); err != nil {
 		return err
 	}
 	info, err := topology.CompleteNode(m, node)

@@ -149,7 +149,7 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 		return nil, fmt.Errorf("%s exists and is not a profile, so it is not replaced", path)
 	case old.Credentials.Identity.FirstAdmin():
 		return nil, fmt.Errorf("%s is the profile that goes with a CA's key, and is not replaced", path)
-	case !old.Credentials.CA.Certificate.Equal(p.Credentials.CA.Certificate) || old.Credentials.Identity.Name != p.Credentials.Identity.Name:
+	case !old.Credentials.CA.SameCluster(p.Credentials.CA) || old.Credentials.Identity.Name != p.Credentials.Identity.Name:
 		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, and is not replaced", path, old.Credentials.Identity, old.Credentials.CA.Cluster)
 	default:
 		return old, nil

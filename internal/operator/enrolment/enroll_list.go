@@ -32,7 +32,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		switch {
 		case err != nil:
 			return nil, err
-		case old == nil, e.online() && e.revoked(old.Credentials.Identity):
+		case old == nil, e.online() && e.revoked(old.Credentials.Identity), !p.Credentials.CA.Issued(old.Credentials.Certificate):
 			certificates[i] = p.Credentials.Identity
 			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):

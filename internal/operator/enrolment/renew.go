@@ -66,7 +66,7 @@ func machineCertificates(home string) []string {
 		})
 }
 
-// Renew replaces the certificate in each file with one that expires later. A file is a profile, or a machine's
+// Renew replaces the certificate in each file with one of the current CA that expires later. A file is a profile, or a machine's
 // certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
 func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time, progress *Progress) error {
 	issuer, err := r.admin.Issuer()
@@ -81,8 +81,8 @@ func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time
 					return nil, errors.Unwrap(err)
 				}
 			}
-			return profile.ReplaceCertificate(text, func(der []byte) (*pki.Credentials, error) {
-				old, err := pki.NewCredentials(issuer.CA, der, nil)
+			return profile.ReplaceCertificate(profile.ReplaceCA(profile.Text(text), issuer.CA), func(der []byte) (*pki.Credentials, error) {
+				old, err := r.renewable(issuer.CA, der)
 				if err != nil {
 					return nil, err
 				}

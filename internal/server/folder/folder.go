@@ -86,11 +86,7 @@ func Read(path string) (f *Folder, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	ca, err := parseFile(path, profile.CAFile, profile.ParseCA)
-	if err != nil {
-		return nil, err
-	}
-	if err = f.readSecrets(path, ca); err != nil || f.Credentials.Identity.Role == pki.Anchor {
+	if err = f.readSecrets(path); err != nil || f.Credentials.Identity.Role == pki.Anchor {
 		return f, err
 	}
 	f.Map, err = parseFile(path, MapFile, func(data []byte) (*pb.ClusterMap, error) {
@@ -101,7 +97,11 @@ func Read(path string) (f *Folder, err error) {
 }
 
 // readSecrets reads the files that may be replaced while the machine runs.
-func (f *Folder) readSecrets(path string, ca *pki.CA) (err error) {
+func (f *Folder) readSecrets(path string) error {
+	ca, err := parseFile(path, profile.CAFile, profile.ParseCA)
+	if err != nil {
+		return err
+	}
 	if f.Credentials, err = readCredentials(path, "", ca, pki.Node, pki.Anchor); err != nil || f.Credentials.Identity.Role == pki.Anchor {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 const rereadEvery = time.Second
 
-// Follow keeps a running machine's certificates and root keys equal to those in its folder, until ctx ends.
+// Follow keeps a running machine's CA, certificates and root keys equal to those in its folder, until ctx ends.
 // Files that can't be used change nothing, so a copy that is half done does no harm.
 func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal.Roots {
 	var latest atomic.Pointer[Folder]
@@ -27,9 +27,9 @@ func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal
 	go func() {
 		for trouble := ""; host.Sleep(ctx, host.Real, rereadEvery); {
 			now := new(Folder)
-			err := now.readSecrets(path, f.Credentials.CA)
+			err := now.readSecrets(path)
 			if err == nil && !now.Credentials.SameHolder(f.Credentials) {
-				err = fmt.Errorf("%s belongs to %s", CertificateFile, now.Credentials.Identity)
+				err = fmt.Errorf("%s belongs to %s of cluster %s", CertificateFile, now.Credentials.Identity, now.Credentials.CA.Cluster)
 			}
 			if err != nil {
 				if err.Error() != trouble {
@@ -39,6 +39,7 @@ func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal
 			} else if trouble = ""; !now.sameSecrets(latest.Load()) {
 				now.formerRoots = slices.DeleteFunc(latestRoots{&latest}.Current(), func(k seal.RootKey) bool { return slices.Contains(now.RootKeys, k) })
 				latest.Store(now)
+				f.Credentials.CA.Follow(now.Credentials.CA)
 				log.Info("took new certificates or root keys from the folder", "expires", now.Credentials.Identity.Expires, "root_keys", len(now.RootKeys))
 			}
 		}
@@ -48,6 +49,7 @@ func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal
 
 func (f *Folder) sameSecrets(other *Folder) bool {
 	return f.Credentials.Certificate.Equal(other.Credentials.Certificate) && slices.Equal(f.RootKeys, other.RootKeys) &&
+		f.Credentials.CA.Certificate.Equal(other.Credentials.CA.Certificate) &&
 		(f.Signer == nil || f.Signer.Certificate.Equal(other.Signer.Certificate))
 }
 

@@ -20,6 +20,7 @@ func (n *node) Status() *pb.NodeStatus {
 	status.MapVersion, status.ClockMs = n.log.MapVersion(), n.Runtime.Now().UnixMilli()
 	status.Identity = new(pb.NodeIdentity)
 	n.clients.DescribeExpiry(status.Identity)
+	n.describeCA(status.Identity)
 	n.shards.DescribeRoots(status.Identity)
 	n.hosting.DescribeSpace(status)
 	if n.Runtime == host.Real {

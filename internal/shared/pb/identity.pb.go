@@ -203,12 +203,15 @@ type NodeIdentity struct {
 	RootKeys        []string               `protobuf:"bytes,1,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`                        // the IDs of those in the node's folder
 	MissingRootKeys []string               `protobuf:"bytes,2,rep,name=missing_root_keys,json=missingRootKeys,proto3" json:"missing_root_keys,omitempty"` // that its next start needs, and would not find there
 	// The disks of all its replicas hold this change of the root key, and need no earlier key.
-	RootRevision    uint64   `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
-	ClientExpiresMs int64    `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
-	Client          string   `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
-	NeededRootKeys  []string `protobuf:"bytes,160,rep,name=needed_root_keys,json=neededRootKeys,proto3" json:"needed_root_keys,omitempty"`   // the IDs of those that its replicas' keys are under
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RootRevision      uint64   `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
+	ClientExpiresMs   int64    `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
+	Client            string   `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
+	NeededRootKeys    []string `protobuf:"bytes,160,rep,name=needed_root_keys,json=neededRootKeys,proto3" json:"needed_root_keys,omitempty"`   // the IDs of those that its replicas' keys are under
+	SignerKey         []byte   `protobuf:"bytes,170,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
+	FormerClients     uint32   `protobuf:"varint,171,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`              // the names that are connected with a certificate of a CA that has been replaced
+	FormerClientNames []string `protobuf:"bytes,172,rep,name=former_client_names,json=formerClientNames,proto3" json:"former_client_names,omitempty"` // the first few
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -283,6 +286,27 @@ func (x *NodeIdentity) GetNeededRootKeys() []string {
 	return nil
 }
 
+func (x *NodeIdentity) GetSignerKey() []byte {
+	if x != nil {
+		return x.SignerKey
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetFormerClients() uint32 {
+	if x != nil {
+		return x.FormerClients
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetFormerClientNames() []string {
+	if x != nil {
+		return x.FormerClientNames
+	}
+	return nil
+}
+
 var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
@@ -299,14 +323,18 @@ const file_identity_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x12installed_revision\x18\x02 \x01(\x04R\x11installedRevision\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12#\n" +
-	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xeb\x01\n" +
+	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xe4\x02\n" +
 	"\fNodeIdentity\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12*\n" +
 	"\x11missing_root_keys\x18\x02 \x03(\tR\x0fmissingRootKeys\x12#\n" +
 	"\rroot_revision\x18\x03 \x01(\x04R\frootRevision\x12*\n" +
 	"\x11client_expires_ms\x18\x05 \x01(\x03R\x0fclientExpiresMs\x12\x16\n" +
 	"\x06client\x18\x06 \x01(\tR\x06client\x12)\n" +
-	"\x10needed_root_keys\x18\xa0\x01 \x03(\tR\x0eneededRootKeysB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x10needed_root_keys\x18\xa0\x01 \x03(\tR\x0eneededRootKeys\x12\x1e\n" +
+	"\n" +
+	"signer_key\x18\xaa\x01 \x01(\fR\tsignerKey\x12&\n" +
+	"\x0eformer_clients\x18\xab\x01 \x01(\rR\rformerClients\x12/\n" +
+	"\x13former_client_names\x18\xac\x01 \x03(\tR\x11formerClientNamesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_identity_proto_rawDescOnce sync.Once

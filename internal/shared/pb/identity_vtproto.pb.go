@@ -88,6 +88,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.RootRevision = m.RootRevision
 	r.ClientExpiresMs = m.ClientExpiresMs
 	r.Client = m.Client
+	r.FormerClients = m.FormerClients
 	if rhs := m.RootKeys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -102,6 +103,16 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.NeededRootKeys = tmpContainer
+	}
+	if rhs := m.SignerKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SignerKey = tmpBytes
+	}
+	if rhs := m.FormerClientNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerClientNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -230,6 +241,21 @@ func (this *NodeIdentity) EqualVT(that *NodeIdentity) bool {
 	}
 	for i, vx := range this.NeededRootKeys {
 		vy := that.NeededRootKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if string(this.SignerKey) != string(that.SignerKey) {
+		return false
+	}
+	if this.FormerClients != that.FormerClients {
+		return false
+	}
+	if len(this.FormerClientNames) != len(that.FormerClientNames) {
+		return false
+	}
+	for i, vx := range this.FormerClientNames {
+		vy := that.FormerClientNames[i]
 		if vx != vy {
 			return false
 		}
@@ -421,6 +447,33 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerClientNames) > 0 {
+		for iNdEx := len(m.FormerClientNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerClientNames[iNdEx])
+			copy(dAtA[i:], m.FormerClientNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerClientNames[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
+	if m.FormerClients != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerClients))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.SignerKey) > 0 {
+		i -= len(m.SignerKey)
+		copy(dAtA[i:], m.SignerKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignerKey)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.NeededRootKeys) > 0 {
 		for iNdEx := len(m.NeededRootKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.NeededRootKeys[iNdEx])
@@ -559,6 +612,19 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	}
 	if len(m.NeededRootKeys) > 0 {
 		for _, s := range m.NeededRootKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.SignerKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerClients != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerClients))
+	}
+	if len(m.FormerClientNames) > 0 {
+		for _, s := range m.FormerClientNames {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1105,6 +1171,91 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NeededRootKeys = append(m.NeededRootKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignerKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignerKey = append(m.SignerKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignerKey == nil {
+				m.SignerKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerClients", wireType)
+			}
+			m.FormerClients = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerClients |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerClientNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerClientNames = append(m.FormerClientNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1694,6 +1845,92 @@ func (m *NodeIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.NeededRootKeys = append(m.NeededRootKeys, stringValue)
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignerKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignerKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerClients", wireType)
+			}
+			m.FormerClients = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerClients |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerClientNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FormerClientNames = append(m.FormerClientNames, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,11 @@ func (c ClusterID) String() string { return hex.EncodeToString(c[:]) }
 type CA struct {
 	Cluster     ClusterID
 	Certificate *x509.Certificate
+	// Former is the key of the CA that this one has replaced, or nil. Listed are those who count without this one's signature.
+	Former ed25519.PublicKey
+	Listed []Holder
+
+	successor atomic.Pointer[CA]
 }
 
 // ParseCA reads a CA's certificate, in DER.
@@ -34,16 +40,26 @@ func ParseCA(der []byte) (*CA, error) {
 	if err != nil || len(id) != len(ClusterID{}) || !cert.IsCA {
 		return nil, errors.New("not the CA certificate of a Ledgerlock cluster")
 	}
-	return &CA{ClusterID(id), cert}, nil
+	ca := &CA{Cluster: ClusterID(id), Certificate: cert}
+	return ca, ca.readList()
 }
 
-// Check returns the identity in a certificate that this CA issued. It reads no clock.
-func (ca *CA) Check(cert *x509.Certificate) (Identity, error) {
-	if err := cert.CheckSignatureFrom(ca.Certificate); err != nil {
+// Check returns the identity in a certificate that this CA issued, or whose key it lists. It reads no clock.
+func (ca *CA) Check(cert *x509.Certificate) (Identity, error) { return ca.Current().check(cert) }
+
+func (ca *CA) check(cert *x509.Certificate) (Identity, error) {
+	if !ca.lists(cert) && !ca.Issued(cert) {
+		if ca.FormerIssued(cert) {
+			return Identity{}, errFormer(cert)
+		}
 		if tag := tagIn(&cert.Issuer, rehearsalMark); tag != ca.Rehearsal() && tag != "" {
 			return Identity{}, fmt.Errorf("the certificate of %q is from rehearsal %s, which counts for no other cluster", cert.Subject.CommonName, tag)
 		} else if tag != ca.Rehearsal() {
 			return Identity{}, fmt.Errorf("the certificate of %q was not issued by rehearsal %s", cert.Subject.CommonName, ca.Rehearsal())
+		}
+		if cert.Issuer.SerialNumber == ca.Cluster.String() {
+			return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s under this CA: if the CA has been replaced, get the new ca.pem, or a new profile",
+				cert.Subject.CommonName, ca.Cluster)
 		}
 		return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s", cert.Subject.CommonName, ca.Cluster)
 	}
@@ -58,6 +74,8 @@ type Credentials struct {
 	Identity    Identity
 	// Renewed returns what has replaced these credentials since they were loaded, or nil. It may be nil itself.
 	Renewed func() *Credentials
+
+	listed bool // The certificate counts only because the CA lists its key.
 }
 
 // Current returns the credentials to present now.
@@ -70,7 +88,7 @@ func (c *Credentials) Current() *Credentials {
 
 // SameHolder reports whether other credentials have this cluster, role and name.
 func (c *Credentials) SameHolder(other *Credentials) bool {
-	return c.CA.Certificate.Equal(other.CA.Certificate) && c.Identity.Role == other.Identity.Role && c.Identity.Name == other.Identity.Name
+	return c.CA.SameCluster(other.CA) && c.Identity.Role == other.Identity.Role && c.Identity.Name == other.Identity.Name
 }
 
 // NewCredentials checks that a certificate, in DER, belongs to the CA, and to the key unless that is nil.
@@ -86,7 +104,7 @@ func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, e
 	if public, ok := cert.PublicKey.(ed25519.PublicKey); !ok || key != nil && !public.Equal(key.Public()) {
 		return nil, fmt.Errorf("the private key does not belong to the certificate of %s", id)
 	}
-	return &Credentials{CA: ca, Certificate: cert, Key: key, Identity: id}, nil
+	return &Credentials{CA: ca, Certificate: cert, Key: key, Identity: id, listed: ca.lists(cert) && !ca.Issued(cert)}, nil
 }
 
 // Issuer is a CA with its private key.
@@ -109,17 +127,17 @@ const (
 func NewIssuer(now time.Time) (*Issuer, error) {
 	var cluster ClusterID
 	rand.Read(cluster[:])
-	return newIssuer(cluster, "", now)
+	return newIssuer(cluster, "", nil, now)
 }
 
-func newIssuer(cluster ClusterID, rehearsal string, now time.Time) (*Issuer, error) {
+func newIssuer(cluster ClusterID, rehearsal string, list []*url.URL, now time.Time) (*Issuer, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:   marked(pkix.Name{CommonName: "Ledgerlock CA", SerialNumber: cluster.String()}, rehearsalMark, rehearsal),
-		NotBefore: now.Add(-backdate), NotAfter: now.Add(caLifetime),
+		NotBefore: now.Add(-backdate), NotAfter: now.Add(caLifetime), URIs: list,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
@@ -165,12 +183,17 @@ func (i *Issuer) Certify(id Identity, public ed25519.PublicKey, now time.Time) (
 }
 
 // Renew makes a certificate that differs from an old one only in its dates. So a revoked one stays revoked.
+// The old one may be the former CA's, if its holder can be revoked. The caller must know that no thief has made it.
 func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, error) {
 	id, err := i.CA.Check(old.Certificate)
+	if former, malformed := IdentityOf(old.Certificate); malformed == nil && former.Revocable() && i.CA.FormerIssued(old.Certificate) {
+		id, err = former, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	id.Expires = expires
 	same := Issuer{CA: i.CA, Key: i.Key, Restore: old.Restore()}
-	return same.Certify(id, old.Certificate.PublicKey.(ed25519.PublicKey), now)
+	key, _ := old.Certificate.PublicKey.(ed25519.PublicKey) // Certify refuses any other.
+	return same.Certify(id, key, now)
 }

@@ -41,7 +41,7 @@ func tagIn(name *pkix.Name, mark string) string {
 
 // NewRehearsalIssuer makes the CA for a rehearsed restore of a cluster.
 func NewRehearsalIssuer(cluster ClusterID, tag string, now time.Time) (*Issuer, error) {
-	return newIssuer(cluster, tag, now)
+	return newIssuer(cluster, tag, nil, now)
 }
 
 // Rehearsal is the tag of the rehearsal that the CA was made for. It is empty for a real cluster.

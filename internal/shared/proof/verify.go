@@ -34,6 +34,7 @@ type Verifier struct {
 type signer struct {
 	certificate []byte
 	key         ed25519.PublicKey
+	ca          *pki.CA // It counts for as long as this is the current one.
 }
 
 type signature struct {
@@ -50,7 +51,7 @@ func NewVerifier(ca *pki.CA) *Verifier { return &Verifier{ca: ca} }
 // It keeps the certificate for good, so it is only for those that a node has sent.
 func (v *Verifier) Learn(certificate []byte) error {
 	id := SignerID(certificate)
-	if bytes.Equal(v.Certificate(id), certificate) {
+	if known, ok := v.signers.Load(id); ok && v.stands(known.(*signer), certificate) {
 		return nil
 	}
 	s, err := v.parseSigner(certificate)
@@ -60,12 +61,18 @@ func (v *Verifier) Learn(certificate []byte) error {
 	return err
 }
 
+// stands reports whether a signer has a certificate, and was checked against the current CA.
+func (v *Verifier) stands(s *signer, certificate []byte) bool {
+	return s != nil && s.ca == v.ca.Current() && bytes.Equal(s.certificate, certificate)
+}
+
 func (v *Verifier) parseSigner(certificate []byte) (*signer, error) {
+	ca := v.ca.Current()
 	cert, err := x509.ParseCertificate(bytes.Clone(certificate))
 	if err != nil {
 		return nil, fmt.Errorf("the signing certificate: %w", err)
 	}
-	holder, err := v.ca.Check(cert)
+	holder, err := ca.Check(cert)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +80,7 @@ func (v *Verifier) parseSigner(certificate []byte) (*signer, error) {
 	if !ok || holder.Role != pki.Signer {
 		return nil, fmt.Errorf("%s may not sign statements", holder)
 	}
-	return &signer{cert.Raw, key}, nil
+	return &signer{cert.Raw, key, ca}, nil
 }
 
 // Certificate returns a certificate that was learned, or nil.
@@ -90,7 +97,12 @@ func (v *Verifier) Verify(p *pb.Proof) (Statement, error) {
 	if !ok {
 		return Statement{}, errors.New("the proof's signer is unknown")
 	}
-	return v.verify(p, known.(*signer))
+	if by := known.(*signer); by.ca == v.ca.Current() {
+		return v.verify(p, by)
+	} else if err := v.Learn(by.certificate); err != nil {
+		return Statement{}, err
+	}
+	return v.Verify(p)
 }
 
 func (v *Verifier) verify(p *pb.Proof, by *signer) (Statement, error) {
@@ -141,7 +153,7 @@ func (v *Verifier) VerifyExported(p *pb.Proof) (Statement, error) {
 	}
 	slot := &v.visitors[p.Signer%uint64(len(v.visitors))]
 	by := slot.Load()
-	if by == nil || !bytes.Equal(by.certificate, p.Certificate) {
+	if !v.stands(by, p.Certificate) {
 		var err error
 		if by, err = v.parseSigner(p.Certificate); err != nil {
 			return Statement{}, err

@@ -38,6 +38,9 @@ func (e *expiryLog) refuse(peer pki.Identity) error {
 // Read explains a refusal. In TLS 1.3 the dialer's handshake ends before its certificate is judged, so the alert arrives here.
 func (s *tlsStream) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
+	if s.own != nil && s.own.CA.Current() != s.dialedUnder {
+		return 0, errCAReplaced
+	}
 	if err == nil || s.own == nil {
 		return n, err
 	}

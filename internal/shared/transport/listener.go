@@ -29,10 +29,10 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	refusals := &expiryLog{log: log}
 	l = &tlsListener{
 		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
-		Listener: tcp, log: log, limiter: newLimiter(),
+		Listener: tcp, own: t.Credentials, log: log, limiter: newLimiter(),
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
-			id, err := t.Credentials.CA.Check(cert)
+			id, _, err := t.Credentials.Current().CheckCaller(cert)
 			switch {
 			case err != nil:
 				return err
@@ -64,6 +64,7 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 type tlsListener struct {
 	net.Listener
+	own     *pki.Credentials
 	config  *tls.Config
 	log     *slog.Logger
 	sockets *sockets
@@ -79,6 +80,9 @@ func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 func (l *tlsListener) SpareHandshakes() int { return 400 * max(1, runtime.GOMAXPROCS(0)/2) }
 
 func (l *tlsListener) Serve(handle func(Stream)) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go l.closeDistrusted(ctx)
 	for {
 		raw, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -93,8 +97,11 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 		go func() {
 			suitLink(raw)
 			s, err := l.handshake(socket)
-			if err == nil && !socket.admit(s.peer.Role, l.log) {
+			if err == nil && !socket.admit(s.peer, s.issuer, l.log) {
 				err = errors.New("too many clients")
+			}
+			if err == nil && !l.own.Current().StillTrusts(s.peer.Role, s.issuer) { // closeDistrusted may have missed it.
+				err = errCAReplaced
 			}
 			if err != nil {
 				l.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
@@ -112,11 +119,12 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	if err := raw.SetDeadline(time.Now().Add(MaxDial)); err != nil {
 		return nil, err
 	}
+	before := l.own.Current()
 	err := s.Handshake()
 	if s.raw.turn.end(); err != nil {
 		return nil, err
 	}
-	if s.peer, err = pki.IdentityOf(s.ConnectionState().PeerCertificates[0]); err != nil {
+	if err := l.identify(s, before); err != nil {
 		return nil, err
 	}
 	trim(s.Conn)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"container/list"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net"
@@ -21,6 +22,7 @@ type sockets struct {
 	open      int
 	clients   int
 	strangers list.List // of *socket: those still in their handshake, oldest first
+	admitted  list.List // of *socket: the others
 	warned    time.Time
 }
 
@@ -28,9 +30,15 @@ type socket struct {
 	net.Conn
 	owner    *sockets
 	stranger *list.Element
+	member   *list.Element
 	client   bool
 	closed   bool
 	shutdown func() // This ends the connection in place of Conn, once a poller has it.
+
+	// These are set when it is admitted. The issuer is the key of the CA by which its peer counts.
+	role   pki.Role
+	name   string
+	issuer ed25519.PublicKey
 }
 
 func newSockets() (*sockets, error) {
@@ -58,8 +66,8 @@ func (s *sockets) add(conn net.Conn) *socket {
 }
 
 // admit reports whether there is room for a connection that has shown its role.
-func (c *socket) admit(role pki.Role, log *slog.Logger) bool {
-	s := c.owner
+func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, log *slog.Logger) bool {
+	s, role := c.owner, peer.Role
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c.closed {
@@ -73,6 +81,7 @@ func (c *socket) admit(role pki.Role, log *slog.Logger) bool {
 		return false
 	}
 	s.strangers.Remove(c.stranger)
+	c.member, c.role, c.name, c.issuer = s.admitted.PushBack(c), role, peer.Name, issuer
 	if c.client = role == pki.Client; c.client {
 		s.clients++
 	}
@@ -85,6 +94,9 @@ func (c *socket) Close() error {
 	if !c.closed {
 		c.closed = true
 		s.strangers.Remove(c.stranger)
+		if c.member != nil {
+			s.admitted.Remove(c.member)
+		}
 		if s.open--; c.client {
 			s.clients--
 		}

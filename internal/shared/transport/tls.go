@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -69,9 +70,9 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 	if err != nil {
 		return nil, err
 	}
-	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials, distant: suitLink(raw)}
+	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials, dialedUnder: t.Credentials.CA.Current(), distant: suitLink(raw)}
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
-		if s.peer, err = t.Credentials.CA.Check(state.PeerCertificates[0]); err != nil {
+		if s.peer, err = t.Credentials.Current().CA.Check(state.PeerCertificates[0]); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
 		}
 		if s.peer.Role != role {
@@ -104,6 +105,9 @@ type tlsStream struct {
 	peer    pki.Identity
 	own     *pki.Credentials // nil unless this end has dialed
 	distant bool
+	// A machine gives up a stream that it has dialed once its CA is no longer this one.
+	dialedUnder *pki.CA
+	issuer      ed25519.PublicKey // This is the key of the CA by which an accepted peer counts.
 }
 
 func (s *tlsStream) Distant() bool { return s.distant }

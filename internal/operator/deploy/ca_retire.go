@@ -1,0 +1,95 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Retire gives the surveyed nodes certificates of the new CA, for the keys that it lists. A node that has them serves
+// the former CA's clients no longer. It writes them in each node's folder in Dir, which it makes if need be, and returns those folders.
+func (r *CARotation) Retire(survey CASurvey) (folders []string, err error) {
+	issuer, err := r.Admin.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{}
+	for _, m := range survey {
+		if m.Role != pki.Node || m.State == Settled {
+			continue
+		}
+		home := filepath.Join(r.Dir, m.Name)
+		for file, h := range map[string]pki.Holder{
+			folder.CertificateFile:                       {Role: pki.Node, Name: m.Name, Key: m.key},
+			folder.SignerPrefix + folder.CertificateFile: {Role: pki.Signer, Name: m.Name, Key: m.signer},
+		} {
+			path := filepath.Join(home, file)
+			if files[path], err = r.reissue(issuer, h, path); err != nil {
+				return nil, err
+			}
+		}
+		files[filepath.Join(home, profile.CAFile)], folders = profile.CertificatePEM(issuer.CA.Certificate), append(folders, home)
+	}
+	for _, home := range folders {
+		// A node that rereads its folder in between can use what it finds, and retires the former CA with the last file.
+		for _, file := range []string{profile.CAFile, folder.SignerPrefix + folder.CertificateFile, folder.CertificateFile} {
+			if err := writeFile(filepath.Join(home, file), files[filepath.Join(home, file)]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return folders, nil
+}
+
+// reissue returns the new certificate for a file. A holder that has shown no key gets the file's, or else the listed one.
+func (r *CARotation) reissue(issuer *pki.Issuer, h pki.Holder, path string) ([]byte, error) {
+	switch found, err := r.holderIn(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case len(h.Key) == 0 && found.Role == h.Role && found.Name == h.Name, found.Equal(h):
+		h = found
+	default:
+		return nil, fmt.Errorf("%s is not the certificate of %s %q, and is not replaced", path, h.Role, h.Name)
+	}
+	i := slices.IndexFunc(issuer.CA.Listed, func(listed pki.Holder) bool {
+		return listed.Equal(h) || len(h.Key) == 0 && listed.Role == h.Role && listed.Name == h.Name
+	})
+	if i < 0 {
+		return nil, fmt.Errorf("the key of %s %q was not listed at the rotation: remove that node first", h.Role, h.Name)
+	}
+	c, err := issuer.Certify(pki.Identity{Role: h.Role, Name: h.Name}, issuer.CA.Listed[i].Key, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return profile.CertificatePEM(c.Certificate), nil
+}
+
+// ForgetFormer deletes the admin's former profile, which no machine serves any more.
+func (r *CARotation) ForgetFormer() error {
+	if err := os.Remove(r.Admin.Path + FormerSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// checkRetired refuses a new node while others serve the former CA's clients, who could not verify what it signs.
+func (r *Resizer) checkRetired(ctx context.Context) error {
+	if r.profile.Credentials.CA.Former == nil {
+		return nil
+	}
+	survey, err := SurveyCA(ctx, r.profile)
+	if err == nil && len(survey.In(ServesFormer, LacksCA)) > 0 {
+		err = errors.New("the CA is being replaced, and appliances with old profiles could not use a new node: run keys ca retire first")
+	}
+	return err
+}

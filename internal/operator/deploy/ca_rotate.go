@@ -1,0 +1,253 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Machines learn of a new CA only from their folders. The cluster itself can't carry the news, since a thief is an admin too.
+
+const (
+	// FormerSuffix marks the copy of the admin's profile that the machines without the new CA still serve.
+	FormerSuffix = ".former"
+	// pendingSuffix marks the new CA's key, until the profile that goes with it is in place.
+	pendingSuffix = ".new"
+)
+
+// CARotation replaces a cluster's CA. Every step is safe to repeat after any failure.
+type CARotation struct {
+	// Admin is the first admin's profile. Rotate replaces it.
+	Admin *profile.Profile
+	// Dir holds the machines' folders that are at hand, and gets the files for the others.
+	Dir  string
+	lock io.Closer
+}
+
+// OpenCARotation keeps other rotations away from the first admin's profile. Dir is the profile's directory, unless it is given.
+func OpenCARotation(admin *profile.Profile, dir string) (*CARotation, error) {
+	if who := admin.Credentials.Identity; !who.FirstAdmin() {
+		return nil, fmt.Errorf("%s %w: use the admin.toml that init wrote", who, profile.ErrNotIssuer)
+	}
+	if admin.Path == "" {
+		return nil, errors.New("the profile is not a plain file")
+	}
+	home, err := host.OpenDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, "rotation"))
+	if err != nil {
+		return nil, err
+	}
+	r := &CARotation{Admin: admin, Dir: cmp.Or(dir, filepath.Dir(admin.Path))}
+	if r.lock, err = home.Lock(); err != nil {
+		return nil, err
+	}
+	if err := r.finishKey(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Close releases the lock.
+func (r *CARotation) Close() error { return r.lock.Close() }
+
+// CAPath is the file beside the profile that has the CA's certificate.
+func (r *CARotation) CAPath() string {
+	return filepath.Join(filepath.Dir(r.Admin.Path), profile.CAFile)
+}
+
+// Rotate makes the new CA, unless an earlier rotation has yet to be finished, and reports whether it did.
+// Keep names more certificates to list, as enrolment.Certificates does. It does not need the old CA's key.
+func (r *CARotation) Rotate(ctx context.Context, keep []string) (made bool, err error) {
+	survey, err := SurveyCA(ctx, r.Admin)
+	if r.Admin.Credentials.CA.Former != nil && (err != nil || r.unfinished(survey)) {
+		if len(keep) > 0 {
+			return false, errors.New("the CA has been made already, and can list no more keys")
+		}
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	holders, err := r.holders(survey, keep)
+	if err != nil {
+		return false, err
+	}
+	if err := r.checkOwnFiles(); err != nil {
+		return false, err
+	}
+	pool := connect(r.Admin)
+	defer pool.Close()
+	if err := pool.RequireLevel(ctx, pb.Level); err != nil {
+		return false, err
+	}
+	return true, r.replace(holders)
+}
+
+// unfinished reports whether a machine may still go by the former CA. A silent node's folder may tell.
+func (r *CARotation) unfinished(survey CASurvey) bool {
+	return slices.ContainsFunc(survey, func(m CAMachine) bool {
+		if m.State == Silent && m.Role == pki.Node {
+			cert, err := readCertificate(filepath.Join(r.Dir, m.Name, folder.CertificateFile))
+			return err == nil && !r.Admin.Credentials.CA.Issued(cert)
+		}
+		return m.State == LacksCA || m.State == ServesFormer
+	})
+}
+
+// holders returns the keys to list. Those that a machine has not shown come from its folder, or from the certificates to keep.
+func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Holder, err error) {
+	files, err := enrolment.Certificates(keep)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		holder, err := r.holderIn(file)
+		if err != nil {
+			return nil, err
+		}
+		holders = append(holders, holder)
+	}
+	var missing []string
+	add := func(want pki.Holder, file string) {
+		is := func(h pki.Holder) bool { return h.Role == want.Role && h.Name == want.Name }
+		if len(want.Key) > 0 {
+			holders = append(holders, want)
+		} else if slices.ContainsFunc(holders, is) {
+			return
+		} else if found, err := r.holderIn(filepath.Join(r.Dir, want.Name, file)); err == nil && is(found) {
+			holders = append(holders, found)
+		} else {
+			missing = append(missing, want.Name)
+		}
+	}
+	for _, m := range survey {
+		if add(pki.Holder{Role: m.Role, Name: m.Name, Key: m.key}, folder.CertificateFile); m.Role == pki.Node {
+			add(pki.Holder{Role: pki.Signer, Name: m.Name, Key: m.signer}, folder.SignerPrefix+folder.CertificateFile)
+		}
+	}
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("cannot learn the keys of %s, so nothing has changed: start or upgrade each, remove it, or give a copy of its folder with --keep",
+			strings.Join(slices.Compact(missing), ", "))
+	}
+	return holders, nil
+}
+
+// holderIn reads the certificate of a machine or a signer of this cluster.
+func (r *CARotation) holderIn(path string) (pki.Holder, error) {
+	cert, err := readCertificate(path)
+	if err != nil {
+		return pki.Holder{}, err
+	}
+	id, err := r.Admin.Credentials.CA.Check(cert)
+	if err != nil && !cert.IsCA {
+		return pki.Holder{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if id.Role != pki.Node && id.Role != pki.Anchor && id.Role != pki.Signer {
+		return pki.Holder{}, fmt.Errorf("%s can't be listed: only machines and signers can", path)
+	}
+	return pki.HolderOf(cert)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	return profile.ParseFile(path, func(text []byte) (*x509.Certificate, error) {
+		der, err := profile.ParseCertificate(text)
+		if err != nil {
+			return nil, err
+		}
+		return x509.ParseCertificate(der)
+	})
+}
+
+// checkOwnFiles refuses to replace a key or a certificate that may be another cluster's.
+func (r *CARotation) checkOwnFiles() error {
+	ca := r.Admin.Credentials.CA
+	if key, err := profile.ParseFile(r.Admin.CAKeyPath(), profile.ParseKey); !errors.Is(err, fs.ErrNotExist) && (err != nil || !ca.Key().Equal(key.Public())) {
+		return fmt.Errorf("%s is not this CA's key, and is not replaced: move it away first", r.Admin.CAKeyPath())
+	}
+	if found, err := profile.ParseFile(r.CAPath(), profile.ParseCA); !errors.Is(err, fs.ErrNotExist) && (err != nil || !found.SameCluster(ca)) {
+		return fmt.Errorf("%s is not this cluster's CA, and is not replaced: move it away first", r.CAPath())
+	}
+	return nil
+}
+
+// replace writes the new CA's key, and a profile with a new key of its own. Replacing the profile is the step that counts.
+func (r *CARotation) replace(holders []pki.Holder) error {
+	old := r.Admin
+	issuer, err := old.Credentials.CA.Successor(holders, time.Now())
+	if err != nil {
+		return err
+	}
+	issuer.Restore = old.Credentials.Restore()
+	admin := &profile.Profile{Addresses: old.Addresses, Path: old.Path}
+	if admin.Credentials, err = issuer.Issue(pki.Identity{Role: pki.Admin, Name: old.Credentials.Identity.Name}, time.Now()); err != nil {
+		return err
+	}
+	if err := writeFile(old.CAKeyPath()+pendingSuffix, profile.KeyPEM(issuer.Key)); err != nil {
+		return err
+	}
+	if err := writeFile(old.Path+FormerSuffix, old.Marshal()); err != nil {
+		return err
+	}
+	if err := writeFile(old.Path, admin.Marshal()); err != nil {
+		return err
+	}
+	r.Admin = admin
+	return r.finishKey()
+}
+
+// finishKey puts a pending key in its place, if it is that of the profile's CA.
+func (r *CARotation) finishKey() error {
+	path := r.Admin.CAKeyPath()
+	key, err := profile.ParseFile(path+pendingSuffix, profile.ParseKey)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !r.Admin.Credentials.CA.Key().Equal(key.Public()) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := writeFile(path, profile.KeyPEM(key)); err != nil {
+		return err
+	}
+	return os.Remove(path + pendingSuffix)
+}
+
+// Install writes the CA's certificate beside the profile, and in each listed machine's folder that is in Dir. It returns those folders.
+func (r *CARotation) Install() (folders []string, err error) {
+	ca := r.Admin.Credentials.CA
+	if err := writeFile(r.CAPath(), profile.CertificatePEM(ca.Certificate)); err != nil {
+		return nil, err
+	}
+	for _, h := range ca.Listed {
+		path := filepath.Join(r.Dir, h.Name)
+		if found, err := r.holderIn(filepath.Join(path, folder.CertificateFile)); err != nil || !found.Equal(h) {
+			continue
+		}
+		if err := writeFile(filepath.Join(path, profile.CAFile), profile.CertificatePEM(ca.Certificate)); err != nil {
+			return nil, err
+		}
+		folders = append(folders, path)
+	}
+	return folders, nil
+}
+
+// writeFile replaces a file atomically and durably, through any link, and keeps its access. Only its owner can read a new one.
+func writeFile(path string, data []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	old, _ := os.Stat(path) // It is nil for a new file.
+	return enrolment.ReplaceFile(path, data, old)
+}

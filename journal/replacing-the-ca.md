@@ -1,0 +1,41 @@
+# Replacing a leaked CA: list the keys, and change the nodes' certificates last
+
+## The problem
+
+The CA's key could not be changed, so after a leak the only way out was a new cluster. Three things make this harder than a routine rotation.
+
+- The thief can make any certificate, with any date. No signature of the old CA means anything, and the thief is an admin of the cluster.
+- An appliance trusts only the CA in its profile, for the node's certificate and for every proof. 60,000 of them take days to get new profiles.
+- Proofs that were saved years ago must verify offline, and the thief's must not.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| How do machines learn of the new CA? | Through the map | No: the thief could announce a CA too, and lock the owner out. |
+| | **From `ca.pem` in their folders** | Chosen. Whoever can write there owns the machine anyway. |
+| How does a node serve both kinds of profile? | Two certificates, chosen by the client's server name, and every root signed twice | It doubles the signing on the commit path, and a forwarded reply would need both proofs. |
+| | Cross-signing | The first release checks only the first certificate of a chain, against one CA. |
+| | **The node keeps its old certificates, and the new CA lists their keys** | Chosen. Old profiles accept the signature, and new ones the key. The commit path does not change. |
+| Where is the list? | In a second file, or a new field of the profile | Every place that copies the CA would need it, and the first release refuses unknown fields. |
+| | **In the CA's own certificate, as URIs** | Chosen. It travels wherever `ca.pem` does, and Go, Node and openssl all read it without an ASN.1 parser. |
+| What is listed? | Certificates' hashes | A renewal makes a new certificate for the same key, so older proofs would have failed. |
+| | **Role, name and key** | Chosen. It also lets `retire` certify a node whose folder is elsewhere. |
+| When does a node stop serving the old CA's clients? | On a flag, or a second block in `ca.pem` | Our first design. It can disagree with the node's certificate. |
+| | **When its own certificate is the new CA's** | Chosen. Those clients could not accept it from then on anyway. |
+| How do open connections end? | A restart | Copying one file everywhere would restart every machine at once. |
+| | **The listener closes those that it would now refuse** | Chosen. Appliances keep theirs through the rotation. |
+
+## What it costs
+
+The list adds about 80 bytes for each key to the CA's certificate, and so to every profile. Each accepted connection keeps its role, name and issuer for the listener.
+Between the two steps a client's handshake checks its certificate twice.
+
+A client of the first release knows no list, so it can use a new profile only once the nodes have new certificates.
+Until then the thief can pose as a client. We weighed holding such clients to the register, but the first release's clients are not in it, so a thief would simply take a new name.
+`renew` does check the register, since there a forged profile would be made good for ever.
+
+## What went wrong
+
+The test that commits throughout got "the proof's signer is unknown" twice, at the retirement. The appliance had its new profile on disk, but reads that only when it dials.
+The node began to sign with its new certificate some milliseconds before it closed the old connection. A client that can't accept a signer now reads its profile again first.
