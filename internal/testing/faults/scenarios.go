@@ -90,6 +90,14 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 256, Rate: peakRate, Duration: 35 * time.Second}, script: resize, timeout: usualTimeout,
 	},
 	{
+		Name: "background", About: "a repair, a split and a backup run together, and then again through a power cut",
+		Size: Size{Clients: 2000, Rate: peakRate, Duration: 200 * time.Second, Nodes: 5}, script: background, timeout: usualTimeout, replays: true,
+	},
+	{
+		Name: "overload", About: "the load doubles until it is far more than the cluster can take, and then falls back",
+		Size: Size{Clients: 30000, Rate: peakRate / 4, Duration: 24 * time.Second}, script: overload, timeout: usualTimeout,
+	},
+	{
 		Name: "resize-under-fire", About: "the same with every kind of call, while nodes are killed, restored and wiped",
 		Size:   Size{Clients: 100, Rate: 1500, Duration: 12 * time.Second},
 		script: resizeUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
