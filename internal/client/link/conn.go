@@ -182,7 +182,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.SlowNode {
 		p.leaveSlowNode(c, now)
 	}
-	if c.doubt != nil && (recovered && !errors.Is(c.doubt, errSlowNode) || errors.Is(c.doubt, errSilent)) {
+	if c.doubt != nil && (recovered && !reply.SlowNode || errors.Is(c.doubt, errSilent)) {
 		if errors.Is(c.doubt, errSilent) {
 			p.timing.alarmed() // for nothing
 		}

@@ -64,9 +64,12 @@ func New(election time.Duration) *Judge {
 }
 
 // Slower reports whether one machine's delay is so much above another's that callers would gain by the other.
-// With the default time-out, that is twice as much and 15 ms more. If the other takes over 100 ms, both are slow.
+// Beside a quick machine that is twice as much and 15 ms more, with the default time-out. But a machine whose own
+// delay is growing is near its limit, and more work would make it far worse. So the margin grows with the square
+// of that delay: 6 ms allows 31, 20 ms allows 95, and 50 ms allows 365. From 100 ms on, both are slow.
 func Slower(delay, other, election time.Duration) bool {
-	return delay > 2*other+election/20 && other < election/3
+	strain := time.Duration(float64(other) * float64(other) / float64(election/30))
+	return other < election/3 && delay > 2*other+election/20+strain
 }
 
 // Observe ends an interval, and judges the node against the peers that have reported lately.
@@ -107,11 +110,11 @@ func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slownes
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(delayOf(j.peers[a.ID].report), delayOf(j.peers[b.ID].report)) })
 	middle := j.peers[peers[len(peers)/2].ID].report
-	usual := delayOf(middle)
+	judged := delay
 	if j.slowness != nil {
-		usual = usual * 3 / 4 // A node on the border would otherwise come and go.
+		judged += delay / 5 // A node on the border would otherwise come and go.
 	}
-	if !Slower(delay, usual, j.election) {
+	if !Slower(judged, delayOf(middle), j.election) {
 		return nil
 	}
 	quickWithSameAnchors := slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors })

@@ -108,6 +108,9 @@ func TestNobodyIsSlow(t *testing.T) {
 		"all are very slow, and one more so": func(r *rig) {
 			r.samples = [3]Sample{{Write: 2 * time.Second}, {Write: 600 * ms}, {Write: 600 * ms}}
 		},
+		"all are near their limit, and one is on a noisy host": func(r *rig) {
+			r.samples = [3]Sample{{Write: 88 * ms, Sync: 50 * ms}, {Write: 20 * ms}, {Write: 22 * ms}}
+		},
 		"one has a hiccup now and then": func(r *rig) {
 			for range 20 {
 				r.samples[0] = Sample{Write: 400 * ms}

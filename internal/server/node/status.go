@@ -39,7 +39,9 @@ func (n *node) LeadingControl() *pb.ControlState { return n.shards.LeadingContro
 func (n *node) health() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.Clock.Skew().Milliseconds(), Slowness: n.Health.Slowness()}
 	n.anchors.Describe(status)
-	n.anchors.DescribeSpeed(status, n.Election)
+	if !n.Health.DelaysClients() { // Otherwise its own delays would pass for theirs.
+		n.anchors.DescribeSpeed(status, n.Election)
+	}
 	if n.config.ReadOnly {
 		status.Problem = "its disk is read-only, so it only offers that for a salvage"
 	}

@@ -100,7 +100,7 @@ func (m *member) checkpointed(c *checkpoint) error {
 	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
 	if m.state.Collecting() {
 		rest := max(m.collection.Charge(background.Routine, c.took), c.took) // Its steps are long.
-		if disk := m.Log.Disk(); disk.spare() < disk.Reserve { // Commits will soon wait for this very space.
+		if disk := m.Log.Disk(); disk.spare() < disk.Reserve {               // Commits will soon wait for this very space.
 			rest = c.took
 		}
 		m.nextCollect = m.Runtime.Elapsed() + rest

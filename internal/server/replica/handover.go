@@ -33,7 +33,7 @@ func (m *member) balance() {
 	if m.successor != 0 {
 		m.asked = m.asked && !m.urgent // Over a slow network, Raft gives up too soon.
 		if m.ticksLeft--; m.ticksLeft == 0 {
-			m.handover = handover{retiring: m.retiring, keptUp: -10 * settleTicks, rest: 2 * electionTicks}
+			m.handover = handover{retiring: m.retiring, keptUp: -10 * settleTicks, rest: electionTicks / 2}
 		}
 		return
 	}
@@ -78,12 +78,16 @@ func (m *member) relieves(follower uint64, short bool) bool {
 }
 
 // keepsUp reports whether a follower has nearly all that is committed, applies it, and answers.
-func (m *member) keepsUp(follower uint64) (keepsUp bool) {
+func (m *member) keepsUp(follower uint64) bool {
+	return m.caughtUp(follower) && m.heardLately(follower)
+}
+
+func (m *member) caughtUp(follower uint64) (caughtUp bool) {
 	commit := m.raft.BasicStatus().GetCommit()
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		keepsUp = keepsUp || id == follower && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit
+		caughtUp = caughtUp || id == follower && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit
 	})
-	return keepsUp && m.heardLately(follower) && !m.lagging[follower]
+	return caughtUp && !m.lagging[follower]
 }
 
 // heardLately reports whether a replica has sent anything within two heartbeats.

@@ -54,8 +54,10 @@ func (m *member) quickerSuccessor() uint64 {
 	var fit, lastResorts []uint64
 	for _, id := range m.members.Voters {
 		peer, _ := m.conditionOf(id)
-		stuck := own.Waiting > m.Timeout()+stuckRatio*max(peer.Waiting, peer.LastWrite)
-		if id == m.id || !m.keepsUp(id) || !stuck && !own.Slow {
+		stuck := own.Waiting > m.Timeout()+stuckRatio*m.writeTime(peer)
+		// Over a slow node's own network, any follower is late now and then.
+		answers := m.Runtime.Elapsed()-m.heard[id] < m.Timeout()
+		if id == m.id || !answers || !m.caughtUp(id) || !stuck && !own.Slow {
 			continue
 		}
 		if able++; !peer.Slow && m.stays(id) && m.hasRoom(id) {
@@ -74,6 +76,15 @@ func (m *member) quickerSuccessor() uint64 {
 		return m.preferred()
 	}
 	return fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
+}
+
+// writeTime is how long a follower's writes take now. If that is long, they vary widely, so its slower ones count.
+func (m *member) writeTime(c health.Condition) time.Duration {
+	latest := max(c.Waiting, c.LastWrite)
+	if latest > m.ElectionTimeout/3 {
+		return max(latest, c.Delay)
+	}
+	return latest
 }
 
 // provedHealthy reports whether a follower may have the group back. One that has just started has not been judged yet,

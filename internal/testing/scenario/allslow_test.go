@@ -117,10 +117,14 @@ func TestSlowNodeServesWhileTheMajorityNeedsIt(t *testing.T) {
 			l := c.startLoad(2, 100, 50*time.Millisecond)
 			c.RunFor(time.Second)
 			slow, dead := roles(c)
+			first := c.c.terms()
 			dead.kill()
 			slow.disk.SyncTime = time.Second
 			c.RunFor(10 * time.Second)
 			terms, before := c.c.terms(), l.commits
+			if slow == c.a {
+				must.Equal(t, terms, first)
+			}
 			c.RunFor(30 * time.Second)
 			must.Equal(t, c.c.terms(), terms)
 			if commits := l.commits - before; commits < 20 {

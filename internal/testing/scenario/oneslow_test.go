@@ -1,15 +1,18 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -192,11 +195,23 @@ func TestIdleClientLeavesANodeWithASlowNetwork(t *testing.T) {
 	}
 }
 
+// balancer takes every dial to one node.
+type balancer struct {
+	transport.Network
+	node string
+}
+
+func (b balancer) Dial(ctx context.Context, _ string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	return b.Network.Dial(ctx, b.node, role, timeout)
+}
+
 // A client that can reach only the slow node goes on working, and dials ever more rarely.
 func TestClientWithNoOtherNodeStaysAtASlowOne(t *testing.T) {
 	c := newRoomyCluster(t)
 	k := c.newClient()
-	c.Part(k.Machine, c.a.Machine, c.b.Machine)
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(applianceID), Addresses: []string{"balancer"}}, func(s *setup.Client) {
+		s.Runtime, s.Network, s.Dir = k.process, balancer{k.process, "c"}, k.process.Dir(c.NewDisk("state"))
+	}))
 	c.ends(k.put("v1"), "v1")
 	c.c.Delay = 50 * time.Millisecond
 	dials := 0
@@ -209,7 +224,7 @@ func TestClientWithNoOtherNodeStaysAtASlowOne(t *testing.T) {
 		c.ends(k.put("v"), fmt.Sprint("v", version))
 		c.RunFor(400 * time.Millisecond)
 	}
-	if dials > 8 {
+	if dials < 2 || dials > 8 {
 		t.Errorf("it connected %d times", dials)
 	}
 }
