@@ -30,7 +30,7 @@ So only a contents retention can cost an author, and only of a version from betw
 
 ## What it costs
 
-An appliance's objects usually have its name in theirs. The log and the record then keep only where it stands. These are the encodings' sizes, before Pebble compresses anything:
+An appliance's objects usually have its name in theirs. The log and the record then keep only where it stands. These are the encodings' sizes, which the store does not compress:
 
 | Author | In the log | In the record | Of 1,570 bytes |
 |---|--:|--:|--:|
@@ -39,7 +39,7 @@ An appliance's objects usually have its name in theirs. The log and the record t
 | Another name of 20 bytes | 23 | 22 | 2.9% |
 
 A record took 181 bytes, so the first two cases stay under the limit of 200, and a name of over 17 bytes that is not in the object's does not.
-A table of names in each shard would make every author two bytes. We did not build it: splits, transfers and collection would all have to carry it, for writers who are mostly people.
+A table of names in each shard would make every author two bytes. We did not build it: it adds a look-up to each commit and a table to each replica, for writers who are mostly people.
 
 At 40,000 commits a second as `admin`, on six cores of a machine that other work kept busy, the servers took 104.5 and 101.6 µs a commit before the change, and 99.0 and 96.8 after it.
 Their p99 was 20 and 17 ms before, and 22 and 21 after. Four runs of 6 s can't resolve a cost that small.
