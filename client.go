@@ -40,7 +40,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if p == nil || p.Credentials == nil || len(p.Addresses) == 0 {
 		return nil, errors.New("the profile needs credentials and at least one address")
 	}
-	s := setup.Client{Runtime: host.Real}
+	s := setup.Client{Runtime: host.Real, Dial: transport.DialAsClient}
 	for _, opt := range opts {
 		opt(&s)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 func enrollCommand() *cobra.Command {
@@ -123,7 +124,7 @@ func anyListens(ctx context.Context, addresses []string) bool {
 				time.AfterFunc(3*time.Second, cancel)
 				return nil
 			}}
-			conn, err := dialer.DialContext(ctx, "tcp", address)
+			conn, err := transport.Proxied(&dialer)(ctx, address)
 			answers <- err == nil && conn.Close() == nil
 		}()
 	}

@@ -60,7 +60,7 @@ func (s CASurvey) In(states ...CAState) (names []string) {
 }
 
 func connect(admin *profile.Profile) *link.Pool {
-	return link.New(host.Real, transport.TLS{Credentials: admin.Credentials}, admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
+	return link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
 }
 
 // SurveyCA dials every machine of the cluster. It fails if no node serves the admin.
@@ -97,7 +97,7 @@ func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 	const patience = 10 * time.Second
 	m.State = Silent
-	stream, err := transport.TLS{Credentials: admin}.Dial(ctx, m.address, m.Role, patience)
+	stream, err := transport.ClientTLS(admin).Dial(ctx, m.address, m.Role, patience)
 	if err != nil {
 		return
 	}

@@ -44,7 +44,7 @@ func OpenRegistrar(admin *profile.Profile, note func(format string, args ...any)
 // Connect exchanges news with the cluster, now and at each later change. Each exchange may take the time-out.
 func (r *Registrar) Connect(ctx context.Context, timeout time.Duration) error {
 	p := r.admin
-	r.pool, r.timeout = link.New(host.Real, transport.TLS{Credentials: p.Credentials}, p.Addresses, proof.NewVerifier(p.Credentials.CA)), timeout
+	r.pool, r.timeout = link.New(host.Real, transport.ClientTLS(p.Credentials), p.Addresses, proof.NewVerifier(p.Credentials.CA)), timeout
 	return r.record(ctx, nil)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
@@ -50,7 +51,7 @@ func newClients(profile *ledgerlock.Profile, parent string) (*clients, error) {
 }
 
 func (c *clients) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := transport.Proxied(new(net.Dialer))(ctx, address)
 	if err == nil {
 		c.dialed.Add(1)
 	}

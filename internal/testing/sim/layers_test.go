@@ -19,7 +19,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = under("shared", [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "transport"}, {"seal"}})
 	server = under("server", [][]string{
-		{"health"}, {"anchor", "background", "backup", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
+		{"health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "setup"}}), []string{adminLibrary}, []string{library})
@@ -41,7 +41,7 @@ func under(group string, rows [][]string) [][]string {
 // boundary is the files that stand between the simulated code and the real machine.
 var boundary = []string{
 	"shared/host/real.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
-	"shared/transport/gate.go", "shared/transport/listener.go", "shared/transport/sockets.go",
+	"shared/transport/gate.go", "shared/transport/listener.go", "shared/transport/proxy.go", "shared/transport/sockets.go",
 }
 
 // banned is what would let time or the scheduler into a run, other than through the Runtime.
