@@ -24,7 +24,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -89,7 +88,7 @@ type agent struct {
 // It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
-	if err := c.checkReport(); err != nil {
+	if err := errors.Join(checkSystem(), c.checkReport()); err != nil {
 		return err
 	}
 	if a.target, err = findTarget(c.File); err != nil {
@@ -122,7 +121,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	following.Go(func() { a.reporter.run(ctx) })
 
 	childEnded := make(chan os.Signal, 1)
-	signal.Notify(childEnded, syscall.SIGCHLD)
+	notifyOfChildren(childEnded)
 	defer signal.Stop(childEnded)
 	for ctx.Err() == nil {
 		a.attempt(&a.checks, a.admit)

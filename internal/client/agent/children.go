@@ -1,3 +1,5 @@
+//go:build unix
+
 package agent
 
 import (
@@ -6,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 )
@@ -127,4 +130,14 @@ func reap() {
 			return
 		}
 	}
+}
+
+// checkSystem returns an error if the agent can't run on this operating system.
+func checkSystem() error { return nil }
+
+func notifyOfChildren(ended chan<- os.Signal) { signal.Notify(ended, syscall.SIGCHLD) }
+
+func isImmutable(path string) bool {
+	const writable = 2
+	return errors.Is(syscall.Access(path, writable), syscall.EPERM)
 }

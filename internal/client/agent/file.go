@@ -73,8 +73,7 @@ func (t *target) checkReplaceable() error {
 	} else if errors.Is(err, syscall.EXDEV) {
 		return errors.New("it is a mount point, such as a single file that is mounted into a container: mount its directory instead")
 	}
-	const writable = 2
-	if errors.Is(syscall.Access(t.path, writable), syscall.EPERM) {
+	if isImmutable(t.path) {
 		return errors.New("it is immutable")
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -33,14 +32,14 @@ func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin,
 		return nil, fmt.Errorf("%w: %s may not administer the cluster", link.ErrDenied, who)
 	}
 	return rescue.New(rescue.Config{
-		Runtime: host.Real, Network: transport.TLS{Credentials: admin.Credentials}, CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
+		Runtime: host.Real, Network: transport.ClientTLS(admin.Credentials), CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
 		As: func(node string) (transport.Network, error) {
 			issuer, err := admin.Issuer()
 			if err != nil {
 				return nil, err
 			}
 			credentials, err := issuer.Issue(pki.Identity{Role: pki.Node, Name: node}, time.Now())
-			return transport.TLS{Credentials: credentials}, err
+			return transport.ClientTLS(credentials), err
 		},
 	}), nil
 }
@@ -87,7 +86,7 @@ func mustOwn(dirs ...string) error {
 		case errors.Is(err, os.ErrNotExist):
 		case err != nil:
 			return err
-		case !slices.Contains([]int{0, os.Geteuid()}, int(info.Sys().(*syscall.Stat_t).Uid)): // root may own the service's folder
+		case !slices.Contains([]int{0, os.Geteuid()}, host.OwnerOf(info)): // root may own the service's folder
 			return fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", dir)
 		}
 	}

@@ -80,7 +80,7 @@ func lease(address string) error {
 
 func reuseAddress(socket syscall.RawConn, on int) (err error) {
 	failure := socket.Control(func(fd uintptr) {
-		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, on)
+		err = syscall.SetsockoptInt(descriptor(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, on)
 	})
 	return errors.Join(failure, err)
 }

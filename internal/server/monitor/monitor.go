@@ -9,8 +9,9 @@ import (
 	"errors"
 	"runtime/debug"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
@@ -63,11 +64,8 @@ func (m *Machine) ready() error {
 // diskSpace returns the size of the data directory's file system, and what an ordinary user may still fill.
 // Both are 0 if the system won't say.
 func (m *Machine) diskSpace() (size, free uint64) {
-	var fs syscall.Statfs_t
-	if syscall.Statfs(m.dataDir, &fs) != nil {
-		return 0, 0
-	}
-	return fs.Blocks * uint64(fs.Bsize), fs.Bavail * uint64(fs.Bsize)
+	usage, _ := vfs.Default.GetDiskUsage(m.dataDir)
+	return usage.TotalBytes, usage.AvailBytes
 }
 
 // release is set by the linker, in packaging/build.sh and the Dockerfile.

@@ -27,6 +27,7 @@ type Log struct {
 	file     host.File
 	next     Place
 	room     int
+	unit     int // The device takes writes of multiples of this. It is 0 until there is a file.
 	buffer   []byte
 
 	mu       sync.Mutex
@@ -54,14 +55,14 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 		return nil
 	}
 	b := batch{records: l.withLinks(records)}
-	size := b.sizeBound()
+	size := l.wholeUnits(b.sizeBound())
 	starts := size > l.room
 	if starts {
 		b = l.firstBatch(records)
-		size = b.sizeBound()
-		if err := l.startSegment(incarnation, size); err != nil {
+		if err := l.startSegment(incarnation, l.wholeUnits(b.sizeBound())); err != nil {
 			return err
 		}
+		size = l.wholeUnits(b.sizeBound())
 	}
 	if len(l.buffer) < size || len(l.buffer) > max(size, maxIdleBuffer) {
 		l.buffer = host.Blocks(bufferFor(size))
@@ -70,6 +71,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 	if err != nil {
 		return err
 	}
+	data = l.fillUnit(data)
 	if _, err := l.file.WriteAt(data, l.next.Offset); err != nil {
 		return err
 	}
@@ -143,7 +145,7 @@ func (l *Log) createSegment(incarnation uint64, size int) error {
 		return err
 	}
 	err = l.Close()
-	l.file, l.next, l.room = f, Place{Segment: id}, size
+	l.file, l.next, l.room, l.unit = f, Place{Segment: id}, size, host.WriteUnit(f)
 	return errors.Join(err, l.dir.SyncDir())
 }
 

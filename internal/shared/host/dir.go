@@ -3,22 +3,28 @@ package host
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 	"unsafe"
 )
 
-// BlockSize is the unit of a direct write.
-const BlockSize = 4096
+// A direct write is made of whole blocks. Some devices need several at once, up to maxWriteUnit bytes.
+const BlockSize, maxWriteUnit = 4096, 64 << 10
+
+// WriteUnit is what the offsets and sizes of writes to a file from CreateDirect must be multiples of. It is whole blocks.
+func WriteUnit(f File) int {
+	if device, ok := f.(interface{ Alignment() int }); ok {
+		return max(device.Alignment(), BlockSize)
+	}
+	return BlockSize
+}
 
 // Blocks returns a buffer of at least n bytes that is aligned for direct writes. A large one asks for huge pages:
 // a disk, above all a virtual one, takes one long run of memory much faster than hundreds of scattered pages.
 func Blocks(n int) []byte {
 	const hugePage = 2 << 20
 	if n < hugePage/8 {
-		return aligned(n, BlockSize)
+		return aligned(n, maxWriteUnit)
 	}
 	b := aligned((n+hugePage-1)/hugePage*hugePage, hugePage)
 	adviseHuge(b)
@@ -60,7 +66,7 @@ func (d osDir) String() string          { return string(d) }
 func (d osDir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d osDir) open(name string, flags int) (osFile, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	f, err := d.openFile(name, os.O_RDWR|flags)
 	return osFile{f}, err
 }
 
@@ -74,7 +80,6 @@ func (d osDir) create(name string) (osFile, error) {
 
 func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 func (d osDir) Create(name string) (File, error) { return d.create(name) }
-func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
 
 func (d osDir) CreateDirect(name string, size int64) (File, error) {
@@ -99,29 +104,6 @@ func (d osDir) List() ([]string, error) {
 	return names, err
 }
 
-func (d osDir) SyncDir() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-// Lock locks the directory itself, so that replacing or emptying its files can't break the lock.
-func (d osDir) Lock() (io.Closer, error) {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
-	}
-	if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		return f, nil
-	}
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = ErrLocked
-	}
-	return nil, errors.Join(fmt.Errorf("%s: %w", d, err), f.Close())
-}
-
 type osFile struct{ *os.File }
 
 func (f osFile) Size() (int64, error) {
@@ -130,9 +112,4 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-func (f osFile) chownLike(other os.FileInfo) error {
-	owner := other.Sys().(*syscall.Stat_t)
-	return f.Chown(int(owner.Uid), int(owner.Gid))
 }

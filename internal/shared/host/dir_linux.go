@@ -23,6 +23,13 @@ func (f osFile) makeDirect(size int64) error {
 	return f.Truncate(size)
 }
 
+// Alignment is what the file's device asks of direct writes, or 0 if the kernel doesn't say.
+func (f osFile) Alignment() int {
+	var info unix.Statx_t
+	_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &info)
+	return int(info.Dio_offset_align)
+}
+
 // uninterrupted repeats a system call that a signal has cut short, as package os does. The Go runtime sends many.
 func uninterrupted(call func() error) error {
 	for {

@@ -57,7 +57,7 @@ type Dir interface {
 	// Create makes an empty file, in place of any with that name.
 	Create(name string) (File, error)
 	// CreateDirect makes a file that holds size zeros, with its space set aside, whose writes bypass the
-	// page cache. They must be whole blocks, at block offsets, from a buffer made by Blocks.
+	// page cache. They must be aligned to its WriteUnit, and come from a buffer made by Blocks.
 	// It is for writing only: Open the file to read it.
 	CreateDirect(name string, size int64) (File, error)
 	Rename(from, to string) error

@@ -3,11 +3,9 @@ package transport
 import (
 	"container/list"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -43,9 +41,8 @@ type socket struct {
 
 func newSockets() (*sockets, error) {
 	const maxFiles, maxReserve = 1 << 24, 1024
-	var files syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	limit := int(min(files.Cur, maxFiles))
+	files, err := fileLimit()
+	limit := int(min(files, maxFiles))
 	return &sockets{limit: limit - min(limit/2, maxReserve)}, err
 }
 
@@ -122,15 +119,4 @@ func (c *socket) handOver(shutdown func()) error {
 	conn := c.Conn
 	c.Conn = nil // Nothing uses it from now on, and a fleet's would add up.
 	return conn.Close()
-}
-
-// hungUp reports whether the peer has closed the connection, and left nothing to read.
-func (c *socket) hungUp() (closed bool) {
-	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
-			closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
-		})
-	}
-	return closed
 }

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // Process returns a machine's latest process, or nil.
@@ -47,12 +46,12 @@ func (c *Cluster) Stop(name string) error { return c.act(name, (*Process).Stop) 
 
 // Pause freezes a machine. Its connections stay open.
 func (c *Cluster) Pause(name string) error {
-	return c.act(name, func(p *Process) error { return p.Signal(syscall.SIGSTOP) })
+	return c.act(name, func(p *Process) error { return p.Signal(pauseSignal) })
 }
 
 // Resume wakes a paused machine.
 func (c *Cluster) Resume(name string) error {
-	return c.act(name, func(p *Process) error { return p.Signal(syscall.SIGCONT) })
+	return c.act(name, func(p *Process) error { return p.Signal(resumeSignal) })
 }
 
 // Restart starts a machine, after killing it if it is up, and does not wait for it to join.

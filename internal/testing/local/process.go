@@ -87,7 +87,7 @@ func (p *Process) Stop() error {
 		return nil
 	}
 	p.asked.Store(true)
-	if err := errors.Join(p.Signal(syscall.SIGTERM), p.Signal(syscall.SIGCONT)); err != nil {
+	if err := errors.Join(p.Signal(syscall.SIGTERM), p.Signal(resumeSignal)); err != nil {
 		return err
 	}
 	select {

@@ -1,0 +1,21 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"time"
+)
+
+// The agent refuses to start on Windows. The other functions here only let the rest of the command be built.
+
+func checkSystem() error {
+	return errors.New("the agent doesn't run on Windows, where it could not keep a file's access control list: use watch or get")
+}
+
+func runScript(*exec.Cmd, io.Writer, time.Duration) error { return checkSystem() }
+func shell(string, ...string) *exec.Cmd                   { return new(exec.Cmd) }
+func notifyOfChildren(chan<- os.Signal)                   {}
+func isImmutable(string) bool                             { return false }
+func reap()                                               {}

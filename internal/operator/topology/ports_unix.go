@@ -1,0 +1,5 @@
+//go:build unix
+
+package topology
+
+type descriptor = int

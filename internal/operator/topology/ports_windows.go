@@ -1,0 +1,5 @@
+package topology
+
+import "syscall"
+
+type descriptor = syscall.Handle

@@ -1,0 +1,25 @@
+//go:build unix
+
+package transport
+
+import (
+	"errors"
+	"syscall"
+)
+
+func fileLimit() (uint64, error) {
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	return files.Cur, err
+}
+
+// hungUp reports whether the peer has closed the connection, and left nothing to read.
+func (c *socket) hungUp() (closed bool) {
+	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
+			closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return closed
+}

@@ -1,0 +1,6 @@
+package local
+
+import "syscall"
+
+// Windows has no such signals, so sending one fails.
+const pauseSignal, resumeSignal = syscall.Signal(-1), syscall.Signal(-1)
