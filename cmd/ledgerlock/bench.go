@@ -23,8 +23,9 @@ Arrivals are Poisson, and objects are drawn by Zipf 0.9 from those not in flight
 the time a call was due to its verified verdict. A call that can't start within 3 s is counted as
 not_started. Every answer is checked, and afterwards every head. It exits 1 if any was wrong.
 
-It writes real versions, which the cluster keeps, to the objects under --prefix, and must be their
-only writer. Intents go in a folder under --state, which is then removed.`,
+It writes real versions to the objects under --prefix, and must be their only writer. It deletes the
+objects afterwards, but the cluster keeps their history for as long as its retention says.
+Intents go in a folder under --state, which is then removed.`,
 		Example: `  ledgerlock bench --rate 20000 --duration 30s
   ledgerlock bench --rate 0 --state /dev/shm
   ledgerlock bench --rate 20000 --fleet --part 1/4 --start 2030-01-01T12:00:00Z --json > 1.json
@@ -45,6 +46,7 @@ only writer. Intents go in a folder under --state, which is then removed.`,
 	flags.BoolVar(&c.Fleet, "fleet", false, "give each object a client with its own identity and connection (needs the admin's profile)")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)
+	flags.BoolVar(&c.Keep, "keep", false, "don't delete the objects afterwards")
 	flags.IntVar(&c.InFlight, "in-flight", c.InFlight, "the most calls at once, up to half the objects and 256 MiB; later ones wait, and the wait counts")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured load before the duration")
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "the step of the time series in --json")

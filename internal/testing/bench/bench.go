@@ -1,6 +1,6 @@
 // Package bench loads a cluster through the public library, and checks every answer.
 //
-// A run creates or continues its objects, offers the load, and then reads every object back.
+// A run creates or continues its objects, offers the load, reads every object back, and deletes them.
 // It must be their only writer: runs that overlap in time need prefixes of their own.
 package bench
 
@@ -84,7 +84,10 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 		return nil, err
 	}
 	c.Progress("checking every head")
-	return report, r.check(ctx, report)
+	if err := r.check(ctx, report); err != nil || c.Keep || report.Wrong > 0 { // After a wrong answer, the objects are the evidence.
+		return report, err
+	}
+	return report, r.cleanUp(ctx)
 }
 
 // objectName has a fixed width, so that no name is a prefix of another.

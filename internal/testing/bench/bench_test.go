@@ -65,6 +65,25 @@ func TestRun(t *testing.T) {
 		})
 	}
 
+	t.Run("objects stay only on request", func(t *testing.T) {
+		for _, want := range []int{0, 21, 0} {
+			config := short(t)
+			config.Prefix, config.Contenders, config.Keep = "kept/", 2, want > 0
+			if report, err := Run(t.Context(), admin, config); err != nil || report.Void() != nil {
+				t.Fatal(report, err)
+			}
+			left := 0
+			for _, err := range observer.List(t.Context(), config.Prefix) {
+				if left++; err != nil {
+					t.Fatal(err)
+				}
+			}
+			if left != want {
+				t.Errorf("%d objects are left, not %d", left, want)
+			}
+		}
+	})
+
 	// To a run, a version that it has no receipt for looks like one that the cluster made up.
 	for _, stage := range []string{"measuring", "checking"} {
 		t.Run("a foreign version before "+stage, func(t *testing.T) {

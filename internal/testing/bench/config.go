@@ -38,7 +38,9 @@ type Config struct {
 
 	Objects int
 	// Prefix starts every object's name. If empty, it is "bench/" under the profile's first write prefix.
-	Prefix      string
+	Prefix string
+	// Keep leaves the objects in place afterwards.
+	Keep        bool
 	Connections int
 	// Fleet gives each object a client with its own connection and its own identity.
 	Fleet bool

@@ -24,7 +24,7 @@ type contest struct {
 }
 
 func (r *run) newContest(ctx context.Context) (_ *contest, err error) {
-	c := &contest{name: fmt.Sprintf("%scounter-%d", r.Prefix, r.Part)}
+	c := &contest{name: fmt.Sprintf("%scontest-%d", r.Prefix, r.Part)}
 	if c.clients, err = r.clients.several(r.Contenders); err != nil {
 		return nil, err
 	}
@@ -56,7 +56,9 @@ func (c *contest) run(ctx context.Context, w load.Window, recorder *load.Recorde
 func (c *contest) increment(ctx context.Context, client *ledgerlock.Client) (load.Outcome, error) {
 	var count uint64
 	verdict, err := client.Update(ctx, c.name, []byte("add one"), func(current ledgerlock.Value) ([]byte, error) {
-		count, _ = strconv.ParseUint(string(current.Contents), 10, 64) // 0 for a new object; the receipt exposes anything else
+		if count = uint64(current.Head().Version); len(current.Contents) > 0 { // Otherwise it is new, or an earlier run has deleted it.
+			count, _ = strconv.ParseUint(string(current.Contents), 10, 64) // The receipt exposes anything but a number.
+		}
 		count++
 		return strconv.AppendUint(nil, count, 10), nil
 	})
