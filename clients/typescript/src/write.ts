@@ -53,7 +53,8 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
     check(statement.attempt >= transaction.attempt, "the refusal is of an earlier attempt");
     // The ID was first used without an expected version, and another attempt could not honour this one.
     if (expect !== undefined) return settle(intents, await calls.resolve(id), ours);
-    if (refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
+    // During a turn the other writers wait for this one.
+    if (!reply.turn && refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
     transaction = await intend(statement.attempt + 1, { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence });
   }
 }

@@ -122,12 +122,12 @@ func TestFarWriterGetsItsTurn(t *testing.T) {
 	ways := map[string]wayOfWriting{"Put": byPut, "Update": byUpdate, "Open": byOpen, "session": bySession, "Commit": byCommit}
 	for _, test := range []struct {
 		far, near string
-		roundTrip time.Duration
+		millis    int
 	}{
 		{"Put", "Put", 40}, {"Put", "Update", 40}, {"Put", "session", 40}, {"Put", "Commit", 40}, {"Put", "Open", 40},
 		{"Update", "Put", 40}, {"Update", "session", 40}, {"Open", "Put", 40}, {"Put", "Put", 600}, {"Update", "Put", 600},
 	} {
-		roundTrip := test.roundTrip * time.Millisecond
+		roundTrip := time.Duration(test.millis) * time.Millisecond
 		t.Run(fmt.Sprintf("%s at %v beside %s", test.far, roundTrip, test.near), func(t *testing.T) {
 			c := newCluster(t)
 			paced := func(ctx context.Context, k *client) error {
