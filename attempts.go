@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -261,6 +262,9 @@ func (w *write) durable(r result) action {
 func (w *write) answered(r result) action {
 	if t := w.turnedBack(r); t != nil {
 		return w.rewrap(t, r)
+	}
+	if errors.Is(r.err, ErrOverQuota) {
+		return w.overQuota(r.err)
 	}
 	if r.err != nil {
 		return w.fail(r.err)

@@ -62,6 +62,7 @@ var knownErrors = []struct {
 	{codeNotFound, []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout}},
 	{"dropped", []error{ledgerlock.ErrDropped}},
 	{"too_old", []error{ledgerlock.ErrTooOld}},
+	{"over_quota", []error{ledgerlock.ErrOverQuota}},
 	{"lost", []error{ledgerlock.ErrLost}},
 	{"rolled_back", []error{ledgerlock.ErrRolledBack}},
 	{codeBadProof, []error{ledgerlock.ErrBadProof}},

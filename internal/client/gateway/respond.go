@@ -70,6 +70,7 @@ var libraryErrors = []struct {
 	{ledgerlock.ErrNotFound, http.StatusNotFound, "not_found"},
 	{ledgerlock.ErrDropped, http.StatusGone, "dropped"},
 	{ledgerlock.ErrNoVerdict, statusUnknown, "no_verdict"},
+	{ledgerlock.ErrOverQuota, statusUnknown, "over_quota"},
 	{ledgerlock.ErrTooOld, statusUnknown, "too_old"},
 	{ledgerlock.ErrLost, statusUnknown, "lost"},
 	{ledgerlock.ErrRolledBack, statusUnknown, "rolled_back"},

@@ -14,6 +14,7 @@ var (
 	ErrInvalid    = errors.New("invalid request")
 	ErrDenied     = errors.New("permission denied")
 	ErrTooOld     = errors.New("the ID is too old to tell")
+	ErrOverQuota  = errors.New("over quota")
 	ErrRolledBack = errors.New("the shard has been rolled back")
 )
 
@@ -31,6 +32,8 @@ func StatusError(reply *pb.Reply) error {
 		kind = ErrTooOld
 	case pb.Reply_HALTED:
 		kind = ErrRolledBack
+	case pb.Reply_OVER_QUOTA:
+		kind = ErrOverQuota
 	default:
 		kind = fmt.Errorf("the node answered %s", reply.Status)
 	}

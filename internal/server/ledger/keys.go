@@ -30,6 +30,7 @@ func (l *Ledger) use(shard *pb.ShardState) (err error) {
 			return err
 		}
 	}
+	l.store.CountLive(s.First, s.Last)
 	l.state.Store(s)
 	return nil
 }

@@ -24,6 +24,7 @@ func ReserveOf(size int64) int64 { return min(size/4, maxReserve) }
 
 // Disk is a measurement of a node's disk, in bytes.
 type Disk struct {
+	Size    int64 // 0 if it is not known
 	Reserve int64 // 0 if the disk's size is not known
 	Free    int64
 	Ballast int64 // the part of the reserve that the node holds in a file, and that is not free
@@ -57,7 +58,7 @@ func (s *Space) Disk() *Disk {
 
 // NoteDisk takes a measurement of the node's disk. A size of 0 means that none could be made.
 func (l *Log) NoteDisk(size, free, ballast int64) {
-	d := &Disk{Reserve: ReserveOf(size), Free: free, Ballast: ballast}
+	d := &Disk{Size: size, Reserve: ReserveOf(size), Free: free, Ballast: ballast}
 	if size == 0 {
 		d = new(unmeasured)
 	}

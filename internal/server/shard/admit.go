@@ -47,13 +47,18 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case c.Request.GetCommit() != nil && g.overdue():
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
-		switch logged, err := g.admit(c.Request, r, &b.scratch); {
+		logged, err := g.admit(c.Request, r, &b.scratch)
+		if err == nil && hasQuota(c) {
+			logged, err = g.withinQuota(c, logged)
+		}
+		switch {
 		case errors.Is(err, ledger.ErrRewrap):
 			g.prepare(c)
 		case errors.Is(err, ledger.ErrAhead):
 			c.Busy(err.Error())
 		case errors.As(err, new(noRoomError)):
 			c.Unavailable("%v", err)
+		case answerOverQuota(c, err):
 		case err != nil:
 			c.Fail(pb.Reply_INVALID, "%v", err)
 		default:

@@ -1,6 +1,7 @@
 // Package shard takes a call through the shard that this node leads, in four steps:
 //
-//  1. It is admitted, by the task that routed it (admit.go). A write to a busy object first waits for its turn (turns.go).
+//  1. It is admitted, by the task that routed it (admit.go), within its client's quota (quota.go).
+//     A write to a busy object first waits for its turn (turns.go).
 //  2. It is proposed, together with the others of that task's round (batch.go).
 //  3. It is decided once its entry is committed, by the replica's task (machine.go).
 //  4. Its reply is made on its event loop (reply.go), or by a reader if that needs the disk (readers.go, recent.go, list.go).
@@ -24,6 +25,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/quota"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
 	"github.com/ledgerlock/ledgerlock/internal/server/turns"
@@ -67,6 +69,7 @@ type Set struct {
 	metrics   metrics
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
 
+	quotas      quota.Limits
 	turns       *turns.Table
 	resubmitted Batch // This belongs to the task of the turns.
 }
@@ -138,12 +141,13 @@ type Shard struct {
 
 	reporting atomic.Bool // This is set while a report to the control group is under way.
 	watchers  *watch.Registry
+	meter     quota.Meter
 	readiness readiness
 }
 
 // NewLocal implements route.Replicas.
 func (s *Set) NewLocal(group *route.Group) route.Local {
-	g := &Shard{Group: group, set: s}
+	g := &Shard{Group: group, set: s, meter: quota.Meter{Shard: group.Id}}
 	g.watchers = watch.NewRegistry(s.Env, g)
 	return g
 }

@@ -9,6 +9,7 @@
 //	objects.go, cache.go, cached.go      the objects in memory
 //	store.go, table.go, records.go       changes in memory
 //	author.go                            a record's author
+//	live.go                              the live bytes of each author
 //	index.go                             finding records by ID and by version
 //	checkpoint.go, ingest.go             how they reach the disk
 //	contents.go, pins.go                 contents that stay in the log

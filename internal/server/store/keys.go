@@ -16,7 +16,8 @@ import (
 //	e                            the store's age
 //	f                            the seed of the index of IDs
 //	g segment                    the first and last positions with pointers into that segment of the log
-//	h name                       modified, then an object's head, fence, head's position and highest ID, and a 1 if it is deleted
+//	h name                       modified, then an object's head, fence, head's position and highest ID, and a 1 if it is deleted,
+//	                             or else its part of its author's live bytes, if it has one (live.go)
 //	i slot position              a list that finds records by their IDs (index.go)
 //	m position                   the age at which the store first held all before that position
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
@@ -99,6 +100,9 @@ type Object struct {
 	locator   uint64
 	// Deleted is set while the head is a deletion.
 	Deleted bool
+	// These are the head's livePart, which would not fit here as a struct.
+	liveUnits  uint16
+	liveAuthor uint32
 }
 
 // Locator is proof.Locate of the object's name.
@@ -113,6 +117,8 @@ func (o *Object) appendTo(b []byte) []byte {
 	}
 	if b = append(append(b, o.Head.Hash[:]...), o.highestID[:]...); o.Deleted {
 		b = append(b, 1)
+	} else if o.liveUnits != 0 {
+		b = o.livePart().appendTo(b)
 	}
 	return b
 }
@@ -124,7 +130,12 @@ func parseObject(name string, value []byte) (o Object, err error) {
 	o.Fence = proof.Writer{Epoch: uint32(in.Number()), Number: in.Number(), Nonce: in.Number()}
 	o.headAt = position(in.Number())
 	size := len(o.Head.Hash) + len(o.highestID)
-	if o.Deleted = len(in.Rest()) == size+1 && in.Rest()[size] == 1; len(in.Rest()) != size && !o.Deleted {
+	switch tail := len(in.Rest()) - size; {
+	case tail == 1 && in.Rest()[size] == 1:
+		o.Deleted = true
+	case tail == livePartSize:
+		o.setLivePart(parseLivePart(in.Rest()[size:]))
+	case tail != 0:
 		return o, corrupt("an object's row is malformed")
 	}
 	o.Head.Hash, o.highestID = proof.Hash(in.Rest()), proof.ID(in.Rest()[len(o.Head.Hash):])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,8 @@ type Store struct {
 	elapsed    func() time.Duration
 	ageAtZero  time.Duration // the store's age when elapsed was 0
 
+	largestLive atomic.Int64 // This is live.largest, for those without the lock.
+
 	// These belong to whoever writes a checkpoint:
 	pins     []pin // oldest first
 	released []pin // by a sweep, while a snapshot may still need them
@@ -30,7 +33,8 @@ type Store struct {
 	stored  Point    // the last entry that is durable in Pebble
 	next    position // of the next record
 	objects *cache
-	touched uint64 // keeps the compiler from leaving out what Warm reads
+	live    *liveSums // nil until CountLive
+	touched uint64    // keeps the compiler from leaving out what Warm reads
 	active  *table
 	frozen  *table // being written by a checkpoint, or nil
 	spare   *table // an empty one to reuse, or nil
@@ -65,7 +69,7 @@ func Open(c Config) (*Store, error) {
 func (s *Store) load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.objects, s.active, s.frozen, s.spare = newCache(), newTable(s.seed), nil, nil
+	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newTable(s.seed), nil, nil, nil
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
 		s.active.after = s.stored.Index
@@ -117,6 +121,7 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 	s.active.add(o, s.objects.names.of(o), s.next, st, request)
 	if st.Kind == proof.Receipt {
 		o.headAt, o.Deleted = s.next, st.Deletes()
+		s.replaceHead(&o.Object, st, len(request.Data))
 	}
 	s.next++
 	return nil

@@ -24,7 +24,7 @@ const progressBound = 30 * time.Second
 // startOperator runs all that follows the storm.
 func (s *sim) startOperator() *machine.Process {
 	return s.startAsAdmin("operator", func(c *caller) {
-		if s.recover(c) && s.settle(c) && s.giveUpRoots(c) && s.Chance(0.05) {
+		if s.recover(c) && s.liftQuotas(c) && s.settle(c) && s.giveUpRoots(c) && s.Chance(0.05) {
 			s.rollBackEverything(c)
 		}
 	})

@@ -48,7 +48,8 @@ type sim struct {
 	workload
 	faults
 	aim
-	officer *machine.Process // nil if the seed has none
+	officer  *machine.Process // nil if the seed has none
+	rationer *machine.Process // nil if the seed has none
 	reshaping
 	copies
 	disaster
@@ -65,6 +66,7 @@ func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s.startDecay()
 	s.startOfficer()
 	s.startReshaper()
+	s.startRationing(seed)
 	s.RunFor(s.storm)
 	return s.finish()
 }

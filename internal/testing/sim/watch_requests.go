@@ -84,6 +84,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 	if reply.MoveAfterMs != 0 && at.pipe.To.Identity.Role == pki.Client {
 		s.counts["invitations to move"]++
 	}
+	s.countTurnsAndQuotas(at, reply)
 	if len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
 		s.counts["provisional requests overtaken"]++
 	}

@@ -218,7 +218,9 @@ func (s *sim) mustCommit(ctx context.Context, c *caller, object string) {
 	if err == nil {
 		v, err = c.Put(ctx, check.Change{Object: object, ID: id, Contents: s.contents()})
 	}
-	if (errors.Is(v.Cause, ledgerlock.ErrTooOld) || s.acknowledge(c, errors.Join(err, v.Cause))) && ctx.Err() == nil {
+	if errors.Is(v.Cause, ledgerlock.ErrOverQuota) && host.Sleep(ctx, c.process, s.election) {
+		s.mustCommit(ctx, c, object) // The rationer is about to lift the quota.
+	} else if (errors.Is(v.Cause, ledgerlock.ErrTooOld) || s.acknowledge(c, errors.Join(err, v.Cause))) && ctx.Err() == nil {
 		s.mustCommit(ctx, c, object) // a retention here can be shorter than a reconnect; the checker sees that one has passed
 	} else if v.Outcome != ledgerlock.Committed && c.process.Context().Err() == nil {
 		s.failf("%s can't commit: %v, %v", c.process.Machine.Name, v, err)

@@ -1,0 +1,163 @@
+// Package quota keeps one client from filling a shard's disk. It limits the client's live bytes, and its growth in a day.
+//
+// A leader checks both before the log, so a refusal is never a verdict and replicas apply entries as ever. Live bytes
+// follow from the store's heads. Growth is an allowance in the leader's memory that refills steadily. So neither runs out with age.
+//
+// A node has one Limits, and a Meter for each shard. Any task may use them.
+package quota
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/dustin/go-humanize"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	day = 24 * time.Hour
+	// recordSize is about what a verdict takes on disk, beside its request.
+	recordSize = 200
+	// A client without allowance may still end its doubts and delete: one call in each slowPace, and slowBurst of them at once.
+	slowPace, slowBurst = 20 * time.Millisecond, 100
+	// minSweep is the fewest accounts that are worth a search for those that can be forgotten.
+	minSweep = 4096
+)
+
+// ExceededError is why a commit is turned away.
+type ExceededError struct{ detail string }
+
+func (e *ExceededError) Error() string { return e.detail }
+
+// SlowedError says when a client that has no allowance left may make its next small call.
+type SlowedError struct {
+	ExceededError
+	Wait time.Duration
+}
+
+// Limits finds each client's quota. The zero value is ready.
+type Limits struct{ latest atomic.Pointer[limits] }
+
+// limits are the quotas of one map, on a disk of one size.
+type limits struct {
+	from    *pb.ClusterMap
+	disk    int64
+	general pb.Quota
+	byName  map[string]pb.Quota
+}
+
+// Of returns a client's quota on a node.
+func (l *Limits) Of(name string, m *pb.ClusterMap, node uint32, disk int64) pb.Quota {
+	known := l.latest.Load()
+	if known == nil || known.from != m || known.disk != disk {
+		byName := m.Quotas()
+		known = &limits{m, disk, byName[""].Or(m.DefaultQuota(node, disk)), byName}
+		l.latest.Store(known)
+	}
+	return known.byName[name].Or(known.general)
+}
+
+// Heads knows the live bytes on a shard, as store.LiveAbove does.
+type Heads interface {
+	LiveAbove(limit int64, author, object string, size int) (live int64, above bool)
+}
+
+// Write is a client's request that would take space on a shard.
+type Write struct {
+	Client, Object string
+	Size           int // This is its size in the log.
+	Quota          pb.Quota
+	Now            time.Duration
+}
+
+// Meter has the allowances of one shard's clients.
+type Meter struct {
+	Shard uint32
+
+	mu       sync.Mutex
+	accounts map[uint64]account // These are keyed by a hash of the name. One that owes nothing may be missing.
+	sweepAt  int
+}
+
+// account is how much of its allowance a client has used.
+type account struct {
+	used, perDay float64
+	at           time.Duration // Used was right at this time.
+	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
+}
+
+func (a account) refilled(now time.Duration) account {
+	if now > a.at {
+		a.used, a.at = max(a.used-a.perDay*float64(now-a.at)/float64(day), 0), now
+	}
+	return a
+}
+
+// AdmitCommit charges a commit to its client, or returns an *ExceededError.
+func (m *Meter) AdmitCommit(w Write, heads Heads) error {
+	if live, above := heads.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
+		return &ExceededError{fmt.Sprintf(
+			"%s has %s of live bytes on shard %d, and this commit would take it over the limit of %s: delete objects, or have an admin raise it with `ledgerlock quota --live`",
+			w.Client, size(live), m.Shard, size(w.Quota.Live))}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.charge(w) {
+		return nil
+	}
+	return &ExceededError{m.describeGrowth(w) + ": wait, or have an admin raise it with `ledgerlock quota --growth`"}
+}
+
+// AdmitSmall charges a request that stores no contents to its client, or returns a *SlowedError.
+func (m *Meter) AdmitSmall(w Write) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.charge(w) {
+		return nil
+	}
+	key := xxhash.Sum64String(w.Client)
+	a := m.accounts[key]
+	a.slowedUntil = max(a.slowedUntil, w.Now) + slowPace
+	if wait := a.slowedUntil - w.Now - slowBurst*slowPace; wait > 0 {
+		return &SlowedError{ExceededError{m.describeGrowth(w) + ", so its calls are slowed"}, wait}
+	}
+	m.accounts[key] = a
+	return nil
+}
+
+// charge takes a write from its client's allowance, unless that is too small.
+func (m *Meter) charge(w Write) bool {
+	if len(m.accounts) >= m.sweepAt {
+		m.sweep(w.Now)
+	}
+	key, cost := xxhash.Sum64String(w.Client), float64(w.Size+recordSize)
+	a := m.accounts[key].refilled(w.Now)
+	a.perDay = float64(w.Quota.Growth)
+	// A limit that has been lowered is used up for a day at most.
+	a.used = min(a.used, a.perDay)
+	fits := a.used+cost <= a.perDay
+	if fits {
+		a.used += cost
+	}
+	m.accounts[key] = a
+	return fits
+}
+
+func (m *Meter) sweep(now time.Duration) {
+	if m.accounts == nil {
+		m.accounts = map[uint64]account{}
+	}
+	maps.DeleteFunc(m.accounts, func(_ uint64, a account) bool { return a.refilled(now).used == 0 && a.slowedUntil <= now })
+	m.sweepAt = max(2*len(m.accounts), minSweep)
+}
+
+func (m *Meter) describeGrowth(w Write) string {
+	return fmt.Sprintf("%s has reached its growth limit of %s a day on shard %d", w.Client, size(w.Quota.Growth), m.Shard)
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

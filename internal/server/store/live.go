@@ -1,0 +1,147 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// An author's live bytes are the sizes of the heads that it has committed. Each object's row has its head's part.
+// The sums are in memory only, since a split takes objects away without touching their rows.
+
+// liveUnit is what sizes are rounded up to, so that a head's part fits in the spare bytes of a cached object.
+const liveUnit = 64
+
+// livePart is what a head adds to its author's live bytes. It is zero for a deletion, and for a head whose record has no author.
+type livePart struct {
+	units uint16
+	// author is a hash. The few names that share one share a quota.
+	author uint32
+}
+
+const livePartSize = 6
+
+func newLivePart(author string, size int) livePart {
+	return livePart{uint16(min((size+liveUnit-1)/liveUnit, math.MaxUint16)), uint32(xxhash.Sum64String(author))}
+}
+
+func (p livePart) bytes() int64 { return int64(p.units) * liveUnit }
+
+func (p livePart) appendTo(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, p.units), p.author)
+}
+
+func parseLivePart(b []byte) livePart {
+	return livePart{binary.BigEndian.Uint16(b), binary.BigEndian.Uint32(b[2:])}
+}
+
+func (o *Object) livePart() livePart { return livePart{o.liveUnits, o.liveAuthor} }
+
+func (o *Object) setLivePart(p livePart) { o.liveUnits, o.liveAuthor = p.units, p.author }
+
+// liveSums are the live bytes of each author, among the objects of a range of hashes.
+type liveSums struct {
+	first, last uint64
+	byAuthor    map[uint32]int64
+	largest     int64 // No sum has been above this.
+}
+
+func (l *liveSums) add(author uint32, bytes int64) {
+	if sum := l.byAuthor[author] + bytes; sum == 0 {
+		delete(l.byAuthor, author)
+	} else {
+		l.byAuthor[author], l.largest = sum, max(l.largest, sum)
+	}
+}
+
+func (l *liveSums) count(o *Object) {
+	if o.liveUnits != 0 && l.first <= o.locator && o.locator <= l.last {
+		l.add(o.liveAuthor, o.livePart().bytes())
+	}
+}
+
+// replaceHead gives an object the part of its new head. The caller holds the lock.
+func (s *Store) replaceHead(o *Object, receipt *proof.Statement, size int) {
+	var part livePart
+	if receipt.Author != "" && !o.Deleted {
+		part = newLivePart(receipt.Author, size)
+	}
+	old := o.livePart()
+	if o.setLivePart(part); part != old && s.live != nil {
+		s.live.add(old.author, -old.bytes())
+		s.live.add(part.author, part.bytes())
+		if s.live.largest > s.largestLive.Load() {
+			s.largestLive.Store(s.live.largest)
+		}
+	}
+}
+
+// CountLive starts to keep the live bytes of the objects in a range of hashes, unless the store does so already.
+// It is for the replica's task. Rows that can't be read count for nothing, and whoever needs them finds the damage.
+func (s *Store) CountLive(first, last uint64) {
+	s.mu.Lock()
+	if s.live != nil && s.live.first == first && s.live.last == last {
+		s.mu.Unlock()
+		return
+	}
+	sums, c := &liveSums{first: first, last: last, byAuthor: map[uint32]int64{}}, s.objects
+	inMemory := ref(c.count)
+	for r := range inMemory {
+		sums.count(&c.at(r + 1).Object)
+	}
+	s.mu.Unlock()
+	if !c.complete {
+		s.countStored(sums, func(name string) bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			o := c.find(name)
+			return o != nil && o.ref <= inMemory
+		})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.live = sums
+	s.largestLive.Store(sums.largest)
+}
+
+// countStored adds the objects on the disk that have not been counted.
+func (s *Store) countStored(sums *liveSums, counted func(name string) bool) {
+	for after := ""; ; {
+		const page = 4096
+		rows, err := s.listStored("", after, page)
+		for i := range rows {
+			if !counted(rows[i].Name) {
+				sums.count(&rows[i].Object)
+			}
+		}
+		if err != nil || len(rows) < page {
+			return
+		}
+		after = rows[page-1].Name
+	}
+}
+
+// LiveAbove reports whether an author's live bytes would rise, to above a limit, if it committed a request of some size
+// to an object. If so, it returns what they are now.
+func (s *Store) LiveAbove(limit int64, author, object string, size int) (live int64, above bool) {
+	if s.largestLive.Load()+int64(size)+liveUnit <= limit {
+		return 0, false
+	}
+	part := newLivePart(author, size)
+	s.mu.Lock()
+	if s.live != nil {
+		live = s.live.byAuthor[part.author]
+	}
+	s.mu.Unlock()
+	rise := part.bytes()
+	if live+rise <= limit {
+		return live, false
+	}
+	if o, err := s.Object(object); err == nil && o.liveAuthor == part.author {
+		rise -= o.livePart().bytes()
+	}
+	return live, rise > 0 && live+rise > limit
+}

@@ -1,0 +1,65 @@
+package store_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/store/storetest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestLiveBytesFollowTheHeads(t *testing.T) {
+	const count, half = 5000, math.MaxUint64 / 2
+	for name, inMemory := range map[string]int{"with all objects in memory": count, "with few": 10} {
+		t.Run(name, func(t *testing.T) {
+			c := storetest.Config(vfs.NewMem())
+			c.Objects = inMemory
+			s := must.Get(store.Open(c))
+			defer func() { _ = s.Close() }()
+			type head struct {
+				author string
+				size   int
+			}
+			heads := map[string]head{}
+			commit := func(index uint64, every int, h head) {
+				s.Begin(store.Point{Index: index, Term: 1})
+				for n := 0; n < count; n += every {
+					object := fmt.Sprint("object-", n)
+					receipt := &proof.Statement{Kind: proof.Receipt, Object: object, ID: proof.ID{byte(index)}, Index: index, Author: h.author}
+					receipt.Head.Version = must.Get(s.Object(object)).Head.Version + 1
+					must.Do(s.Record(receipt, store.Request{Data: make([]byte, h.size)}))
+					heads[object] = h
+				}
+			}
+			check := func(last uint64) {
+				t.Helper()
+				s.CountLive(0, last)
+				want := map[string]int64{}
+				for object, h := range heads {
+					if proof.Locate(object) <= last {
+						want[h.author] += int64(h.size)
+					}
+				}
+				for _, author := range []string{"a", "b"} {
+					live, _ := s.LiveAbove(0, author, "another", 1)
+					must.Equal(t, live, want[author])
+				}
+			}
+			check(math.MaxUint64)
+			commit(1, 1, head{"a", 128})
+			commit(2, 3, head{"b", 256})
+			check(math.MaxUint64)
+			s = reopen(s, c)
+			check(math.MaxUint64)
+			commit(3, 5, head{"", 64})
+			commit(4, 7, head{"a", 640})
+			check(math.MaxUint64)
+			check(half)
+		})
+	}
+}
