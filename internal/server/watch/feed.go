@@ -17,8 +17,8 @@ import (
 const (
 	maxInterests = 1024 // This is the limit for one Follow.
 	maxFetching  = 256  // This many reads may be under way for one feed.
-	// deliveryTime is about what it takes to write one watcher its answer.
-	deliveryTime = 20 * time.Microsecond
+	// deliveryTime is a generous estimate of what it takes to write one watcher its answer.
+	deliveryTime = 40 * time.Microsecond
 	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
 	followPause = frontend.RetryAfter
 )

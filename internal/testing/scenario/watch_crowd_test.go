@@ -9,7 +9,7 @@ import (
 )
 
 func TestCrowdOfWatchersAsksAgainOnlyOnceAllAreAnswered(t *testing.T) {
-	const watchers = 1000 // They are asked to wait for 20 ms.
+	const watchers = 1000 // They are asked to wait for 40 ms.
 	c := newCluster(t)
 	k, writer, told := c.newClientAt(c.a), c.newClient(), 0
 	for range watchers {
