@@ -395,37 +395,16 @@ func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 	})
 }
 
-// answering is a queue of handshakes whose nodes give a sign of life.
-type answering struct{ *handshakeQueue }
-
-func (a answering) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
-	a.After(time.Millisecond, func() { transport.Answered(ctx) })
-	return a.handshakeQueue.Dial(ctx, address, role, timeout)
-}
-
-func TestCrowdThatStartsAtOnceShakesHandsOnceEach(t *testing.T) {
-	play(t, func(s *stage) {
-		const clients = 100
-		queue, group := &handshakeQueue{stage: s, cost: 25 * time.Millisecond}, host.NewGroup(s.app)
-		s.network = answering{queue}
-		for range clients {
-			group.Go(func() { must.Get(s.client().NewID(s.within(time.Minute))) })
-		}
-		group.Wait()
-		s.equal("handshakes", queue.handshakes, clients)
-	})
-}
-
 func TestDialThatWasGivenUpHoldsUpNoLaterOne(t *testing.T) {
 	play(t, func(s *stage) {
 		queue := &handshakeQueue{stage: s}
-		s.network = answering{queue}
+		s.network = queue
 		c := s.client()
 		s.put(c, "a")
 		s.sleep(10 * time.Second)
 		node := s.nodes[s.connected()[0]]
 		queue.cost = time.Second
-		s.After(700*time.Millisecond, node.Pause()) // it is back after another has answered, and before that handshake ends
+		s.After(700*time.Millisecond, node.Pause()) // it is back after another was reached, and before that handshake ends
 		s.put(c, "b")
 		s.equal("handshakes", queue.handshakes, 2)
 
@@ -442,7 +421,6 @@ func (n answeringStranger) Dial(ctx context.Context, address string, role pki.Ro
 	if address != "node-2" || !link.Reached(ctx) {
 		return n.blackHole.Dial(ctx, address, role, timeout)
 	}
-	transport.Answered(ctx)
 	n.sleep(time.Millisecond)
 	return nil, transport.ErrCertificate
 }

@@ -27,7 +27,7 @@ type Memory interface {
 }
 
 // Remember gives the pool a memory, before its first call.
-func (p *Pool) Remember(m Memory) { p.memory = m }
+func (p *Pool) Remember(m Memory) { p.memory, p.search.asked = m, false }
 
 // learn takes in a list, which may be nil. The caller holds no lock.
 func (p *Pool) learn(list *pb.NodeList) {
@@ -53,19 +53,12 @@ func (p *Pool) takeNodes(list *pb.NodeList) *pb.NodeList {
 	return &pb.NodeList{Edition: s.edition, Addresses: addresses}
 }
 
-// recall asks the memory, once the profile's addresses have let the client down.
+// recall is the task that asks the memory for the search.
 func (p *Pool) recall() {
-	s := &p.search
-	if p.memory == nil || s.asked {
-		return
-	}
-	s.asked, s.recalling = true, true
-	p.rt.Go(func() {
-		p.takeNodes(p.memory.Nodes(context.Background()))
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		s.recalling = false
-	})
+	p.takeNodes(p.memory.Nodes(context.Background()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.search.recalling = false
 }
 
 // stayInTouch gets an idle client a new main connection some time after it has lost one, so that it goes on hearing of changes.

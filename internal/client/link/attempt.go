@@ -2,13 +2,8 @@ package link
 
 import (
 	"context"
-	"net"
 	"slices"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 const (
@@ -23,73 +18,28 @@ const (
 // started often, and a healed partition is soon found. After that it is a handshake in some node's queue:
 // giving it up would waste that work, and more dials would only lengthen the queue.
 type attempt struct {
-	round   int // the search's count of dials when it started
-	reachBy time.Duration
+	address string
+	startAt time.Duration
+	timeout time.Duration
+
+	round   int           // This is the search's count of dials when it started.
+	reachBy time.Duration // The next round gives it up after that, unless it has reached a machine.
 	reached bool
-	alone   time.Duration // no dial starts beside it until then
-	cancel  context.CancelFunc
+
+	cancel context.CancelFunc // This belongs to the pool.
 }
 
-type reachedKey struct{}
-
-// Reporting returns a dialer that tells a pool when a dial has reached a machine. A nil dial is TCP.
-func Reporting(dial transport.DialFunc) transport.DialFunc {
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		raw, err := dial.Dial(ctx, address)
-		if err == nil && !Reached(ctx) {
-			_ = raw.Close()
-			return nil, context.Canceled
-		}
-		return raw, err
+func (s *search) dial(address string, at time.Duration) {
+	a := &attempt{
+		address: address, startAt: at, timeout: s.timing.dial(s.dials),
+		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
+	s.attempts, s.actions.start = append(s.attempts, a), append(s.actions.start, a)
 }
 
-// Reached tells the pool that is dialing with ctx that the handshake is about to start, and reports whether it should.
-func Reached(ctx context.Context) bool {
-	reached, ok := ctx.Value(reachedKey{}).(func() bool)
-	return !ok || reached()
-}
-
-// startDial dials after a delay, unless another dial reaches a machine first.
-func (p *Pool) startDial(address string, delay time.Duration) {
-	s := &p.search
-	ctx, cancel := context.WithCancel(context.Background())
-	start := p.rt.Elapsed() + delay
-	a := &attempt{round: s.dials, reachBy: start + max(p.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook), cancel: cancel}
-	s.attempts = append(s.attempts, a)
-	timeout := p.timing.dial(s.dials)
-	p.rt.Go(func() {
-		if delay > 0 && !host.Sleep(ctx, p.rt, delay) {
-			return
-		}
-		ctx := context.WithValue(ctx, reachedKey{}, func() bool { return p.reached(a) })
-		c, err := p.dial(transport.OnAnswer(ctx, func() { p.answered(a) }), address, timeout, new(pb.Hello))
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		wanted := slices.Contains(s.attempts, a)
-		s.abandon(func(other *attempt) bool { return other == a })
-		switch {
-		case err == nil && wanted:
-			c.greetBy = a.alone
-			p.install(c)
-			p.rt.Go(func() { p.read(c) }) // on a new stack: the handshake has grown this one
-		case err == nil:
-			c.wire.Close()
-		case wanted:
-			if took := p.rt.Elapsed() - start; !a.reached && took < timeout {
-				s.refusalTook = took
-			}
-			_ = p.dialFailed(address, (a.reached || a.round == s.dials) && s.handshakes() == 0, err)
-		}
-	})
-}
-
-// reached lets one round's dials go on to their handshakes, however many rounds a healed network lets through at once.
-// After an outage it lets only one.
-func (p *Pool) reached(a *attempt) (wanted bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	s := &p.search
+// reached says that a dial has reached a machine, and reports whether its handshake is wanted. One round's dials go on,
+// however many rounds a healed network lets through at once. After an outage only one does.
+func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	if !slices.Contains(s.attempts, a) {
 		return false
 	}
@@ -97,7 +47,7 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 	if s.dials > outage+slowdown {
 		slowdown += 2
 	}
-	s.nextDial = p.rt.Elapsed() + p.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
+	s.nextDial = now + s.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
 	a.reached = true
 	alone := s.inOutage()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
@@ -105,23 +55,17 @@ func (p *Pool) reached(a *attempt) (wanted bool) {
 	return true
 }
 
-// answered gives a node that is alive time to work through its queue.
-func (p *Pool) answered(a *attempt) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	a.alone = p.rt.Elapsed() + p.timing.queue()
-}
-
-// dialDue is when the next dial may start. A node's sign of life puts that off only while its greeting may still come.
-func (p *Pool) dialDue() time.Duration {
-	due := p.search.nextDial
-	for _, a := range p.search.attempts {
-		due = max(due, a.alone)
+// ended says that a dial has connected, or else why not, and reports whether it was still wanted. Refused is that of failed.
+func (s *search) ended(now time.Duration, a *attempt, err error) (wanted bool, refused error) {
+	wanted = slices.Contains(s.attempts, a)
+	s.abandon(func(other *attempt) bool { return other == a })
+	if !wanted || err == nil {
+		return wanted, nil
 	}
-	if p.main != nil && !p.main.greeted {
-		due = max(due, p.main.greetBy)
+	if took := now - a.startAt; !a.reached && took < a.timeout {
+		s.refusalTook = took
 	}
-	return due
+	return true, s.failed(now, a.address, (a.reached || a.round == s.dials) && s.handshakes() == 0, err)
 }
 
 // thinPatientDials makes room for another patient round, so that longer time-outs leave no more dials open.
@@ -150,7 +94,7 @@ func (s *search) abandon(which func(*attempt) bool) {
 		if !which(a) {
 			return false
 		}
-		a.cancel()
+		s.actions.cancel = append(s.actions.cancel, a)
 		return true
 	})
 }

@@ -33,7 +33,6 @@ type conn struct {
 	fastest   time.Duration    // the shortest round trip seen
 	standing  standing         // towards the node that answers most requests
 	level     uint32           // the node's feature level
-	greetBy   time.Duration    // no other node is dialed for want of it until then
 	owedSince time.Duration    // the first request since the node was last heard
 	usedAt    time.Duration    // the last request
 	servedAt  time.Duration    // the last reply that was OK, pongs aside
@@ -141,7 +140,7 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c == p.main && !c.greeted {
-		if refused := p.dialFailed(c.address, true, err); refused != nil {
+		if refused := p.greetingFailed(c.address, err); refused != nil {
 			c.failAll(refused, true)
 		}
 	}
@@ -187,7 +186,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 			p.timing.alarmed() // for nothing
 		}
 		c.doubt, c.trouble = nil, nil
-		p.search.stop()
+		p.stopSearch()
 	}
 	if reply.Tag != 0 && reply.Tag == c.ping.tag {
 		c.pongs, c.holdUp = c.pongs+1, reply.Detail

@@ -36,23 +36,6 @@ func (p *Pool) keepHome(c *conn) {
 	}
 }
 
-// dialHome makes the remembered home the first dial of a pool's life, and reports whether there is one.
-func (p *Pool) dialHome() bool {
-	s := &p.search
-	if s.begun || p.homes == nil {
-		return false
-	}
-	s.begun = true
-	if s.home = p.homes.Home(p.homeKey); s.home == "" {
-		return false
-	}
-	if i := slices.Index(s.stable, s.home); i >= 0 {
-		s.next = i
-	}
-	p.startDial(s.home, 0)
-	return true
-}
-
 // checkHome forgets a home that another node has beaten to the greeting, so that it slows no later start.
 func (p *Pool) checkHome(main *conn) {
 	if s := &p.search; s.home != "" {

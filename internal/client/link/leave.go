@@ -40,8 +40,10 @@ func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
 	p.distrust(c, errSlowNode)
 }
 
-// hasBetterThan reports whether an address leads to the slow node that the client is leaving, and it has heard of others.
-func (p *Pool) hasBetterThan(address string) bool {
-	c := p.main
-	return c != nil && errors.Is(c.doubt, errSlowNode) && c.direct && c.address == address && len(p.search.learned) > 0
+// slowAddress returns the address of the slow node that the client is leaving, if it has heard of others, and otherwise "".
+func (p *Pool) slowAddress() string {
+	if c := p.main; c != nil && errors.Is(c.doubt, errSlowNode) && c.direct && len(p.search.learned) > 0 {
+		return c.address
+	}
+	return ""
 }

@@ -163,7 +163,7 @@ func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Du
 // handOver makes a connection the main one. The watches follow at once, and the old one is closed when it owes no reply.
 func (p *Pool) handOver(ctx context.Context, old, c *conn) {
 	p.main, p.mover.leaving = c, old
-	p.search.stop()
+	p.stopSearch()
 	old.failWatches(errMoved)
 	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
 		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })

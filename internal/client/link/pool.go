@@ -2,7 +2,7 @@
 //
 // A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
 // Each connection has a task that reads it. Nothing else runs while no reply is owed: the calls that wait
-// are the ones that notice silence (conn.go), and that keep a search for another node going (search.go).
+// are the ones that notice silence (conn.go), and that keep a search for another node going (search.go, dial.go).
 // The one exception is a slow timer while the main connection is lost (addresses.go).
 package link
 
@@ -30,17 +30,18 @@ type Pool struct {
 	homes    HomeMemory // may be nil
 	homeKey  string
 
-	mu      sync.Mutex // guards all below, and every conn and call
-	closed  bool
-	main    *conn       // nil if there is none
-	waiting []*Call     // for a main connection
-	absence host.Signal // of the task that replaces a lost main connection; nil if none runs
-	lastTag uint64
-	timing  timing
-	search  search
-	routes  routes
-	mover   mover
-	leaver  leaver
+	mu       sync.Mutex // guards all below, and every conn and call
+	closed   bool
+	main     *conn       // nil if there is none
+	waiting  []*Call     // for a main connection
+	absence  host.Signal // of the task that replaces a lost main connection; nil if none runs
+	searcher host.Signal // of the task that starts dials; nil if none runs
+	lastTag  uint64
+	timing   timing
+	search   search
+	routes   routes
+	mover    mover
+	leaver   leaver
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
@@ -51,7 +52,9 @@ type Pool struct {
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
-	return &Pool{rt: rt, network: network, verifier: verifier, search: search{stable: shuffled(addresses)}}
+	p := &Pool{rt: rt, network: network, verifier: verifier}
+	p.search = search{timing: &p.timing, stable: shuffled(addresses), asked: true} // It has no memory to ask.
+	return p
 }
 
 // unlocked runs f, which may wait, without the mutex.
@@ -111,7 +114,7 @@ func (p *Pool) Close() {
 	defer p.mu.Unlock()
 	p.closed = true
 	p.inTouch()
-	p.search.stop()
+	p.stopSearch()
 	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)
 	for _, l := range p.routes.leaders {

@@ -1,8 +1,6 @@
 package link
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,33 +9,49 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// search finds a main connection. It dials one address after another, without waiting long for any:
-// earlier dials run on, and the first to succeed wins.
+// search is the policy by which a client finds a main connection. It dials one address after another, without waiting
+// long for any: earlier dials run on, and the first to succeed wins.
+//
+// It does no I/O, takes no lock and reads no clock. Its events are the methods of this file and of attempt.go.
+// They leave actions, which the pool takes and carries out (dial.go).
 type search struct {
-	stable            []string // the profile's addresses, in this client's own order
-	learned           []string // others that nodes have named; they may be out of this client's reach
-	edition           uint64   // of the list that they are from
-	asked, recalling  bool     // the memory has been asked, and has yet to answer
-	next, nextLearned int      // count through the addresses
-	avoid             string   // the node that last failed this client
-	begun             bool     // a dial has been started
-	home              string   // the remembered address that was dialed first, until some node greets this client
+	timing *timing
 
-	wake     host.Signal // of the task that starts dials; nil if none runs
-	attempts []*attempt  // the dials under way
+	stable            []string // These are the profile's addresses, in this client's own order.
+	learned           []string // Nodes have named these. They may be out of this client's reach.
+	edition           uint64   // This is the edition of the list that they are from.
+	asked, recalling  bool     // The memory has been asked for such a list, and has yet to answer.
+	next, nextLearned int      // These count through the addresses.
+	avoid             string   // This node is the last to have failed this client.
+	home              string   // This remembered address is dialed first. It is kept until some node greets this client.
+	triedHome         bool
 
-	// Since a node last greeted this client:
-	dials, reachedIn  int // rounds of them, and the last in which one reached a machine
-	failures, strayed int // of dials to stable addresses, and to learned ones
+	attempts []*attempt // These dials are under way.
+	actions  actions
+
+	// These count since a node last greeted this client.
+	dials, reachedIn  int // These are the rounds of dials, and the last in which one reached a machine.
+	failures, strayed int // These are the failed dials to stable addresses, and to learned ones.
 	nextDial          time.Duration
-	refusalTook       time.Duration // the last dial that failed before its time-out, as after a slow name lookup
-	failure           error         // the latest
-	refused           error         // the latest that would only be repeated
+	refusalTook       time.Duration // The last dial that failed before its time-out took this long, as after a slow name lookup.
+	failure           error         // This is the latest.
+	refused           error         // This is the latest that would only be repeated.
 
-	// Since a node last served it:
+	// These count since a node last served it.
 	moves    int
 	nextMove time.Duration
 	stuck    stuck
+}
+
+// actions are what a search wants done, in this order.
+type actions struct {
+	cancel, start []*attempt
+	recall        bool // The memory is to be asked for more addresses.
+}
+
+func (s *search) takeActions() (a actions) {
+	a, s.actions = s.actions, actions{}
+	return a
 }
 
 const (
@@ -66,100 +80,72 @@ func shuffled(addresses []string) []string {
 	return out
 }
 
-func (p *Pool) lacksMain() bool { return !p.closed && (p.main == nil || p.main.doubt != nil) }
-
-// startSearch replaces a main connection that is missing or in doubt, unless that is under way.
-func (p *Pool) startSearch() {
-	if p.search.wake != nil || !p.lacksMain() {
-		return
-	}
-	if c := p.routes.spare(); c != nil {
-		c.leader.detach()
-		p.install(c)
-		return
-	}
-	wake := p.rt.NewSignal()
-	p.search.wake = wake
-	p.rt.Go(func() { p.runSearch(wake) })
-}
-
-// runSearch starts dials for as long as calls wait. It starts one anyway, for a call that is about to try again.
-func (p *Pool) runSearch(wake host.Signal) {
-	s := &p.search
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for first, excused := true, false; p.lacksMain(); {
-		if wait := p.dialDue() - p.rt.Elapsed(); wait > 0 {
-			if len(p.waiting) == 0 && (p.main == nil || len(p.main.pending) == 0) {
-				break
-			}
-			due := p.dialDue()
-			p.unlocked(func() { await(context.Background(), wake, wait) })
-			// A process that is far behind may not have noticed that its last dial has connected. Once a round, it waits longer.
-			if late := p.rt.Elapsed() - due; late > minQuiet && len(s.attempts) > 0 && !excused {
-				s.nextDial, excused = max(s.nextDial, due+late+min(3*late, 4*maxLag)), true
-			}
-			continue
-		}
-		p.startRound(first)
-		first, excused = false, false
-	}
-	s.wake = nil
-}
-
-// startRound dials the next stable address, and perhaps a learned one.
-func (p *Pool) startRound(first bool) {
-	s := &p.search
-	if p.main != nil {
-		s.avoid = p.main.address
-	}
+// startRound dials the next stable address, and perhaps a learned one. The first round of a search passes over the address
+// to avoid if there is another stable one, and over the address to skip in any case.
+func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
 		s.next++
 	}
-	if s.dials++; patient(s.dials) && s.inOutage() { // or it might fall to the same dead address each time
+	if s.dials++; patient(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
 		s.next, s.nextLearned = int(host.Random()>>48), int(host.Random()>>48)
 	}
-	now := p.rt.Elapsed()
 	s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
 	if patient(s.dials) {
 		s.thinPatientDials()
 	}
-	s.nextDial = now + p.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
-	if p.dialHome() {
+	s.nextDial = now + s.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
+	if s.dialHome(now) {
 		return
 	}
 	address := s.stable[s.next%len(s.stable)]
-	if !first || !p.hasBetterThan(address) {
-		p.startDial(address, 0)
+	if !first || address != skip {
+		s.dial(address, now)
 	}
 	// Otherwise a learned address never takes the turn of a stable one.
 	if s.dials > 1 || address == s.avoid || s.moves > 0 {
-		if p.recall(); len(s.learned) > 0 {
+		if s.recall(); len(s.learned) > 0 {
 			s.nextLearned++
-			var delay time.Duration
-			if s.inOutage() { // two at once would both get through when it ends
-				delay = (s.nextDial - now) / 2
+			if s.inOutage() { // Two at once would both get through when it ends.
+				now += (s.nextDial - now) / 2
 			}
-			p.startDial(s.learned[s.nextLearned%len(s.learned)], delay)
+			s.dial(s.learned[s.nextLearned%len(s.learned)], now)
 		}
 	}
 }
 
-func (p *Pool) install(c *conn) {
-	if old := p.main; old != nil {
-		p.drop(old, cmp.Or(old.doubt, errSilent))
+// dialHome makes the remembered home the first dial of a client's life, and reports whether there is one.
+func (s *search) dialHome(now time.Duration) bool {
+	tried := s.triedHome
+	if s.triedHome = true; tried || s.home == "" {
+		return false
 	}
-	p.main = c
-	p.inTouch()
-	p.search.stop()
-	p.release(nil)
+	if i := slices.Index(s.stable, s.home); i >= 0 {
+		s.next = i
+	}
+	s.dial(s.home, now)
+	return true
 }
 
-// dialFailed brings the next dial forward, if it was waiting for this one. Once every address has failed,
-// and a stable one for good, it ends the calls that wait, and returns the reason.
-func (p *Pool) dialFailed(address string, awaited bool, err error) (refused error) {
-	s := &p.search
-	s.notify()
+// recall has the memory asked, once the profile's addresses have let the client down.
+func (s *search) recall() {
+	if !s.asked {
+		s.asked, s.recalling, s.actions.recall = true, true, true
+	}
+}
+
+// wokeLate takes the lateness of a round's timer, and reports whether that has put the round off.
+// A process that is far behind may not have noticed that its last dial has connected.
+func (s *search) wokeLate(now, late time.Duration) bool {
+	if late <= minQuiet || len(s.attempts) == 0 {
+		return false
+	}
+	s.nextDial = max(s.nextDial, now+min(3*late, 4*maxLag))
+	return true
+}
+
+// failed takes the failure of a dial, or of its greeting. It brings the next round forward, if that was waiting for this dial.
+// Once every address has failed, and a stable one for good, it returns the reason, which ends the calls that wait.
+func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
 	if !slices.Contains(s.stable, address) {
 		if address == s.home && s.dials == 1 {
 			s.nextDial = 0
@@ -169,10 +155,10 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 		return nil
 	}
 	s.failures++
-	p.recall()
+	s.recall()
 	s.failure = fmt.Errorf("cannot reach the cluster at %s: %w", address, err)
 	if awaited {
-		s.nextDial = min(s.nextDial, p.rt.Elapsed()+Backoff(s.failures-len(s.stable)+1))
+		s.nextDial = min(s.nextDial, now+Backoff(s.failures-len(s.stable)+1))
 	}
 	if refused = refusal(address, err); refused != nil {
 		s.refused = refused
@@ -181,29 +167,20 @@ func (p *Pool) dialFailed(address string, awaited bool, err error) (refused erro
 		return nil
 	}
 	refused, s.refused = s.refused, nil
-	p.release(refused)
 	return refused
 }
 
 // triedLearned reports whether the learned addresses have had their chance. Some may never answer.
 func (s *search) triedLearned() bool {
-	const patience = 8
-	return !s.recalling && s.strayed >= len(s.learned) || s.dials > len(s.learned)+patience
+	const extraRounds = 8
+	return !s.recalling && s.strayed >= len(s.learned) || s.dials > len(s.learned)+extraRounds
 }
 
+// succeeded says that a node has greeted the client.
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
 	s.refusalTook = 0
 }
 
 // stop ends the dials under way.
-func (s *search) stop() {
-	s.abandon(func(*attempt) bool { return true })
-	s.notify()
-}
-
-func (s *search) notify() {
-	if s.wake != nil {
-		s.wake.Notify()
-	}
-}
+func (s *search) stop() { s.abandon(func(*attempt) bool { return true }) }

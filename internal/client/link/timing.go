@@ -72,9 +72,7 @@ func (t *timing) answered(size int, took, now time.Duration) {
 	} else if now-t.calmSince >= calmFor {
 		t.alarms, t.calmSince = max(t.alarms-1, 0), now
 	}
-	if took < t.roundTrip {
-		t.measure(took)
-	}
+	t.roundTrip = min(t.roundTrip, max(took, 1)) // A dial's sample may have included a partition, or a queue of handshakes.
 	if size > large && t.slowness > 0 && took < t.transfer(size)/8 {
 		t.slowness--
 	}
@@ -117,9 +115,6 @@ func (t *timing) stagger(dials int) time.Duration {
 	}
 	return 500*time.Millisecond + host.Jitter(600*time.Millisecond) + 4*t.roundTrip
 }
-
-// queue is how long a handshake may wait at a node that has answered, before another dial starts beside it.
-func (t *timing) queue() time.Duration { return host.Jitter(8*time.Second) + 4*t.roundTrip }
 
 // reach is how long a dial may take to reach a machine. Every eighth is patient, for a link that is slower than it was.
 // In an outage the others end as the next starts. TCP repeats each one's SYN, so all that are left would connect at the heal.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -14,10 +13,6 @@ type corked struct {
 	turn turn
 	// polled takes the place of Conn once a poller has the connection.
 	polled io.ReadWriter
-	// answered is called, and cleared, when a dialer reads its first byte.
-	answered func()
-	// promised means that the first byte of the next write has been sent ahead.
-	promised bool
 
 	mu       sync.Mutex // TLS may also write from its Read
 	gathered *[]byte
@@ -29,21 +24,7 @@ func (c *corked) Read(p []byte) (int, error) {
 	}
 	c.turn.pause()
 	defer c.turn.resume()
-	n, err := c.Conn.Read(p)
-	if c.answered != nil && n > 0 {
-		c.answered()
-		c.answered = nil
-	}
-	return n, err
-}
-
-// handshakeRecord is the first byte of every answer to a ClientHello but a refusal.
-const handshakeRecord = 22
-
-// promise sends that byte ahead of the rest, as a sign of life that needs no extension of TLS.
-func (c *corked) promise() {
-	_, err := c.Conn.Write([]byte{handshakeRecord})
-	c.promised = err == nil
+	return c.Conn.Read(p)
 }
 
 func (c *corked) Write(p []byte) (int, error) {
@@ -53,13 +34,6 @@ func (c *corked) Write(p []byte) (int, error) {
 	c.turn.pause() // After a write, a handshake reads or ends.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.promised {
-		if c.promised = false; p[0] != handshakeRecord {
-			return 0, errors.Join(errors.New("it is too late for an alert"), c.Close())
-		}
-		n, err := c.Conn.Write(p[1:])
-		return n + 1, err
-	}
 	if c.gathered == nil {
 		return c.Conn.Write(p)
 	}

@@ -24,9 +24,6 @@ func newLimiter() *limiter {
 // dialLimiter is shared by all the clients in a process. A gateway has thousands, and they lose their node together.
 var dialLimiter = sync.OnceValue(newLimiter)
 
-// queues reports whether a new handshake would have to wait for others.
-func (l *limiter) queues() bool { return len(l.entrance) > 0 }
-
 // turn is one handshake's use of a limiter. The zero value is not limited.
 type turn struct {
 	limiter *limiter

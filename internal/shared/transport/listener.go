@@ -52,9 +52,6 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 // nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.turn.limiter == nil {
-		if l.limiter.queues() {
-			raw.promise() // or the client would take this node for one that hangs, and queue at another too
-		}
 		if raw.turn.begin(l.limiter); raw.Conn.(*socket).hungUp() {
 			return nil, errors.New("the client has stopped waiting")
 		}

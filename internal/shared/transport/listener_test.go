@@ -30,6 +30,9 @@ func oneSlot() *limiter {
 	return &limiter{slots: make(chan struct{}, 1), entrance: make(chan struct{}, 1)}
 }
 
+// queues reports whether a new handshake waits for the slot.
+func (p *porch) queues() bool { return len(p.limiter.entrance) > 0 }
+
 // take begins a handshake.
 func take(l *limiter) *turn {
 	t := new(turn)
@@ -71,7 +74,7 @@ func TestNodesGetInWhileClientsQueueForHandshakes(t *testing.T) {
 	p := newPorch(t)
 	ahead, client := take(p.limiter), make(chan error)
 	go func() { client <- p.visit(t.Context(), holder(p.issuer, pki.Client)) }()
-	await(p.limiter.queues)
+	await(p.queues)
 	must.Do(p.visit(t.Context(), holder(p.issuer, pki.Node)))
 	must.Do(p.visit(t.Context(), holder(p.issuer, pki.Admin)))
 	if n := p.answered.Load(); n != 2 {
@@ -92,7 +95,7 @@ func TestClientThatStoppedWaitingCostsNoHandshake(t *testing.T) {
 			}
 			ctx, giveUp := context.WithCancel(t.Context())
 			go func() {
-				await(p.limiter.queues)
+				await(p.queues)
 				giveUp()
 			}()
 			must.Fail(t, p.visit(ctx, impatient), "canceled")
@@ -191,24 +194,4 @@ func TestTrimDropsWhatTheHandshakeLeft(t *testing.T) {
 	got := make([]byte, 1)
 	must.Get(s.Read(got))
 	must.Equal(t, string(got), "x")
-}
-
-func TestQueuedClientHearsFromTheNodeAtOnce(t *testing.T) {
-	p := newPorch(t)
-	ahead, first, second := take(p.limiter), make(chan error), make(chan error)
-	go func() { first <- p.visit(t.Context(), holder(p.issuer, pki.Client)) }()
-	await(p.limiter.queues)
-	heard := make(chan struct{})
-	go func() {
-		second <- p.visit(OnAnswer(t.Context(), func() { close(heard) }), holder(p.issuer, pki.Client))
-	}()
-	select {
-	case <-heard:
-	case err := <-second:
-		t.Fatal(err)
-	}
-	must.Equal(t, p.answered.Load(), 0)
-	ahead.end()
-	must.Do(<-first)
-	must.Do(<-second)
 }

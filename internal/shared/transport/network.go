@@ -28,21 +28,6 @@ type Network interface {
 	Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error)
 }
 
-type answeredKey struct{}
-
-// OnAnswer returns a context whose dial calls f at the other end's first sign of life, which may be long before
-// the handshake ends. A connection is no such sign: the kernel accepts them for a process that hangs.
-func OnAnswer(ctx context.Context, f func()) context.Context {
-	return context.WithValue(ctx, answeredKey{}, f)
-}
-
-// Answered is how a Network reports that.
-func Answered(ctx context.Context) {
-	if f, ok := ctx.Value(answeredKey{}).(func()); ok {
-		f()
-	}
-}
-
 // Listener accepts streams.
 type Listener interface {
 	// Serve calls handle, in a task of its own, for each stream. It returns once the listener is closed.

@@ -70,7 +70,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 	if err != nil {
 		return nil, err
 	}
-	s := &tlsStream{raw: &corked{Conn: raw, answered: func() { Answered(ctx) }}, own: t.Credentials, dialedUnder: t.Credentials.CA.Current(), distant: suitLink(raw)}
+	s := &tlsStream{raw: &corked{Conn: raw}, own: t.Credentials, dialedUnder: t.Credentials.CA.Current(), distant: suitLink(raw)}
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
 		if s.peer, err = t.Credentials.Current().CA.Check(state.PeerCertificates[0]); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)

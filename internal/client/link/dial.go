@@ -1,0 +1,171 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// This file drives the search: it gives it the time and the dials' events, and carries out its actions.
+// Whoever gives the search an event holds the pool's mutex, and calls act before releasing that.
+
+func (p *Pool) lacksMain() bool { return !p.closed && (p.main == nil || p.main.doubt != nil) }
+
+// startSearch replaces a main connection that is missing or in doubt, unless that is under way.
+func (p *Pool) startSearch() {
+	if p.searcher != nil || !p.lacksMain() {
+		return
+	}
+	if c := p.routes.spare(); c != nil {
+		c.leader.detach()
+		p.install(c)
+		return
+	}
+	wake := p.rt.NewSignal()
+	p.searcher = wake
+	p.rt.Go(func() { p.runSearch(wake) })
+}
+
+// runSearch starts rounds for as long as calls wait. It starts one anyway, for a call that is about to try again.
+func (p *Pool) runSearch(wake host.Signal) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for first, excused := true, false; p.lacksMain(); {
+		due := p.search.nextDial
+		wait := due - p.rt.Elapsed()
+		if wait <= 0 {
+			p.startRound(first)
+			first, excused = false, false
+			continue
+		}
+		if len(p.waiting) == 0 && (p.main == nil || len(p.main.pending) == 0) {
+			break
+		}
+		p.unlocked(func() { await(context.Background(), wake, wait) })
+		now := p.rt.Elapsed()
+		excused = excused || p.search.wokeLate(now, now-due) // It may put each round off once.
+	}
+	p.searcher = nil
+}
+
+func (p *Pool) startRound(first bool) {
+	s := &p.search
+	if p.main != nil {
+		s.avoid = p.main.address
+	}
+	if !s.triedHome && p.homes != nil {
+		s.home = p.homes.Home(p.homeKey)
+	}
+	s.startRound(p.rt.Elapsed(), first, p.slowAddress())
+	p.act()
+}
+
+// act carries out the search's actions.
+func (p *Pool) act() {
+	todo := p.search.takeActions()
+	for _, a := range todo.cancel {
+		a.cancel()
+	}
+	for _, a := range todo.start {
+		var ctx context.Context
+		ctx, a.cancel = context.WithCancel(context.Background())
+		p.rt.Go(func() { p.runDial(ctx, a) })
+	}
+	if todo.recall {
+		p.rt.Go(p.recall)
+	}
+}
+
+// tell gives the search an event, from a task that holds no lock.
+func (p *Pool) tell(event func(now time.Duration)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	event(p.rt.Elapsed())
+	p.act()
+}
+
+// runDial is the task of one dial.
+func (p *Pool) runDial(ctx context.Context, a *attempt) {
+	if delay := a.startAt - p.rt.Elapsed(); delay > 0 && !host.Sleep(ctx, p.rt, delay) {
+		return
+	}
+	ctx = context.WithValue(ctx, reachedKey{}, func() (wanted bool) {
+		p.tell(func(now time.Duration) { wanted = p.search.reached(now, a) })
+		return wanted
+	})
+	c, err := p.dial(ctx, a.address, a.timeout, new(pb.Hello))
+	p.tell(func(now time.Duration) {
+		switch wanted, refused := p.search.ended(now, a, err); {
+		case err == nil && wanted:
+			p.install(c)
+			p.rt.Go(func() { p.read(c) }) // This is for a new stack, since the handshake has grown this one.
+		case err == nil:
+			c.wire.Close()
+		case wanted:
+			p.afterFailure(refused)
+		}
+	})
+}
+
+func (p *Pool) install(c *conn) {
+	if old := p.main; old != nil {
+		p.drop(old, cmp.Or(old.doubt, errSilent))
+	}
+	p.main = c
+	p.inTouch()
+	p.stopSearch()
+	p.release(nil)
+}
+
+// greetingFailed is for a main connection that has ended without a greeting. It returns the reason if no node will have the client.
+func (p *Pool) greetingFailed(address string, err error) (refused error) {
+	refused = p.search.failed(p.rt.Elapsed(), address, true, err)
+	p.act()
+	p.afterFailure(refused)
+	return refused
+}
+
+// afterFailure has the search look at its next round again. A refusal ends the calls that wait.
+func (p *Pool) afterFailure(refused error) {
+	if p.wakeSearcher(); refused != nil {
+		p.release(refused)
+	}
+}
+
+// stopSearch ends the dials under way.
+func (p *Pool) stopSearch() {
+	p.search.stop()
+	p.act()
+	p.wakeSearcher()
+}
+
+func (p *Pool) wakeSearcher() {
+	if p.searcher != nil {
+		p.searcher.Notify()
+	}
+}
+
+type reachedKey struct{}
+
+// Reporting returns a dialer that tells a pool when a dial has reached a machine. A nil dial is TCP.
+func Reporting(dial transport.DialFunc) transport.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		raw, err := dial.Dial(ctx, address)
+		if err == nil && !Reached(ctx) {
+			_ = raw.Close()
+			return nil, context.Canceled
+		}
+		return raw, err
+	}
+}
+
+// Reached tells the pool that is dialing with ctx that the handshake is about to start, and reports whether it should.
+func Reached(ctx context.Context) bool {
+	reached, ok := ctx.Value(reachedKey{}).(func() bool)
+	return !ok || reached()
+}

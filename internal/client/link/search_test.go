@@ -1,0 +1,107 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// script gives a search its events, at times of its own choosing.
+type script struct {
+	search
+	now time.Duration
+}
+
+// newScript returns a search on a LAN that dials the addresses in this order.
+func newScript(addresses ...string) *script {
+	return &script{search: search{timing: &timing{roundTrip: time.Millisecond}, stable: addresses, next: -1, asked: true}}
+}
+
+// round waits for the next round, and returns the dials that it starts.
+func (s *script) round() []*attempt {
+	s.now = max(s.now, s.nextDial)
+	s.startRound(s.now, s.dials == 0, "")
+	return s.takeActions().start
+}
+
+func addressesOf(attempts []*attempt) string {
+	var addresses []string
+	for _, a := range attempts {
+		addresses = append(addresses, a.address)
+	}
+	return strings.Join(addresses, " ")
+}
+
+func TestSearchTriesItsHomeAndThenEachAddressInTurn(t *testing.T) {
+	s := newScript("a", "b", "c")
+	s.home = "b"
+	must.Equal(t, addressesOf(slices.Concat(s.round(), s.round(), s.round())), "b c a")
+}
+
+func TestSearchPassesOverTheNodeThatFailed(t *testing.T) {
+	s := newScript("a", "b")
+	s.avoid = "a"
+	must.Equal(t, addressesOf(s.round()), "b")
+
+	s = newScript("a")
+	s.avoid, s.learned = "a", []string{"learned"}
+	must.Equal(t, addressesOf(s.round()), "a learned")
+}
+
+func TestRefusedDialIsFollowedAtOnceUntilAllHaveBeenRefused(t *testing.T) {
+	s := newScript("a", "b", "c")
+	for i := range 3 {
+		_, refused := s.ended(s.now, s.round()[0], syscall.ECONNREFUSED)
+		must.Do(refused)
+		must.Equal(t, s.nextDial > s.now, i == 2)
+	}
+}
+
+func TestCertificateEndsTheCallsOnlyOnceEveryAddressHasFailed(t *testing.T) {
+	s := newScript("a", "b")
+	_, refused := s.ended(s.now, s.round()[0], transport.ErrCertificate)
+	must.Do(refused)
+	_, refused = s.ended(s.now, s.round()[0], syscall.ECONNREFUSED)
+	must.Equal(t, errors.Is(refused, transport.ErrCertificate), true)
+}
+
+// The pause between dials bounds the time that a client takes to notice a heal.
+func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
+	s := newScript("a", "b", "c")
+	for s.now < 10*time.Minute {
+		before := s.now
+		if s.round(); s.now-before > 1150*time.Millisecond || s.now > 10*time.Second && len(s.attempts) > 4 {
+			t.Fatalf("at %v, %d dials are open, and the last two were %v apart", s.now, len(s.attempts), s.now-before)
+		}
+	}
+}
+
+func TestHealLetsOneDialThroughAndWaitsForItsQueue(t *testing.T) {
+	s := newScript("a", "b", "c")
+	for range 12 {
+		s.round()
+	}
+	var wanted []bool
+	open := slices.Clone(s.attempts)
+	for _, a := range open {
+		wanted = append(wanted, s.reached(s.now, a))
+	}
+	must.Equal(t, fmt.Sprint(wanted), "[true false false]")
+	must.Equal(t, addressesOf(s.takeActions().cancel), addressesOf(open[1:]))
+	must.Equal(t, s.nextDial-s.now > 3*time.Second, true)
+}
+
+func TestEachHandshakeThatWaitsMakesTheNextDialRarer(t *testing.T) {
+	s := newScript("a", "b", "c")
+	for s.now < 20*time.Second {
+		s.reached(s.now, s.round()[0])
+	}
+	must.Equal(t, s.handshakes() <= 7, true)
+}
