@@ -150,12 +150,11 @@ func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
 		}
 	}
 	reads := m.machine.Prefetch(&m.entry, later)
-	var next atomic.Int64
 	tasks := host.NewGroup(m.Runtime)
-	for range min(parallelReads, len(reads)) {
+	for first := range min(parallelReads, len(reads)) {
 		tasks.Go(func() {
-			for i := next.Add(1); i <= int64(len(reads)) && ctx.Err() == nil; i = next.Add(1) {
-				reads[i-1]()
+			for i := first; i < len(reads) && ctx.Err() == nil; i += parallelReads {
+				reads[i]()
 				r.moved.Store(true)
 			}
 		})

@@ -5,6 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // ErrMissing means that the log lacks bytes that it once held.
@@ -93,5 +95,6 @@ func (p *Pins) readAt(data []byte, at Place) (int, error) {
 		return 0, err
 	}
 	defer f.Close()
+	host.NoReadAhead(f)
 	return f.ReadAt(data, at.Offset)
 }

@@ -112,12 +112,16 @@ func TestALeaderReadsAColdStoreInParallelAndKeepsLeading(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			c := newColdStores(t)
 			term := c.a.replica().Term
-			each(c.nodes, func(s *server) { s.disk.ReadTime = readTime })
-			began := c.Now()
+			each(c.nodes, func(s *server) { s.disk.ReadTime, s.disk.SyncTime = readTime, readTime/4 }) // Calls gather into few entries.
+			began, begun, atOnce := c.Now(), map[time.Duration]int{}, 0
+			c.a.disk.OnRead = func(at time.Duration) {
+				begun[at]++
+				atOnce = max(atOnce, begun[at])
+			}
 			must.Equal(t, c.RunUntil(patience, c.askAll(kind)), true)
 			must.Equal(t, c.send(applianceID, c.a, readRequest()).wait().GetStatus(), pb.Reply_OK)
-			if took := c.Now() - began; took > coldVerdicts*readTime/3 {
-				t.Errorf("the calls took %v, as if the store had been read for one after another", took)
+			if took := c.Now() - began; took > coldVerdicts*readTime/3 || atOnce < 8 {
+				t.Errorf("the calls took %v, and at most %d reads began together", took, atOnce)
 			}
 			c.RunFor(time.Second)
 			must.Equal(t, c.a.replica().GetTerm(), term)

@@ -29,6 +29,8 @@ type Disk struct {
 	// ReadRate bytes a second, and a sync waits behind them. Reads take no time while both are 0.
 	ReadTime time.Duration
 	ReadRate int
+	// OnRead, if set, is told when each read that takes time begins.
+	OnRead func(at time.Duration)
 	// FailNext makes the next write or sync fail.
 	FailNext Failure
 	// Full fails whatever needs more space.

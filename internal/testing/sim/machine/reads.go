@@ -12,6 +12,9 @@ func (d *Disk) ChargeRead(size int) {
 		return
 	}
 	end := w.taskTime()
+	if d.OnRead != nil {
+		d.OnRead(end)
+	}
 	if d.ReadRate > 0 {
 		d.readUntil = max(d.readUntil, end) + time.Duration(size)*time.Second/time.Duration(d.ReadRate)
 		end = d.readUntil
