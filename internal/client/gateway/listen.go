@@ -135,7 +135,7 @@ func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client) error {
 	}
 	ending, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	_ = server.Shutdown(ending) // A caller that is cut off sends its request again.
+	_ = server.Shutdown(ending)                                 // A caller that is cut off sends its request again.
 	if err := <-failed; !errors.Is(err, http.ErrServerClosed) { // Serve has closed the listener by then.
 		return err
 	}

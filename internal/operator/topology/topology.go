@@ -84,14 +84,16 @@ func Loopback(addresses []string, nodes int) *Topology {
 func defaultName(table string, index int) string { return fmt.Sprintf("%s-%d", table, index+1) }
 
 // Load reads and checks a topology file.
-func Load(path string) (*Topology, error) {
+func Load(path string) (*Topology, error) { return loadWith(path, (*Topology).Complete) }
+
+func loadWith(path string, complete func(*Topology) error) (*Topology, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("topology: %w", err)
 	}
 	t := new(Topology)
 	if err = profile.DecodeTOML(data, t); err == nil {
-		err = t.Complete()
+		err = complete(t)
 	}
 	if fault, ok := errors.AsType[*fieldError](err); ok {
 		if line := fault.line(data); line > 0 {

@@ -78,7 +78,8 @@ func (s *Set) converse(ctx context.Context, l *link) error {
 	s.mu.Lock()
 	dialed := l.AnchorInfo
 	s.mu.Unlock()
-	conn, err := transport.DialMachine(ctx, s.Runtime, s.Network, dialed.Address, pki.Identity{Role: pki.Anchor, Name: dialed.Name}, pb.Hello_ANCHOR, s.Timeout)
+	address := s.Addresses.Locate(dialed.Name, dialed.Address, dialed.Moves)
+	conn, err := transport.DialMachine(ctx, s.Runtime, s.Network, address, pki.Identity{Role: pki.Anchor, Name: dialed.Name}, pb.Hello_ANCHOR, s.Timeout)
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,10 @@ type SetConfig struct {
 	Runtime host.Runtime
 	Network transport.Network
 	Anchors []*pb.AnchorInfo
-	Budget  int           // anchors that may be restored at once
-	Timeout time.Duration // of a dial, and of an answer
+	// Addresses say where anchors have moved with their data, until the map does. To the protocol that is like a change in the DNS.
+	Addresses pb.Addresses
+	Budget    int           // anchors that may be restored at once
+	Timeout   time.Duration // of a dial, and of an answer
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.

@@ -119,6 +119,9 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 		if !c.Map().Removed(conn.Peer().Name) {
 			c.router.Learn(theirs.Map)
 		}
+		if p := c.member(c.Map().NodeNamed(conn.Peer().Name).GetId()); p != nil {
+			p.noteLevel(theirs.Level) // Nobody can dial a node that has moved, until the level lets the map say where to.
+		}
 		conn.Send(c.newsFor(theirs))
 	}
 }

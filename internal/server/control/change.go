@@ -26,7 +26,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	d.Settings = cmp.Or(c.Settings, d.Settings)
 	err := errors.Join(
 		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c.RemoveNode),
-		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split),
+		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split), d.readdress(c.Readdress),
 	)
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
@@ -175,7 +175,7 @@ func (d draft) dismiss() {
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *pb.NodeInfo) bool {
 		gone := n.Leaving && len(d.FirstPromises(n.Id)) == 0
 		if gone {
-			d.FormerNodes = append(d.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name, Address: n.Address})
+			d.FormerNodes = append(d.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name, Address: n.Address, Moves: n.Moves})
 		}
 		return gone
 	})

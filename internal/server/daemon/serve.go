@@ -79,6 +79,9 @@ func Serve(ctx context.Context, path, metrics string) error {
 			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)
 		},
 	}
+	if config.Addresses, err = folder.ReadAddresses(path); err != nil {
+		return err
+	}
 	if folder.OnReadOnlyDisk(path) {
 		return offerReadOnly(ctx, path, config)
 	}

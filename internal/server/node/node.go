@@ -36,6 +36,7 @@ import (
 type Config struct {
 	ID                  uint32
 	Map                 *pb.ClusterMap // as it was when the node was made
+	Addresses           pb.Addresses   // of the machines that have moved since
 	Credentials, Signer *pki.Credentials
 	RootKeys            seal.Roots
 
@@ -138,6 +139,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Tasks.Go(n.MeasureLoad)
 	n.Tasks.Go(n.watchHealth)
 	n.Tasks.Go(n.cluster.Gossip)
+	n.Tasks.Go(n.cluster.RecordAddresses)
 	n.Tasks.Go(n.time.Run)
 	n.Tasks.Go(n.shards.FinishSplits)
 	n.Tasks.Go(n.router.Run)
@@ -181,7 +183,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
 		return n.frontend.NewCall(request, done)
 	})
-	env.Map = n.router.Map
+	env.Map, env.Addresses = n.router.Map, c.Addresses
 	n.watches = watch.NewHub(env, n.router)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.dating = cluster.NewDating(n.cluster, n.time)
@@ -201,7 +203,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.dismissRemoved(c.Map) // The saved map may have removed this node.
 	n.anchors = anchor.NewSet(n.Ctx, n.Tasks, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
-		Anchors:  n.Map().AnchorsOf(c.Map.Node(c.ID)),
+		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
 		Anchored: n.log.Anchored, Superseded: n.Stop,
 	})
 	n.hosting = hosting.New(hosting.Config{
@@ -223,6 +225,9 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.clients.FollowMap(latest)
 	n.mapChanged.Notify()
 	n.cluster.FollowMap(latest)
+	if old == n.config.Map {
+		n.cluster.WarnOfEdits(old, latest)
+	}
 	if latest != n.config.Map {
 		n.hosting.FollowMap()
 	}

@@ -25,6 +25,8 @@ type Env struct {
 	Logger  *slog.Logger
 	// Map returns the newest map that the node has learned.
 	Map func() *pb.ClusterMap
+	// Addresses are those of machines that have moved, which the map may not have yet.
+	Addresses pb.Addresses
 	// Election is the election time-out, which sets every other wait between machines.
 	Election time.Duration
 	// Health knows how quick the node and its peers are.
@@ -70,11 +72,22 @@ func (e *Env) RouteTimeout() time.Duration { return 7 * e.Election }
 
 // Dial connects to another machine. Release closes the connection, and so does the node's stop.
 func (e *Env) Dial(who pki.Identity, address string, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {
-	conn, err = transport.DialMachine(e.Ctx, e.Runtime, e.Dialer, address, who, purpose, 3*e.Timeout())
+	conn, err = transport.DialMachine(e.Ctx, e.Runtime, e.Dialer, e.locate(who.Name, address), who, purpose, 3*e.Timeout())
 	if err != nil {
 		return nil, nil, err
 	}
 	return conn, e.Conns.Add(conn, nil), nil
+}
+
+// locate returns where a machine is now. A peer keeps the address from the first map that had it, so the map has the say
+// about a node that has moved.
+func (e *Env) locate(name, address string) string {
+	m := e.Map()
+	moves := m.Anchor(name).GetMoves()
+	if n := m.NodeNamed(name); n.GetMoves() > 0 {
+		address, moves = n.Address, n.Moves
+	}
+	return e.Addresses.Locate(name, address, moves)
 }
 
 // DialNode is Dial for a node of the map.

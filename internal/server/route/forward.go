@@ -67,7 +67,7 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 	g.guess.Store(p.Id)
 	g.served.Store(p.Id)
 	info := g.Info()
-	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: p.Address}, nil
+	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: byID(r.layout.Load().nodeByID, p.Id).GetAddress()}, nil
 	access.HideAlarm(c, reply)
 	c.Answer(reply)
 }

@@ -17,9 +17,10 @@ type layout struct {
 	peers     []*peer.Peer // These are in the map's order,
 	groups    []*Group     // and so are these.
 	peerByID  []*peer.Peer
-	groupByID []*Group // This also has those that the map lacks, if it once had them or the node has a replica.
-	lasts     []uint64 // These are the last hashes of the ranges, rising.
-	owners    []*Group // Invariant: owners[i] has the range that ends at lasts[i].
+	nodeByID  []*pb.NodeInfo // These are of this map, while a peer has that of the first that listed it.
+	groupByID []*Group       // This also has those that the map lacks, if it once had them or the node has a replica.
+	lasts     []uint64       // These are the last hashes of the ranges, rising.
+	owners    []*Group       // Invariant: owners[i] has the range that ends at lasts[i].
 }
 
 // Map is the newest map that the node has learned.
@@ -114,6 +115,7 @@ func (r *Router) layOut(m *pb.ClusterMap, old *layout) *layout {
 		if p == nil {
 			p = peer.New(r.Env, info, forwarding{r}, r.verifier)
 		}
+		l.nodeByID = withID(l.nodeByID, info.Id, info)
 		l.peers, l.peerByID = append(l.peers, p), withID(l.peerByID, info.Id, p)
 	}
 	for _, info := range m.Shards {

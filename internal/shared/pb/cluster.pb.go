@@ -186,6 +186,7 @@ type NodeInfo struct {
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Anchors       []string               `protobuf:"bytes,5,rep,name=anchors,proto3" json:"anchors,omitempty"`  // names
 	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is removed once it has no replica
+	Moves         uint32                 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`     // how often its address has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +263,74 @@ func (x *NodeInfo) GetLeaving() bool {
 	return false
 }
 
+func (x *NodeInfo) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+// NewAddress says that a node or an anchor has moved, with its data.
+type NewAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"` // it takes effect only if the machine's count is lower, and becomes that count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewAddress) Reset() {
+	*x = NewAddress{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewAddress) ProtoMessage() {}
+
+func (x *NewAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewAddress.ProtoReflect.Descriptor instead.
+func (*NewAddress) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NewAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NewAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NewAddress) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
 type AnchorInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -274,7 +343,7 @@ type AnchorInfo struct {
 
 func (x *AnchorInfo) Reset() {
 	*x = AnchorInfo{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +355,7 @@ func (x *AnchorInfo) String() string {
 func (*AnchorInfo) ProtoMessage() {}
 
 func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +368,7 @@ func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorInfo.ProtoReflect.Descriptor instead.
 func (*AnchorInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AnchorInfo) GetName() string {
@@ -347,7 +416,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +428,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +441,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardInfo) GetId() uint32 {
@@ -449,7 +518,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +530,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +543,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Origin) GetMembers() []*Member {
@@ -503,7 +572,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +584,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +597,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -572,6 +641,7 @@ type MapChange struct {
 	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
 	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"`                                     // the group's log has the members that this version of the shard asks for
 	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"`                                     // a shard
+	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`                              // needs feature level 1
 	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
 	// These act only while a restored cluster's date is provisional:
 	Redate        *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
@@ -582,7 +652,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +664,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +677,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MapChange) GetIfVersion() uint64 {
@@ -680,6 +750,13 @@ func (x *MapChange) GetSplit() uint32 {
 	return 0
 }
 
+func (x *MapChange) GetReaddress() []*NewAddress {
+	if x != nil {
+		return x.Readdress
+	}
+	return nil
+}
+
 func (x *MapChange) GetRemoveAnchors() []string {
 	if x != nil {
 		return x.RemoveAnchors
@@ -714,7 +791,7 @@ type MapNews struct {
 
 func (x *MapNews) Reset() {
 	*x = MapNews{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +803,7 @@ func (x *MapNews) String() string {
 func (*MapNews) ProtoMessage() {}
 
 func (x *MapNews) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +816,7 @@ func (x *MapNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
 func (*MapNews) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapNews) GetVersion() uint64 {
@@ -791,7 +868,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +880,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +893,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetRotateEveryMs() int64 {
@@ -928,7 +1005,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1017,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1030,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Keyring) GetSecret() []byte {
@@ -1033,7 +1110,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1122,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1135,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControlState) GetKeyring() *Keyring {
@@ -1118,7 +1195,7 @@ type ControlCall struct {
 
 func (x *ControlCall) Reset() {
 	*x = ControlCall{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1207,7 @@ func (x *ControlCall) String() string {
 func (*ControlCall) ProtoMessage() {}
 
 func (x *ControlCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1220,7 @@ func (x *ControlCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall.ProtoReflect.Descriptor instead.
 func (*ControlCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControlCall) GetRotate() *ControlCall_Rotate {
@@ -1200,7 +1277,7 @@ type RotateKeys struct {
 
 func (x *RotateKeys) Reset() {
 	*x = RotateKeys{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1289,7 @@ func (x *RotateKeys) String() string {
 func (*RotateKeys) ProtoMessage() {}
 
 func (x *RotateKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1302,7 @@ func (x *RotateKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeys.ProtoReflect.Descriptor instead.
 func (*RotateKeys) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RotateKeys) GetFrom() uint64 {
@@ -1250,7 +1327,7 @@ type ClusterStatusCall struct {
 
 func (x *ClusterStatusCall) Reset() {
 	*x = ClusterStatusCall{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1339,7 @@ func (x *ClusterStatusCall) String() string {
 func (*ClusterStatusCall) ProtoMessage() {}
 
 func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1352,7 @@ func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusCall.ProtoReflect.Descriptor instead.
 func (*ClusterStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type NodeStatusCall struct {
@@ -1286,7 +1363,7 @@ type NodeStatusCall struct {
 
 func (x *NodeStatusCall) Reset() {
 	*x = NodeStatusCall{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1375,7 @@ func (x *NodeStatusCall) String() string {
 func (*NodeStatusCall) ProtoMessage() {}
 
 func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1388,7 @@ func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatusCall.ProtoReflect.Descriptor instead.
 func (*NodeStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type ClusterStatus struct {
@@ -1330,7 +1407,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1419,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1432,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1420,7 +1497,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1509,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1522,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatus) GetId() uint32 {
@@ -1506,7 +1583,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1595,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1608,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1652,7 +1729,7 @@ type AnchorStatus struct {
 
 func (x *AnchorStatus) Reset() {
 	*x = AnchorStatus{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1741,7 @@ func (x *AnchorStatus) String() string {
 func (*AnchorStatus) ProtoMessage() {}
 
 func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1754,7 @@ func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorStatus.ProtoReflect.Descriptor instead.
 func (*AnchorStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AnchorStatus) GetName() string {
@@ -1726,7 +1803,7 @@ type AnchorHoldings struct {
 
 func (x *AnchorHoldings) Reset() {
 	*x = AnchorHoldings{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1815,7 @@ func (x *AnchorHoldings) String() string {
 func (*AnchorHoldings) ProtoMessage() {}
 
 func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1828,7 @@ func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorHoldings.ProtoReflect.Descriptor instead.
 func (*AnchorHoldings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AnchorHoldings) GetWritten() []string {
@@ -1786,7 +1863,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1875,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1888,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1894,7 +1971,7 @@ type MapChange_Settle struct {
 
 func (x *MapChange_Settle) Reset() {
 	*x = MapChange_Settle{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1983,7 @@ func (x *MapChange_Settle) String() string {
 func (*MapChange_Settle) ProtoMessage() {}
 
 func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1996,7 @@ func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange_Settle.ProtoReflect.Descriptor instead.
 func (*MapChange_Settle) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *MapChange_Settle) GetShard() uint32 {
@@ -1946,7 +2023,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2035,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2048,7 @@ func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall_Rotate.ProtoReflect.Descriptor instead.
 func (*ControlCall_Rotate) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ControlCall_Rotate) GetFrom() uint64 {
@@ -2007,14 +2084,20 @@ const file_cluster_proto_rawDesc = "" +
 	"last_shard\x18\b \x01(\rR\tlastShard\"/\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x90\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa6\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
 	"\aanchors\x18\x05 \x03(\tR\aanchors\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\"b\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x14\n" +
+	"\x05moves\x18\a \x01(\rR\x05moves\"P\n" +
+	"\n" +
+	"NewAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05moves\x18\x03 \x01(\rR\x05moves\"b\n" +
 	"\n" +
 	"AnchorInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2038,7 +2121,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xe8\x04\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\x9e\x05\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -2053,7 +2136,8 @@ const file_cluster_proto_rawDesc = "" +
 	"dropShards\x124\n" +
 	"\x06settle\x18\t \x01(\v2\x1c.ledgerlock.MapChange.SettleR\x06settle\x12\x14\n" +
 	"\x05split\x18\n" +
-	" \x01(\rR\x05split\x12%\n" +
+	" \x01(\rR\x05split\x124\n" +
+	"\treaddress\x183 \x03(\v2\x16.ledgerlock.NewAddressR\treaddress\x12%\n" +
 	"\x0eremove_anchors\x182 \x03(\tR\rremoveAnchors\x12+\n" +
 	"\x06redate\x18\v \x01(\v2\x13.ledgerlock.ReleaseR\x06redate\x12\x1d\n" +
 	"\n" +
@@ -2185,85 +2269,87 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterMap)(nil),         // 0: ledgerlock.ClusterMap
 	(*Value)(nil),              // 1: ledgerlock.Value
 	(*NodeInfo)(nil),           // 2: ledgerlock.NodeInfo
-	(*AnchorInfo)(nil),         // 3: ledgerlock.AnchorInfo
-	(*ShardInfo)(nil),          // 4: ledgerlock.ShardInfo
-	(*Origin)(nil),             // 5: ledgerlock.Origin
-	(*Member)(nil),             // 6: ledgerlock.Member
-	(*MapChange)(nil),          // 7: ledgerlock.MapChange
-	(*MapNews)(nil),            // 8: ledgerlock.MapNews
-	(*Settings)(nil),           // 9: ledgerlock.Settings
-	(*Keyring)(nil),            // 10: ledgerlock.Keyring
-	(*ControlState)(nil),       // 11: ledgerlock.ControlState
-	(*ControlCall)(nil),        // 12: ledgerlock.ControlCall
-	(*RotateKeys)(nil),         // 13: ledgerlock.RotateKeys
-	(*ClusterStatusCall)(nil),  // 14: ledgerlock.ClusterStatusCall
-	(*NodeStatusCall)(nil),     // 15: ledgerlock.NodeStatusCall
-	(*ClusterStatus)(nil),      // 16: ledgerlock.ClusterStatus
-	(*ShardStatus)(nil),        // 17: ledgerlock.ShardStatus
-	(*NodeStatus)(nil),         // 18: ledgerlock.NodeStatus
-	(*AnchorStatus)(nil),       // 19: ledgerlock.AnchorStatus
-	(*AnchorHoldings)(nil),     // 20: ledgerlock.AnchorHoldings
-	(*ReplicaStatus)(nil),      // 21: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 22: ledgerlock.MapChange.Settle
-	(*ControlCall_Rotate)(nil), // 23: ledgerlock.ControlCall.Rotate
-	(*Loss)(nil),               // 24: ledgerlock.Loss
-	(*Release)(nil),            // 25: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 26: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 27: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 28: ledgerlock.NodeFigures
-	(*Slowness)(nil),           // 29: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 30: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 31: ledgerlock.ReplicaFigures
+	(*NewAddress)(nil),         // 3: ledgerlock.NewAddress
+	(*AnchorInfo)(nil),         // 4: ledgerlock.AnchorInfo
+	(*ShardInfo)(nil),          // 5: ledgerlock.ShardInfo
+	(*Origin)(nil),             // 6: ledgerlock.Origin
+	(*Member)(nil),             // 7: ledgerlock.Member
+	(*MapChange)(nil),          // 8: ledgerlock.MapChange
+	(*MapNews)(nil),            // 9: ledgerlock.MapNews
+	(*Settings)(nil),           // 10: ledgerlock.Settings
+	(*Keyring)(nil),            // 11: ledgerlock.Keyring
+	(*ControlState)(nil),       // 12: ledgerlock.ControlState
+	(*ControlCall)(nil),        // 13: ledgerlock.ControlCall
+	(*RotateKeys)(nil),         // 14: ledgerlock.RotateKeys
+	(*ClusterStatusCall)(nil),  // 15: ledgerlock.ClusterStatusCall
+	(*NodeStatusCall)(nil),     // 16: ledgerlock.NodeStatusCall
+	(*ClusterStatus)(nil),      // 17: ledgerlock.ClusterStatus
+	(*ShardStatus)(nil),        // 18: ledgerlock.ShardStatus
+	(*NodeStatus)(nil),         // 19: ledgerlock.NodeStatus
+	(*AnchorStatus)(nil),       // 20: ledgerlock.AnchorStatus
+	(*AnchorHoldings)(nil),     // 21: ledgerlock.AnchorHoldings
+	(*ReplicaStatus)(nil),      // 22: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 23: ledgerlock.MapChange.Settle
+	(*ControlCall_Rotate)(nil), // 24: ledgerlock.ControlCall.Rotate
+	(*Loss)(nil),               // 25: ledgerlock.Loss
+	(*Release)(nil),            // 26: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 27: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 28: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 29: ledgerlock.NodeFigures
+	(*Slowness)(nil),           // 30: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 31: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 32: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
-	3,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
-	4,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
-	9,  // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
+	4,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
+	5,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
+	10, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	1,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	2,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	6,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
-	5,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	24, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
-	6,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	7,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
+	6,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
+	25, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	7,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
 	1,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	9,  // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	10, // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
 	2,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
-	3,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
-	4,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	22, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	25, // 16: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
-	0,  // 17: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	10, // 18: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	0,  // 19: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	23, // 20: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	7,  // 21: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	0,  // 22: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	10, // 23: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	0,  // 24: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	18, // 25: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	17, // 26: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	26, // 27: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	19, // 28: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	21, // 29: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	27, // 30: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	28, // 31: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	29, // 32: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	20, // 33: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	29, // 34: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	30, // 35: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	31, // 36: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	10, // 37: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	5,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	23, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	3,  // 16: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
+	26, // 17: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	0,  // 18: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	11, // 19: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	0,  // 20: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	24, // 21: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	8,  // 22: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	0,  // 23: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	11, // 24: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	0,  // 25: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	19, // 26: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	18, // 27: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	27, // 28: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	20, // 29: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	22, // 30: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	28, // 31: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	29, // 32: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	30, // 33: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	21, // 34: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	30, // 35: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	31, // 36: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	32, // 37: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	11, // 38: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2275,16 +2361,16 @@ func file_cluster_proto_init() {
 	file_figures_proto_init()
 	file_health_proto_init()
 	file_identity_proto_init()
-	file_cluster_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

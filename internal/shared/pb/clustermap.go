@@ -53,6 +53,10 @@ func (m *ClusterMap) NodesEdition() uint64 {
 		if n.Leaving {
 			edition++
 		}
+		edition += uint64(n.Moves)
+	}
+	for _, n := range m.GetFormerNodes() {
+		edition += uint64(n.Moves)
 	}
 	return edition
 }
