@@ -102,7 +102,9 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 // compare returns why the node is slower than most of its peers, or nil if it isn't.
 func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slowness {
 	// A peer that is slow itself is no measure, unless all are.
-	if healthy := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.Slow }); len(healthy) > 0 {
+	healthy := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.Slow })
+	shortHanded := 3*(len(peers)-len(healthy)) > len(peers)
+	if len(healthy) > 0 {
 		peers = healthy
 	}
 	if len(peers) == 0 {
@@ -121,6 +123,9 @@ func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slownes
 	cause := causeOf(j.own, middle, quickWithSameAnchors)
 	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores/2 && s.Cores > middle.Cores*3/4 {
 		return nil // It is only busy, and its work would make a peer just as late.
+	}
+	if cause == pb.Slowness_PROCESSOR && shortHanded && j.slowness == nil {
+		return nil // It is late from the work of those who have given way, and passing that on would fell the next.
 	}
 	return &pb.Slowness{Cause: cause, DelayUs: delay.Microseconds(), PeerDelayUs: delayOf(middle).Microseconds()}
 }

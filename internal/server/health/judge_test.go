@@ -141,6 +141,15 @@ func TestSlowPeerIsNoMeasure(t *testing.T) {
 	must.Equal(t, r.everSlow, [3]bool{true, true, false})
 }
 
+func TestStarvationDoesNotSpread(t *testing.T) {
+	r := newRig()
+	r.samples[1] = starved
+	r.run(2 * time.Second)
+	r.samples[0], r.samples[1] = starved, quick // The work has moved, and the trouble with it.
+	r.run(30 * time.Second)
+	must.Equal(t, r.everSlow, [3]bool{false, true, false})
+}
+
 func TestProbationDoublesWithEachRelapse(t *testing.T) {
 	r := newRig()
 	relapse := func(trouble Sample) (probation time.Duration) {

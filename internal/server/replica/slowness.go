@@ -137,8 +137,14 @@ func (m *member) electionWrite(leader uint64) (longest time.Duration) {
 			waits = append(waits, c.Waiting)
 		}
 	}
-	if slices.Sort(waits); len(waits) > 0 {
-		longest = max(longest, waits[min(len(m.members.Voters)/2, len(waits)-1)])
+	// An idle voter may be a rival, so every write counts that is about as slow as this node's. A slower one may hang,
+	// and counts only if there is no majority without it.
+	slices.Sort(waits)
+	expected := m.Log.Expected()
+	for i, wait := range waits {
+		if i <= len(m.members.Voters)/2 || wait < expected {
+			longest = max(longest, wait)
+		}
 	}
 	return longest
 }

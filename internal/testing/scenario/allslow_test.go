@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -98,13 +100,27 @@ func TestSlowNodesElectALeader(t *testing.T) {
 				trouble(c)
 				c.RunFor(moment)
 				before, began := l.commits, c.Now()
-				if !c.RunUntil(5*time.Second+25*write, func() bool { return l.commits > before+4 }) {
+				// A start, an election and a few commits take about 20 writes in a row, and now and then 35.
+				if !c.RunUntil(60*write, func() bool { return l.commits > before+4 }) {
 					t.Fatalf("%d commits in %v", l.commits-before, c.Now()-began)
 				}
 				t.Log("commits went on after", c.Now()-began)
 			})
 		})
 	}
+}
+
+// Two candidates stand before either has written its vote, and both must wait for the third node to write its own.
+func TestRivalCandidatesWaitForTheDecidingVote(t *testing.T) {
+	c := newRoomyCluster(t)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = time.Second })
+	term := c.a.replica().Term
+	for _, rival := range []*server{c.b, c.c} {
+		c.tell(c.a, rival, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: &term})
+	}
+	c.RunFor(2 * patience)
+	c.awaitLeader(c.b, c.c)
+	must.Equal(t, c.a.replica().Term, term+1)
 }
 
 func TestSlowNodeServesWhileTheMajorityNeedsIt(t *testing.T) {
