@@ -86,6 +86,17 @@ func TestAgentReportsAFailedHookAndItsRecoveryAcrossAnOutage(t *testing.T) {
 	a.reported("1 applied")
 }
 
+func TestAgentSaysWhenItSharesItsReport(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	first, second := c.appliance("first"), c.appliance("second")
+	first.commit("one")
+	first.agent("", "--report", "status")
+	first.reported("1 applied")
+	second.commit("one")
+	second.agent("", "--report", "status").willSay(`replacing the report on "first"`)
+}
+
 func TestAgentInstallsNothingWhenTheCheckHangsOrIsMissing(t *testing.T) {
 	t.Parallel()
 	a := start(t, local.Options{Nodes: 1}).appliance("config")

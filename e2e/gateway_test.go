@@ -163,6 +163,23 @@ func TestGatewayRefusesBadRequestsAndCommitsNothing(t *testing.T) {
 	g.put("a", g.newID(), "@"+file(t, make([]byte, ledgerlock.MaxContents))).is(http.StatusOK, `"version":2`)
 }
 
+func TestGatewayGivesNoVerdictForAWriteOverItsQuota(t *testing.T) {
+	t.Parallel()
+	c, profile := start(t, local.Options{Nodes: 1, Shards: 1}), filepath.Join(t.TempDir(), "profile")
+	c.admin().run(ok, "enroll", "billing", "--write", "app/", "--out", profile)
+	c.admin().run(ok, "quota", "billing", "--live", "2MiB")
+	g, data := newShell(t, profile).gateway(socketPath(t)), "@"+file(t, make([]byte, 900<<10))
+	var last answer
+	var object, id string
+	for i := 0; i < 20 && last.status != http.StatusServiceUnavailable; i++ {
+		object, id = fmt.Sprint("app/", i), g.newID()
+		last = g.put(object, id, data)
+	}
+	last.is(http.StatusServiceUnavailable, `"code":"over_quota"`, `"outcome":"unknown"`)
+	c.admin().run(ok, "quota", "billing", "--live", "unlimited")
+	eventually(t, "the same request commits", func() bool { return g.put(object, id, data).status == http.StatusOK })
+}
+
 func TestGatewayThroughALostReplyAndARestart(t *testing.T) {
 	t.Parallel()
 	var trap local.Trap

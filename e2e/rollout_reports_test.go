@@ -48,6 +48,7 @@ func TestWavesStopForAFailureAndAnyMachineCarriesThemOn(t *testing.T) {
 			id := c.admin().newID()
 			rollout := []string{"rollout", file(t, []byte("bad for a2")), "--prefix", l.prefix, "--id", id, "--waves", "1%,50%,100%", "--timeout", patience.String()}
 			show := []string{"rollouts", "show", id, "--prefix", l.prefix}
+			c.admin().run(ok, append(rollout, "--dry-run")...).says("4 to commit", "objects: 1, 2, 4")
 			for range 2 {
 				c.admin().run(stopped, append(rollout, "--json")...).says(fmt.Sprintf(`failed: "`+l.config, 2), "exit status 1", `"wave":2`).
 					reports(map[string]any{"outcome": "stopped", "objects": 4, "committed": 2, "unsent": 2})

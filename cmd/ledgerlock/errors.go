@@ -8,19 +8,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // errorCode is what scripts match on. docs/commands.md lists them, and none may change its meaning.
@@ -52,32 +46,13 @@ func (c errorCode) errorf(format string, args ...any) error {
 	return codedError{fmt.Errorf(format, args...), c}
 }
 
-// knownErrors are in order: the first that matches counts.
-var knownErrors = []struct {
-	code errorCode
-	errs []error
-}{
-	{codeDenied, []error{ledgerlock.ErrDenied, profile.ErrNotIssuer, transport.ErrCertificate}},
-	{codeInvalid, []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, admin.ErrNotRevocable}},
-	{codeNotFound, []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout}},
-	{"dropped", []error{ledgerlock.ErrDropped}},
-	{"too_old", []error{ledgerlock.ErrTooOld}},
-	{"over_quota", []error{ledgerlock.ErrOverQuota}},
-	{"lost", []error{ledgerlock.ErrLost}},
-	{"rolled_back", []error{ledgerlock.ErrRolledBack}},
-	{codeBadProof, []error{ledgerlock.ErrBadProof}},
-	{"in_use", []error{host.ErrLocked}},
-}
-
 // codeOf classifies the error with which a command has ended. Signal is what has interrupted it, or nil.
 func codeOf(err, signal error) errorCode {
 	if coded, ok := errors.AsType[codedError](err); ok {
 		return coded.code
 	}
-	for _, known := range knownErrors {
-		if slices.ContainsFunc(known.errs, func(target error) bool { return errors.Is(err, target) }) {
-			return known.code
-		}
+	if code := errcode.Of(err); code != "" {
+		return errorCode(code)
 	}
 	switch {
 	case signal != nil && errors.Is(err, signal):

@@ -150,6 +150,8 @@ func (r *rolloutFlags) run(c *conversation, plan ledgerlock.Rollout) error {
 	}
 	if result.Outcome = result.RolloutCounts.Outcome().String(); waves.Of > 0 && !r.dryRun {
 		result.setWaves(waves)
+	} else if waves.Of > 0 {
+		noteWaves(c.cmd, plan.Waves, result.Objects)
 	}
 	slices.Sort(result.MovedObjects)
 	r.print(c, result)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,14 @@ func (w *waveFlags) parseWaves(cmd *cobra.Command) ([]ledgerlock.RolloutWave, er
 		return nil, usageErrorf("--waves %s: %w", quote(w.waves), err)
 	}
 	return waves, nil
+}
+
+func noteWaves(cmd *cobra.Command, waves []ledgerlock.RolloutWave, objects int) {
+	var sizes []string
+	for _, w := range waves {
+		sizes = append(sizes, fmt.Sprint(w.Size(objects)))
+	}
+	note(cmd, "the waves would end at these numbers of objects: %s", strings.Join(sizes, ", "))
 }
 
 // wavesResult is what a run in waves adds to its result.

@@ -110,6 +110,9 @@ func (r *reporter) commit(ctx context.Context) error {
 		return nil
 	}
 	v, err := client.Update(ctx, r.Report, []byte("report"), func(current ledgerlock.Value) ([]byte, error) {
+		if other := fleet.ReportedObject(current.Contents); other != "" && other != r.Object {
+			r.Note("replacing the report on %.200q in %q, so rollouts will count that object as silent: give each agent a --report of its own", other, r.Report)
+		}
 		contents, changed := current.Contents, false
 		for _, o := range owed {
 			if next := fleet.AddToReport(contents, r.Object, o); next != nil {

@@ -65,6 +65,15 @@ func ParseReport(contents []byte, object string) []Outcome {
 	return append([]Outcome{r.Outcome}, r.Earlier...)
 }
 
+// ReportedObject returns the object that some contents report on, or "" if they are no report.
+func ReportedObject(contents []byte) string {
+	var r AgentReport
+	if json.Unmarshal(contents, &r) != nil || r.Format != reportFormat {
+		return ""
+	}
+	return r.Object
+}
+
 // AddToReport returns a report's next contents, or nil if the outcome is no news. The same failure in other words is none.
 func AddToReport(contents []byte, object string, news Outcome) []byte {
 	all := ParseReport(contents, object)

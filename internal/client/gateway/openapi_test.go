@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -59,8 +60,8 @@ func TestOpenAPIHasExactlyTheRoutesAndTheirParameters(t *testing.T) {
 	for _, ref := range regexp.MustCompile(`"#/[^"]*`).FindAll(openAPI, -1) {
 		must.Equal(t, document.at(strings.Split(string(ref), "/")[1:]...) != nil, true)
 	}
-	for _, known := range libraryErrors {
-		must.Equal(t, slices.Contains(document.at("components", "schemas", "Problem", "properties", "code").list("enum"), any(known.code)), true)
+	for _, code := range errcode.All() {
+		must.Equal(t, slices.Contains(document.at("components", "schemas", "Problem", "properties", "code").list("enum"), any(code)), true)
 	}
 }
 

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 )
 
 // statusUnknown is for an ID with no verdict yet. No HTTP client takes it for success, and many send the request again.
@@ -59,34 +61,18 @@ type problem struct {
 
 const codeUnavailable = "unavailable"
 
-// libraryErrors are in order: the first that matches counts.
-var libraryErrors = []struct {
-	err    error
-	status int
-	code   string
-}{
-	{ledgerlock.ErrDenied, http.StatusForbidden, "denied"},
-	{ledgerlock.ErrInvalid, http.StatusBadRequest, "invalid"},
-	{ledgerlock.ErrNotFound, http.StatusNotFound, "not_found"},
-	{ledgerlock.ErrDropped, http.StatusGone, "dropped"},
-	{ledgerlock.ErrNoVerdict, statusUnknown, "no_verdict"},
-	{ledgerlock.ErrOverQuota, statusUnknown, "over_quota"},
-	{ledgerlock.ErrTooOld, statusUnknown, "too_old"},
-	{ledgerlock.ErrLost, statusUnknown, "lost"},
-	{ledgerlock.ErrRolledBack, statusUnknown, "rolled_back"},
-	{ledgerlock.ErrBadProof, statusUnknown, "bad_proof"},
+// statusOfCode has the codes that are the caller's to mend. Any other may pass, or leaves an ID's outcome unknown.
+var statusOfCode = map[string]int{
+	"denied": http.StatusForbidden, "invalid": http.StatusBadRequest, "not_found": http.StatusNotFound, "dropped": http.StatusGone,
 }
 
 func problemOf(err error) problem {
-	p := problem{status: statusUnknown, Code: codeUnavailable, Error: fmt.Sprint(err)}
+	code := cmp.Or(errcode.Of(err), codeUnavailable)
+	p := problem{status: cmp.Or(statusOfCode[code], statusUnknown), Code: code, Error: fmt.Sprint(err)}
 	if r, ok := errors.AsType[refusal](err); ok {
 		p.status, p.Code = r.status, r.code
-	}
-	for _, known := range libraryErrors {
-		if errors.Is(err, known.err) {
-			p.status, p.Code = known.status, known.code
-			break
-		}
+	} else if errors.Is(err, ledgerlock.ErrNoVerdict) {
+		p.Code = "no_verdict"
 	}
 	return p
 }
