@@ -7,6 +7,7 @@ import { VerificationError, check, messageOf } from "./errors.js";
 import { frame, messages } from "./frames.js";
 import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, RequestSchema } from "./gen/client_pb.js";
 import { type Profile, parseAddress } from "./profile.js";
+import { proxyFor, tunnel } from "./proxy.js";
 import type { Deadline } from "./time.js";
 import { certificateId } from "./trust.js";
 
@@ -26,7 +27,9 @@ export class ConnectionError extends Error {
 export class Connection {
   /** Set once the connection has ended. */
   failure: ConnectionError | undefined;
-  readonly #socket: TLSSocket;
+  /** It is missing while a proxy makes its tunnel. */
+  #socket: TLSSocket | undefined;
+  readonly #closed = new AbortController();
   readonly #certificates = new Map<bigint, Bytes>();
   /** Each of these is called with its reply, or with nothing if the connection ends. */
   readonly #awaited = new Map<bigint, (reply?: Reply) => void>();
@@ -42,11 +45,6 @@ export class Connection {
     onReply: (reply: Reply) => void,
   ) {
     this.#onReply = onReply;
-    // OpenSSL would check dates and host names. #receive checks the certificate in its place.
-    this.#socket = connect({ ...parseAddress(address), secureContext: profile.identity, rejectUnauthorized: false });
-    this.#socket.setNoDelay().on("error", (error) => {
-      this.close(error);
-    });
     this.#greeted = new Promise((resolve) => {
       this.#receive(profile, (hello) => {
         onHello(hello);
@@ -74,12 +72,12 @@ export class Connection {
       const prompt = await deadline.wait(reply, patienceMs);
       if (prompt ?? deadline.passed) return prompt;
 
-      const heard = this.#socket.bytesRead;
+      const heard = this.#bytesRead;
       const pong = this.#send(pingTag, { call: { case: "ping", value: {} } });
       const late = await deadline.wait(Promise.race([reply, pong]), patienceMs);
       if (late?.tag === tag) return late;
       // Bytes that are still arriving may be a large reply, with the Ping's behind it.
-      const alive = late ? late.status === Reply_Status.OK : this.#socket.bytesRead > heard;
+      const alive = late ? late.status === Reply_Status.OK : this.#bytesRead > heard;
       if (!alive) this.#giveUp(deadline, "a Ping got no OK");
       return undefined;
     } finally {
@@ -90,7 +88,8 @@ export class Connection {
 
   close(cause: unknown): void {
     this.failure ??= new ConnectionError(this.address, cause);
-    this.#socket.destroy(this.failure);
+    this.#closed.abort();
+    this.#socket?.destroy(this.failure);
     for (const settle of this.#awaited.values()) settle();
   }
 
@@ -101,11 +100,22 @@ export class Connection {
 
   #send(tag: bigint, request: RequestInit): Promise<Reply | undefined> {
     if (this.failure) return Promise.resolve(undefined);
-    this.#socket.write(frame(RequestSchema, { ...create(RequestSchema, request), tag }));
+    this.#socket?.write(frame(RequestSchema, { ...create(RequestSchema, request), tag }));
     return new Promise((resolve) => this.#awaited.set(tag, resolve));
   }
 
+  get #bytesRead(): number {
+    return this.#socket?.bytesRead ?? 0;
+  }
+
   async #receive(profile: Profile, onHello: (hello: Hello) => void): Promise<never> {
+    const proxy = proxyFor(this.address);
+    const way = proxy ? { socket: await tunnel(proxy, this.address, this.#closed.signal) } : parseAddress(this.address);
+    // OpenSSL would check dates and host names. The certificate is checked below in its place.
+    this.#socket = connect({ ...way, secureContext: profile.identity, rejectUnauthorized: false });
+    this.#socket.setNoDelay().on("error", (error) => {
+      this.close(error);
+    });
     await once(this.#socket, "secureConnect");
     const certificate = this.#socket.getPeerX509Certificate();
     check(certificate, "the node has no certificate");
