@@ -25,6 +25,7 @@ import (
 type Listener interface {
 	ClientSlots() int
 	SpareHandshakes() int
+	GiveWay(overloaded func() bool)
 }
 
 // Clients is all the connections that a node has accepted, from clients, admins and other nodes.
@@ -44,6 +45,7 @@ type Clients struct {
 
 // New returns an empty set.
 func New(env *nodeenv.Env, listener Listener, rounds *host.Pace) *Clients {
+	listener.GiveWay(rounds.Overloaded)
 	return &Clients{Env: env, listener: listener, rounds: rounds, rotated: env.Runtime.NewSignal()}
 }
 

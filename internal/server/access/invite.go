@@ -19,7 +19,7 @@ const (
 	soonestMove, latestMove = 250 * time.Millisecond, time.Second
 	// Invitations resume at most this long after a crowd has stopped coming.
 	maxInvitationPause = time.Second
-	// A node whose rate is high enough for rounds invites this many times fewer.
+	// A node whose rate is high enough for rounds, or that is overloaded, invites this many times fewer.
 	busySlowdown = 10
 	// A node that is short of processor time slows down as much as it has stretched its time-outs, and stops beyond this.
 	maxStretch = 4
@@ -69,7 +69,7 @@ func (s *Clients) invite(c *frontend.Call) {
 		return
 	}
 	interval := time.Duration(stretch * float64(time.Second) / float64(s.listener.SpareHandshakes()))
-	if s.rounds.Busy() {
+	if s.rounds.Busy() || s.rounds.Overloaded() {
 		interval *= busySlowdown
 	}
 	slots := s.listener.ClientSlots()

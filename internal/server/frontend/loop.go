@@ -40,6 +40,7 @@ type loop struct {
 	nextRead   time.Duration
 	nextResume time.Duration
 	nextSweep  time.Duration
+	overload
 
 	// These are scratch space.
 	events   []transport.Event
@@ -102,6 +103,7 @@ func (l *loop) readRound() (idle bool) {
 	}
 	l.events = l.poller.Poll(l.events[:0])
 	more := len(l.events) == cap(l.events)
+	l.notePoll(more)
 	for _, e := range l.events {
 		if c := l.conns[e.Token]; c != nil {
 			more = l.attend(c, e.Failed) || more
@@ -182,6 +184,7 @@ func (l *loop) adopt(c *Conn) {
 	}
 	l.conns[token], l.freeTokens = c, l.freeTokens[1:]
 	c.socket, c.token, c.account = socket, token, l.budget.open(c.stream.Peer())
+	l.noteAdopted(c)
 	l.read(c) // It does so even without credit, since no event would announce what TLS has taken in with the Hello.
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -29,7 +30,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	refusals := &expiryLog{log: log}
 	l = &tlsListener{
 		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
-		Listener: tcp, own: t.Credentials, log: log, limiter: newLimiter(),
+		Listener: tcp, own: t.Credentials, log: log, limiter: newLimiter(), overloaded: func() bool { return false },
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
 			id, _, err := t.Credentials.Current().CheckCaller(cert)
@@ -52,12 +53,28 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 // nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.turn.limiter == nil {
+		l.giveWay(raw.Conn.(*socket))
 		if raw.turn.begin(l.limiter); raw.Conn.(*socket).hungUp() {
 			return nil, errors.New("the client has stopped waiting")
 		}
 	}
 	return nil, nil // keeps the listener's configuration
 }
+
+// overloadedGap is the time between the handshakes of one slot on an overloaded node. They then take a few percent of a core.
+const overloadedGap = 20 * time.Millisecond
+
+// giveWay spaces out handshakes while the node is overloaded. Most are then of clients that have a slow node and look for a better one.
+// They keep their old connections, and hang up as soon as those answer. Serving them all would take the time in which to answer.
+func (l *tlsListener) giveWay(s *socket) {
+	l.givingWay.Lock()
+	defer l.givingWay.Unlock()
+	if l.overloaded() && !s.hungUp() {
+		time.Sleep(overloadedGap / time.Duration(cap(l.limiter.slots)))
+	}
+}
+
+func (l *tlsListener) GiveWay(overloaded func() bool) { l.overloaded = overloaded }
 
 type tlsListener struct {
 	net.Listener
@@ -67,6 +84,9 @@ type tlsListener struct {
 	sockets *sockets
 	limiter *limiter
 	expired func(notAfter time.Time) bool
+
+	overloaded func() bool
+	givingWay  sync.Mutex
 }
 
 func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }

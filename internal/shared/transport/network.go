@@ -34,6 +34,8 @@ type Listener interface {
 	Serve(handle func(Stream)) error
 	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
 	JudgeExpiry(expired func(notAfter time.Time) bool)
+	// GiveWay makes clients' handshakes wait while the machine is overloaded. It comes before Serve.
+	GiveWay(overloaded func() bool)
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
 	// SpareHandshakes is how many handshakes a second take only a small share of this machine's processors.

@@ -76,6 +76,9 @@ func (l *listener) ClientSlots() int { return 1024 }
 
 func (l *listener) SpareHandshakes() int { return 20 }
 
+// GiveWay implements transport.Listener. Simulated handshakes cost nothing.
+func (l *listener) GiveWay(func() bool) {}
+
 func (l *listener) Close() error {
 	w := l.process.world
 	w.listeners = slices.DeleteFunc(w.listeners, func(other *listener) bool { return other == l })
