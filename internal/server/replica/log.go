@@ -34,6 +34,8 @@ type Log struct {
 	oldest atomic.Int64
 	// mapVersion is that of the newest record that a majority of anchors holds.
 	mapVersion atomic.Uint64
+	// anchors is set once the log runs, which is before any replica takes part in Raft.
+	anchors atomic.Pointer[anchor.Set]
 	// Syncs times the fsyncs, and Durable each write until it is anchored too.
 	Syncs, Durable meter.Histogram
 
@@ -75,6 +77,7 @@ const noRoomPause = 20 * time.Millisecond
 func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
 	incarnation, promises, mapVersion := joined.Version.Incarnation, joined.Promises, joined.MapVersion
 	l.mapVersion.Store(mapVersion)
+	l.anchors.Store(anchors)
 	var records []*wal.Record
 	for fsync := uint64(1); l.queue.Wait(ctx, host.Forever) && ctx.Err() == nil; fsync++ {
 		writes := l.queue.Take()

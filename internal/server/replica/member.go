@@ -59,6 +59,7 @@ type member struct {
 	collection, recovery *background.Job
 
 	proposer
+	readRounds
 	applier
 	checkpointer
 	handover
@@ -115,12 +116,17 @@ func (m *member) run(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		if m.resting = false; !m.throttled() {
+		if err = m.answerReads(ctx); err != nil {
+			return err
+		}
+		if m.restUntil = 0; !m.throttled() {
 			m.propose()
 		}
 		m.advanceHandover()
 		if m.raft.HasReady() {
-			err = m.process(ctx, m.raft.Ready().Messages)
+			ready := m.raft.Ready()
+			m.noteReadIndexes(ready.ReadStates)
+			err = m.process(ctx, ready.Messages)
 			continue
 		}
 		m.inbox.Wait(ctx, m.idleTime(nextTick))
@@ -308,6 +314,10 @@ func (m *member) voteAnchored() bool {
 func (m *member) send(message *raftpb.Message) {
 	m.tellSpace(message)
 	m.tellLag(message)
+	if vouchesForReads(message) {
+		m.sendOnceConfirmed(message)
+		return
+	}
 	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
 		m.noteOutrun()

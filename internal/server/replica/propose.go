@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
 
-// Call is a request that waits for an entry proposed after it arrived.
+// Call is a request that waits for an entry proposed after it arrived, or for a round of reads (readindex.go).
 type Call interface {
 	// Logged is the encoded request that goes into that entry, with its store.Checksum. It is empty for a read.
 	Logged() (request []byte, checksum uint32)
@@ -58,7 +58,7 @@ type proposer struct {
 	proposals []proposal // not yet applied, oldest first
 	serial    uint64
 	nextRound time.Duration // This is when the next entry may be proposed, unless it is full.
-	resting   bool          // Only that time keeps the member from proposing.
+	restUntil time.Duration // Only this time keeps the member from going on with its calls, unless it is 0.
 	entry     Entry         // reused
 	encoded   []byte        // reused, since Raft copies what is proposed
 }
@@ -80,9 +80,9 @@ func (r *Replica) Submit(calls ...Call) bool {
 	for _, c := range calls {
 		weight += weightOf(c)
 	}
-	backlog := r.backlog.Add(weight)
+	backlog, logs := r.backlog.Add(weight), weight > int64(len(calls)*callWeight)
 	r.calls.Put(calls...)
-	if backlog >= fullEntry && backlog-weight < fullEntry || r.hungry.Load() && r.hungry.Swap(false) {
+	if backlog >= fullEntry && backlog-weight < fullEntry || r.hungry.Load() && r.hungry.Swap(false) || logs && r.eager.Load() && r.eager.Swap(false) {
 		r.inbox.Notify()
 	}
 	return true
@@ -99,6 +99,7 @@ func weightOf(c Call) int64 {
 func (m *member) propose() {
 	for m.mayPropose() {
 		m.hungry.Store(true)
+		m.eager.Store(true)
 		if m.queue = append(m.queue, m.calls.Take()...); len(m.queue) == 0 {
 			return
 		}
@@ -106,14 +107,14 @@ func (m *member) propose() {
 		if m.noteLeader(); m.term == 0 {
 			continue // that has dropped them
 		}
-		n, size := 0, 0
-		for ; n < len(m.queue) && n < maxCalls && size < fullEntry; n++ {
-			request, _ := m.queue[n].Logged()
-			size += len(request)
+		if m.onlyReadsWait() {
+			if !m.startReads() {
+				return
+			}
+			continue
 		}
-		calls := slices.Clone(m.queue[:n])
-		m.queue = slices.Delete(m.queue, 0, n)
-		m.backlog.Add(-int64(size + n*callWeight))
+		m.eager.Store(false)
+		calls := m.dequeue()
 		m.serial, m.nextRound = m.serial+1, m.Runtime.Elapsed()+m.Log.pace.Round()
 		m.proposals = append(m.proposals, proposal{m.term, m.serial, calls})
 		if m.raft.Propose(m.encode(calls)) != nil {
@@ -122,8 +123,21 @@ func (m *member) propose() {
 	}
 }
 
+// dequeue takes as many calls as fill an entry.
+func (m *member) dequeue() []Call {
+	n, size := 0, 0
+	for ; n < len(m.queue) && n < maxCalls && size < fullEntry; n++ {
+		request, _ := m.queue[n].Logged()
+		size += len(request)
+	}
+	calls := slices.Clone(m.queue[:n])
+	m.queue, m.queuedReads = slices.Delete(m.queue, 0, n), 0
+	m.backlog.Add(-int64(size + n*callWeight))
+	return calls
+}
+
 func (m *member) mayPropose() bool {
-	switch m.resting = false; {
+	switch m.restUntil = 0; {
 	case m.term == 0:
 		return true // It drops the calls.
 	case m.successor != 0 || m.swamped() || len(m.proposals) >= m.maxProposals():
@@ -133,14 +147,16 @@ func (m *member) mayPropose() bool {
 	case m.uncommitted() >= maxUncommitted:
 		return false
 	}
-	m.resting = m.Runtime.Elapsed() < m.nextRound
-	return !m.resting
+	if m.Runtime.Elapsed() < m.nextRound {
+		m.restUntil = m.nextRound
+	}
+	return m.restUntil == 0
 }
 
 // idleTime is how long the member may wait for an event.
 func (m *member) idleTime(nextTick time.Duration) time.Duration {
-	if m.resting {
-		nextTick = min(nextTick, m.nextRound)
+	if m.restUntil != 0 {
+		nextTick = min(nextTick, m.restUntil)
 	}
 	return max(nextTick-m.Runtime.Elapsed(), 0)
 }
@@ -204,15 +220,20 @@ func (m *member) dropCalls() {
 			m.Drop(c)
 		}
 	}
+	for _, r := range m.rounds {
+		for _, c := range r.calls {
+			m.Drop(c)
+		}
+	}
 	for _, c := range append(m.queue, m.calls.Take()...) {
 		m.backlog.Add(-weightOf(c))
 		m.Drop(c)
 	}
-	m.proposals, m.queue = nil, nil
+	m.proposals, m.rounds, m.queue, m.queuedReads = nil, nil, nil, 0
 }
 
 // apply passes a committed entry to the state machine. Calls are answered only by the very entry that
-// was proposed for them: a heartbeat would not do, since a superseded clone can still get answers to one.
+// was proposed for them.
 func (m *member) apply(e *raftpb.Entry) error {
 	m.state.Begin(pointOf(e))
 	m.appliedTerm = e.GetTerm()

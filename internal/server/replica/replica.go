@@ -62,6 +62,9 @@ type Config struct {
 	Background *background.Share
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
+	// IsRead reports whether a call only reads an object, and LevelInUse returns the feature level that every node has.
+	IsRead     func(Call) bool
+	LevelInUse func() uint32
 	// Drop takes back a call that this replica won't answer. Its request may still take effect.
 	Drop func(Call)
 	// Send passes a message to a node, or drops it. It never waits.
@@ -105,6 +108,7 @@ type Replica struct {
 	inbox   *host.Mailbox[event]
 	calls   *host.Mailbox[Call] // to be proposed; nobody waits on it
 	hungry  atomic.Bool         // the member could propose, so a new call must wake it
+	eager   atomic.Bool         // the member could propose, but only reads wait, so a call that logs a request must wake it
 	backlog atomic.Int64        // bytes of calls that wait to be proposed
 	leader  atomic.Uint32       // a node, or 0
 	ledAt   atomic.Int64        // when that last changed

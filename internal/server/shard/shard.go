@@ -160,6 +160,8 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
+	c.LevelInUse = g.set.gate.Level
+	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
 	c.Drop = func(call replica.Call) { router.Park(call.(*frontend.Call)) }
 	return c
 }

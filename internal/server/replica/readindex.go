@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Reads that have no entry to share write none. They use Raft's ReadIndex: the leader notes its commit index, hears from
+// a majority that it still leads, and answers once it has applied that index. See journal/reads-without-writes.md.
+//
+// That alone would not be safe. A superseded clone still answers heartbeats, while its successor may have voted for
+// another leader. An entry rules that out, because a clone can't get it anchored. So in its place, every member that counts
+// confirms its incarnation with its anchors after the round has begun:
+//   - A follower holds back its answer to the round's heartbeat until then.
+//   - The leader holds back the reads.
+//
+// A follower of the first release would answer at once, so reads take an entry until feature level 1 is in use.
+
+// maxReadRounds is how many may be under way. Reads gather meanwhile, as calls do for an entry.
+const maxReadRounds = maxUncommitted
+
+type readRounds struct {
+	rounds      []readRound   // These are under way, oldest first.
+	queuedReads int           // The queue is known to start with this many reads.
+	nextReads   time.Duration // This is when the next round may begin.
+}
+
+type readRound struct {
+	serial       uint64
+	calls        []Call
+	confirmation uint64 // This is the number of the leader's own.
+	index        uint64 // This must be applied first. It is 0 until a majority has answered.
+}
+
+// onlyReadsWait reports whether the calls in the queue can do without an entry.
+func (m *member) onlyReadsWait() bool {
+	if len(m.proposals) > 0 {
+		return false
+	}
+	for m.queuedReads < len(m.queue) && m.IsRead(m.queue[m.queuedReads]) {
+		m.queuedReads++
+	}
+	return m.queuedReads == len(m.queue) && m.LevelInUse() > 0
+}
+
+// startReads begins a round for the queue's reads, and reports false if that has to wait.
+func (m *member) startReads() bool {
+	now := m.Runtime.Elapsed()
+	if len(m.rounds) >= maxReadRounds {
+		return false
+	}
+	if now < m.nextReads {
+		m.restUntil = m.nextReads
+		return false
+	}
+	m.serial, m.nextReads = m.serial+1, now+m.Log.pace.Round()
+	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), confirmation: m.Log.anchors.Load().Confirm(m.inbox.Notify)})
+	m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.serial))
+	return true
+}
+
+// noteReadIndexes takes the rounds that a majority has answered.
+func (m *member) noteReadIndexes(states []raft.ReadState) {
+	for _, state := range states {
+		serial := binary.BigEndian.Uint64(state.RequestCtx)
+		if i := slices.IndexFunc(m.rounds, func(r readRound) bool { return r.serial == serial }); i >= 0 {
+			m.rounds[i].index = state.Index
+		}
+	}
+}
+
+// answerReads passes the rounds that are complete to the state machine, as an entry with no requests.
+func (m *member) answerReads(ctx context.Context) error {
+	for len(m.rounds) > 0 && !m.midEntry {
+		r, applied := m.rounds[0], m.applied.Load()
+		if r.index == 0 || r.index > applied || !m.Log.anchors.Load().Confirmed(r.confirmation) {
+			break
+		}
+		m.rounds = slices.Delete(m.rounds, 0, 1)
+		m.entry = Entry{Index: applied, TimeMillis: m.Runtime.Now().UnixMilli(), Requests: m.entry.Requests[:0], Calls: r.calls}
+		err := m.machine.Apply(&m.entry)
+		if m.midEntry = err != nil; errors.Is(err, ErrNeedsDisk) {
+			m.finishInBackground(ctx)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vouchesForReads reports whether a message would count towards a round.
+func vouchesForReads(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) > 0
+}
+
+// sendOnceConfirmed sends such a message when the anchors allow. The leader repeats its heartbeat if that takes long.
+func (m *member) sendOnceConfirmed(message *raftpb.Message) {
+	send := m.Send
+	m.Log.anchors.Load().Confirm(func() { send(pb.NodeOf(message.GetTo()), message) })
+}
