@@ -98,8 +98,8 @@ func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
 
 func TestLeaderWithTimeToSpareNeverWaitsForAFollower(t *testing.T) {
 	c := newBoundedCluster(t)
-	c.a.disk.SyncTime, c.b.disk.SyncTime = time.Millisecond, time.Millisecond
-	l := c.startLoad(2, 64<<10, 10*time.Millisecond)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = time.Millisecond })
+	l := c.startLoad(2, 64<<10, 3*time.Millisecond) // The follower is far behind before its node says that it is slow.
 	c.RunFor(time.Second)
 	l.worst = 0
 	defer c.c.disk.Stall()()
