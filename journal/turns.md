@@ -53,6 +53,12 @@ A session's or a plain Commit that waits in line is stale when its turn comes. I
 All such requests of one name therefore count as one writer, which keeps the turn for 50 ms after a closure. That serves near callers, which were the ones that could win before.
 A distant compare-and-commit loop still loses. Giving it a full turn would make each closed Commit that is never repeated cost everyone 200 ms or more.
 
+## A writer that is turned away
+
+At first any answer without a statement kept the turn, on the guess that the same request would come again. But a request that is too old, invalid or over its quota never does,
+so each left the object idle for 250 ms. The simulator found it in 3 of 3,200 seeds, whose history retention was shorter than three such waits: every ID had grown too old
+by the time of its turn, and so made the next one wait too, for good. Any refusal by status now ends the turn, at admission or in the log. Only a request that needs new wraps keeps it.
+
 ## Abuse and memory
 
 Only a client that may write the object can hold a turn, and it could already fence or overwrite everyone. A name that has had the object for 5 s goes behind all other names,

@@ -51,6 +51,9 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		if err == nil && hasQuota(c) {
 			logged, err = g.withinQuota(c, logged)
 		}
+		if err != nil && !errors.Is(err, ledger.ErrRewrap) && !errors.Is(err, ledger.ErrAhead) { // Those two are sent again at once.
+			g.set.turns.TurnAway(c)
+		}
 		switch {
 		case errors.Is(err, ledger.ErrRewrap):
 			g.prepare(c)

@@ -98,7 +98,7 @@ func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Du
 		l.answers++
 	}
 	switch {
-	case l.answers == maxAnswers:
+	case l.answers == maxAnswers, result.Status != pb.Reply_OK:
 		return false
 	case result.Statement.Kind == 0: // Nothing was decided, so the same request comes again.
 		return true

@@ -109,6 +109,12 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 	}
 }
 
+// TurnAway takes a call that has been refused on its way to the log, before it is answered. Its writer's turn ends,
+// since no next try will come soon.
+func (t *Table) TurnAway(c *frontend.Call) {
+	t.Decided(c, &ledger.Result{Status: pb.Reply_INVALID})
+}
+
 // HasLine reports whether an object's writers are taking turns.
 func (t *Table) HasLine(object string) bool {
 	if !t.busy.Load() {

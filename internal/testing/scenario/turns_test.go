@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // A way of writing returns once it has had its effect, or else with an error.
@@ -271,4 +274,30 @@ func TestLargeWritesOfOneConnectionLeaveRoomForTheirNextAttempts(t *testing.T) {
 		must.Do(committed(w.wait()))
 	}
 	must.Equal(t, c.a.figures().LapsedTurns, 0)
+}
+
+func TestWriterThatIsTurnedAwayGivesUpItsTurn(t *testing.T) {
+	for cause, write := range map[error]wayOfWriting{
+		ledgerlock.ErrOverQuota: func(ctx context.Context, k *client) error {
+			return committed(k.Put(ctx, object, make([]byte, 2*roomForFive)))
+		},
+		ledgerlock.ErrTooOld: func(ctx context.Context, k *client) error {
+			return committed(k.Put(ctx, object, nil, ledgerlock.WithID(proof.NewID(machine.Epoch))))
+		},
+	} {
+		t.Run(cause.Error(), func(t *testing.T) {
+			c := newCluster(t, retaining)
+			c.setQuota("turned-away", admin.Quota{Live: roomForFive})
+			c.RunFor(2 * keepHistory)
+			all := append(c.crowd(4), c.contend("turned-away", 0, func(ctx context.Context, k *client) error {
+				if err := write(ctx, k); !errors.Is(err, cause) {
+					return fmt.Errorf("it ended with %w", err)
+				}
+				return nil
+			}))
+			c.RunFor(time.Second)
+			c.nobodyStarves(all, 0)
+			must.Equal(t, c.a.figures().LapsedTurns, 0)
+		})
+	}
 }
