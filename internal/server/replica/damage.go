@@ -41,9 +41,10 @@ func (r *Replica) openStore() error {
 	}
 	r.holdSegments()
 	if r.store.Load().Stored().Index == 0 {
-		return r.putBack()
+		err = r.putBack()
+		r.quietUntil = 0 // No peer has been asked since the start, so the next report of its damage counts.
 	}
-	return nil
+	return err
 }
 
 // holdSegments keeps all of the node's log until the replica has rejoined.

@@ -340,3 +340,15 @@ func TestAFailedReadMakesNoReplicaForgetDamage(t *testing.T) {
 	c.a.readErr = nil
 	must.Equal(t, c.eventually(func() bool { return c.a.replica().Store.Mended == 1 }), true)
 }
+
+// The node stopped before it had replaced its damaged store, so it starts on that again. Its peers are healthy.
+func TestARestartDuringARepairDoesNotPutOffTheNext(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 1500)
+	c.a.kill()
+	c.a.rotInStore(pieces[5])
+	c.a.move("store/shard-1", "store/shard-1.damaged")
+	c.a.start()
+	c.awaitLeader(c.a)
+	must.Equal(t, c.unreadable(40), 0)
+}
