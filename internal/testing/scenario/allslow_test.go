@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"flag"
 	"testing"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
-
-var course = flag.Int("course", 0, "gives the scripts on slow machines another course, to show that they pass on any")
 
 // allSlow are ways for every machine to be slow. A commit takes about as long as each one's pace.
 var allSlow = map[string]struct {
@@ -41,9 +38,6 @@ func eachAllSlow(t *testing.T, script func(t *testing.T, c *cluster, slowDown fu
 // newRoomyCluster returns a cluster whose logs are not compacted all the time.
 func newRoomyCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
 	c := newCluster(t, changes...)
-	for range *course {
-		c.Rand.Uint64()
-	}
 	c.sizes.Segment, c.sizes.Checkpoint, c.sizes.Keep = 32<<20, 16<<20, 16<<20
 	each(c.nodes, (*server).restart)
 	c.awaitLeader(c.a)

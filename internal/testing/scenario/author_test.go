@@ -143,7 +143,8 @@ func TestADeletionWaitsForEveryNode(t *testing.T) {
 	c := newCluster(t)
 	c.fill(1, 1)
 	c.c.downgrade()
-	_, err := c.newClient().delete().wait()
+	k := c.newClientOf([]string{"a", "b"}, applianceID, c.NewDisk("state")) // The stand-in for node c serves no client.
+	_, err := k.delete().wait()
 	must.Fail(t, err, "upgrade c")
 	must.Equal(t, c.currentMap().LevelInUse(), 0)
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,6 +33,9 @@ const (
 	// moment is enough for any exchange, and too short for an election.
 	moment = 50 * time.Millisecond
 )
+
+// A script must pass with any seed, since every change to the product gives it another course too.
+var seed = flag.Uint64("seed", 1, "draws the latencies, the order of tasks and every other random choice")
 
 // cluster has three anchors, and one shard on the nodes a, b and c. Node a leads whenever it can.
 type cluster struct {
@@ -80,7 +84,7 @@ func (d data) save() data {
 
 // newCluster returns a cluster that serves, after making any changes to its layout.
 func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
-	c := &cluster{World: machine.NewWorld(t, 1), t: t, layout: &pb.ClusterMap{Settings: control.DefaultSettings()}}
+	c := &cluster{World: machine.NewWorld(t, *seed), t: t, layout: &pb.ClusterMap{Settings: control.DefaultSettings()}}
 	c.issuer = must.Get(pki.NewIssuer(machine.Epoch))
 	anchors := []string{"anchor-1", "anchor-2", "anchor-3"}
 	for i, name := range anchors {

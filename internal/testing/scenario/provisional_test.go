@@ -181,7 +181,7 @@ func TestProvisionalRequestDoesNotWaitForAShardThatIsBehind(t *testing.T) {
 	begin(admin, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
 		return admin.Admin().RotateKeys(ctx, false)
 	})
-	c.RunFor(time.Second)
+	must.Equal(t, c.eventually(func() bool { return c.nodes[3].replica().GetFigures().GetKeyGeneration() == 2 }), true)
 	k.reads(ahead, 1, 0)
 	calls := k.countCalls()
 	v := c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
