@@ -21,23 +21,32 @@ func (s *Clients) warnIfSlow(c *frontend.Call) {
 	}
 }
 
-// SendAwayWhileSlow sends the notices, until the node stops. They go out as fast as two peers like it could take the handshakes.
+// SendAwayWhileSlow sends the notices, until the node stops.
 func (s *Clients) SendAwayWhileSlow() {
-	const burstEvery = 20 * time.Millisecond
 	for next := time.Duration(0); s.Sleep(s.Election / 2); {
-		if !s.Health.DelaysClients() || s.Runtime.Elapsed() < next {
-			continue
+		if s.Health.DelaysClients() && s.Runtime.Elapsed() >= next {
+			s.sendAway(func(int) bool { return s.Health.DelaysClients() })
+			next = s.Runtime.Elapsed() + remindEvery*s.Election
 		}
-		began, perSecond, sent := s.Runtime.Elapsed(), 2*s.listener.SpareHandshakes(), 0
-		for _, owner := range s.Conns.Owners() {
-			if c := owner.(*Client); c.Who.Role != pki.Node && c.served.Load() != nil && s.Health.DelaysClients() {
-				c.push(&pb.Reply{SlowNode: true}, nil)
-				sent++
-			}
-			if ahead := began + time.Duration(sent)*time.Second/time.Duration(perSecond) - s.Runtime.Elapsed(); ahead > burstEvery {
-				s.Sleep(ahead)
-			}
-		}
-		next = s.Runtime.Elapsed() + remindEvery*s.Election
 	}
+}
+
+// sendAway tells one client after another to find another node, for as long as goOn allows, and returns how many it told.
+// The notices go out as fast as the other nodes could take the handshakes, if they are like this one.
+func (s *Clients) sendAway(goOn func(told int) bool) (told int) {
+	const burstEvery = 20 * time.Millisecond
+	began, perSecond := s.Runtime.Elapsed(), max(len(s.Map().Nodes)-1, 2)*s.listener.SpareHandshakes()
+	for _, owner := range s.Conns.Owners() {
+		if !goOn(told) {
+			break
+		}
+		if c := owner.(*Client); c.Who.Role != pki.Node && c.served.Load() != nil {
+			c.push(&pb.Reply{SlowNode: true}, nil)
+			told++
+		}
+		if ahead := began + time.Duration(told)*time.Second/time.Duration(perSecond) - s.Runtime.Elapsed(); ahead > burstEvery {
+			s.Sleep(ahead)
+		}
+	}
+	return told
 }

@@ -158,6 +158,8 @@ func Run(ctx context.Context, c Config) error {
 	})
 	if !failed.Wait(ctx, host.Forever) {
 		n.hosting.Retire()
+		_ = c.Listener.Close() // A load balancer must not bring the clients back.
+		n.clients.Drain()
 	}
 	n.Stop(nil)
 	_ = c.Listener.Close()
