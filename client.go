@@ -52,6 +52,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore = p.Credentials.Restore()
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
+	if s.EagerMoves {
+		c.pool.MoveEagerly()
+	}
 	if c.state, c.sharesState = s.SharedState, s.SharedState != nil; !c.sharesState {
 		c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -20,9 +21,10 @@ const (
 	// An answer from the favourite node adds one to its lead, and one from any other takes this much away.
 	// So a lead grows only while that node gives more than three quarters of the answers.
 	strayAnswer = 3
-	// A client's first move needs the least lead, and each move or failed dial quadruples that.
+	// A node is the client's home, or is not, once the favourite has the least lead.
+	// A first move waits until forwarding has cost about as much as a handshake, and each move or failed dial quadruples that.
 	// Over a slow link forwarding costs the client nothing, and a handshake may cost money, so that needs the most.
-	minLead, maxLead = 2, 128
+	minLead, moveLead, maxLead = 2, 16, 128
 	// A satellite's modem may answer TCP by itself, so a link also counts as slow if no answer was quicker than this.
 	slowAnswer = 400 * time.Millisecond
 	// A client rests for between half of this and all of it after it has lost its node or its leader, since either may soon
@@ -42,10 +44,14 @@ type mover struct {
 	favourite string // This is the address of the node that has lately given the most answers.
 	lead      int    // Invariant: 0 <= lead <= maxLead.
 	moves     int    // This counts dials that followed an invitation, whether or not they connected.
+	firstLead int    // This replaces moveLead, unless it is 0.
 	restUntil time.Duration
 	cancel    context.CancelFunc // This ends the task that moves. It is nil if none runs.
 	leaving   *conn              // This is the former main connection, while it owes replies.
 }
+
+// MoveEagerly lets the first move come at the least lead. It is called before the first call.
+func (p *Pool) MoveEagerly() { p.mover.firstLead = minLead }
 
 func (m *mover) restFor(d, now time.Duration) { m.restUntil = max(m.restUntil, now+host.Jitter(d)) }
 
@@ -61,7 +67,7 @@ func (p *Pool) wouldMove(c *conn, now time.Duration) bool {
 	if now-m.restUntil > forgetMoves {
 		m.moves = 0
 	}
-	return m.lead >= min(minLead<<(2*min(m.moves, maxRests)), maxLead)
+	return m.lead >= min(cmp.Or(m.firstLead, moveLead)<<(2*min(m.moves, maxRests)), maxLead)
 }
 
 // tally counts the answer to a call on an object, and accepts the invitation that it may bring.

@@ -23,4 +23,6 @@ type Client struct {
 	SharedState *intent.Directory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
+	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.
+	EagerMoves bool
 }

@@ -83,21 +83,29 @@ func (k *client) close() {
 	get(k, func(context.Context) (bool, error) { return true, k.Close() })
 }
 
+// untilInvited is how many forwarded calls make a client ask to move, and be invited.
+const untilInvited = 17
+
+// unhurried is a pause between calls that keeps a client from counting as busy, which would give it a second connection.
+const unhurried = 100 * time.Millisecond
+
 func TestApplianceMovesToItsLeaderAndStartsThere(t *testing.T) {
 	c := newCluster(t)
 	disk := c.NewDisk("state")
 	k := c.newLoggedClient(disk, "b")
-	k.reads(object, 3, time.Second)
+	k.reads(object, untilInvited-1, time.Second)
+	must.Equal(t, k.nodes(), "b")
+	k.reads(object, 1, time.Second)
 	must.Equal(t, k.nodes(), "a")
 	k.close()
 
 	k = c.newLoggedClient(disk, "b")
-	k.reads(object, 5, time.Second)
+	k.reads(object, untilInvited+2, time.Second)
 	must.Equal(t, k.dialed(), "a")
 	k.close()
 
 	k = c.newLoggedClient(disk, "balancer")
-	k.reads(object, 5, time.Second)
+	k.reads(object, untilInvited+2, time.Second)
 	must.Equal(t, k.dialed(), "balancer")
 }
 
@@ -107,7 +115,7 @@ func TestHomeThatHasFailedSlowsOneStartAtMost(t *testing.T) {
 			c := newCluster(t)
 			disk := c.NewDisk("state")
 			k := c.newLoggedClient(disk, "b")
-			k.reads(object, 3, time.Second)
+			k.reads(object, untilInvited, time.Second)
 			k.close()
 			fault(c.a)
 			c.awaitLeader(c.b, c.c)
@@ -135,7 +143,8 @@ func TestCallsAndWatchesOutlastAMove(t *testing.T) {
 		return ledgerlock.Value{}, nil
 	})
 	c.RunFor(moment)
-	k.reads(object, 2, 0)
+	k.reads(object, untilInvited-2, unhurried)
+	k.reads(object, 1, 0)
 
 	// The client has been invited. A reply is owed on the old connection when the new one is ready.
 	c.RunFor(200 * time.Millisecond)
@@ -157,7 +166,8 @@ func TestCallsAndWatchesOutlastAMove(t *testing.T) {
 func TestCallLeavesTheOldNodeIfThatFailsDuringAMove(t *testing.T) {
 	c := newCluster(t)
 	k := c.newLoggedClient(c.NewDisk("state"), "b")
-	k.reads(object, 3, 0)
+	k.reads(object, untilInvited-1, unhurried)
+	k.reads(object, 1, 0)
 	c.b.process.Pause()
 	start := c.Now()
 	c.ends(k.put("v1"), "v1")
@@ -172,7 +182,7 @@ func TestCrowdMovesAtItsLeadersPace(t *testing.T) {
 	for range clients {
 		crowd = append(crowd, c.newLoggedClient(c.NewDisk("state"), "b"))
 	}
-	for range 12 {
+	for range untilInvited + 9 {
 		for _, k := range crowd {
 			begin(k.client, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) })
 		}
@@ -239,7 +249,7 @@ func TestClientStaysWhereAMoveGainsLittle(t *testing.T) {
 	t.Run("one commit", func(t *testing.T) {
 		c := newCluster(t)
 		k := c.newLoggedClient(c.NewDisk("state"), "b")
-		k.reads(object, 2, 0)
+		k.reads(object, untilInvited-1, unhurried)
 		c.ends(k.put("v1"), "v1")
 		k.close()
 		c.RunFor(3 * time.Second)
@@ -276,8 +286,8 @@ func TestClientStaysWhereAMoveGainsLittle(t *testing.T) {
 			}
 		}
 		k := c.newLoggedClient(c.NewDisk("state"), "b")
-		for i := range 40 {
-			k.reads(names[i%2], 5, time.Second)
+		for i := range 12 {
+			k.reads(names[i%2], 2*untilInvited, time.Second)
 		}
 		must.Equal(t, len(k.addresses), 2)
 	})

@@ -25,7 +25,9 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	for _, m := range s.nodes {
 		profile.Addresses = append(profile.Addresses, m.Name)
 	}
-	library, err := ledgerlock.New(profile, func(c *setup.Client) { c.Runtime, c.Network, c.Dir = process, process, process.Dir(disk) })
+	library, err := ledgerlock.New(profile, func(c *setup.Client) {
+		c.Runtime, c.Network, c.Dir, c.EagerMoves = process, process, process.Dir(disk), true
+	})
 	s.must(err)
 	s.callers++
 	s.log.Info("client", "number", s.callers, "on", process.Machine.Name)
