@@ -42,34 +42,29 @@ type Prefetch struct {
 	// Reads may run in any tasks, at once. They drop their errors, which Apply will meet again.
 	Reads  []func()
 	ledger *Ledger
-	heads  map[seenHead]bool
-}
-
-type seenHead struct {
-	object  string
-	version proof.Version
+	added  map[string]bool // These objects have had a request.
 }
 
 // NewPrefetch returns an empty one.
-func (l *Ledger) NewPrefetch() *Prefetch { return &Prefetch{ledger: l, heads: map[seenHead]bool{}} }
+func (l *Ledger) NewPrefetch() *Prefetch { return &Prefetch{ledger: l, added: map[string]bool{}} }
 
 // Add takes the next request. Its object's name must stay valid until the reads have run.
 func (p *Prefetch) Add(request *pb.Request) {
-	// Of two requests on one head, such as a commit and its retry, the second will find that head replaced.
-	seen := seenHead{request.Object, proof.Version(request.Seen.GetVersion())}
-	second := p.heads[seen]
-	if p.heads[seen] = true; seen.object == "" || !second && !p.ledger.NeedsDisk(request) {
+	// Of two requests on one object, such as a commit and its retry, the second may find its head replaced.
+	name, seen := request.Object, proof.Version(request.Seen.GetVersion())
+	second := p.added[name] && seen != 0
+	if p.added[name] = true; name == "" || !second && !p.ledger.NeedsDisk(request) {
 		return
 	}
 	id, hasID := idIn(request)
 	s := p.ledger.store
 	p.Reads = append(p.Reads, func() {
-		object, _ := s.Object(seen.object)
-		if second || seen.version < object.Head.Version {
-			_, _ = s.ByVersion(seen.object, seen.version)
+		object, _ := s.Object(name)
+		if second || seen < object.Head.Version {
+			_, _ = s.ByVersion(name, seen)
 		}
 		if hasID {
-			_, _ = s.ByID(seen.object, id)
+			_, _ = s.ByID(name, id)
 		}
 	})
 }

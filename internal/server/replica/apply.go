@@ -52,10 +52,12 @@ type applier struct {
 	// midEntry is set while the store holds only a part of an entry, and then no checkpoint may begin. It stays set after a failure.
 	midEntry bool
 	reading  bool // A task is applying the rest of that entry. It owns the machine, the entry and the reader.
-	overfull bool // So much waits behind it that the member takes no more entries.
-	reader   reader
-	movedAt  time.Duration   // This is about when that task last made progress.
-	lagging  map[uint64]bool // This is what each follower has last said of itself.
+	// interrupted is set from then until the member has gone on with later entries.
+	interrupted bool
+	overfull    bool // So much waits behind it that the member takes no more entries.
+	reader      reader
+	movedAt     time.Duration   // This is about when that task last made progress.
+	lagging     map[uint64]bool // This is what each follower has last said of itself.
 }
 
 type committedRun struct {
@@ -98,7 +100,7 @@ func (m *member) applyCommitted(ctx context.Context) error {
 
 func (m *member) finishInBackground(ctx context.Context) {
 	r, ahead := &m.reader, m.committed
-	m.reading, m.movedAt = true, m.Runtime.Elapsed()
+	m.reading, m.interrupted, m.movedAt = true, true, m.Runtime.Elapsed()
 	m.Runtime.Go(func() {
 		fetched := false
 		r.began = m.Runtime.Elapsed()

@@ -110,7 +110,8 @@ func (m *member) run(ctx context.Context) (err error) {
 		if err != nil || m.behind.leader != 0 {
 			return err
 		}
-		if len(m.runs) > 0 && !m.midEntry { // The entry that needed the disk is done.
+		if m.interrupted && !m.midEntry {
+			m.interrupted = false
 			m.checkpointIfDue()
 			if err = m.applyCommitted(ctx); err != nil {
 				return err

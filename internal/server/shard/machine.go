@@ -49,8 +49,8 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}
 	requests, calls := e.Requests, e.Calls
 	if !e.Resumed() {
-	m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
-	m.store.Warm(requests)
+		m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
+		m.store.Warm(requests)
 	}
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
 		m.touched += len(c.(*frontend.Call).Entry)
