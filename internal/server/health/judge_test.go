@@ -161,8 +161,8 @@ func TestProbationDoublesWithEachRelapse(t *testing.T) {
 		must.Equal(t, r.judges[0].DelaysClients(), false)
 		return r.until(false).Round(time.Second)
 	}
-	for _, seconds := range []time.Duration{10, 19, 38, 77, 154, 307, 600, 600} {
-		must.Equal(t, relapse(slowDisk), seconds*time.Second)
+	for _, seconds := range []int{10, 19, 38, 77, 154, 307, 600, 600} {
+		must.Equal(t, relapse(slowDisk), time.Duration(seconds)*time.Second)
 	}
 	r.run(11 * time.Minute)
 	must.Equal(t, relapse(starved), 38*time.Second)
@@ -180,10 +180,10 @@ func TestNodeWithoutWritesProvesNothing(t *testing.T) {
 func TestAnchorIsJudgedAgainstItsSet(t *testing.T) {
 	find := func(took [3]time.Duration, sync, later time.Duration) *pb.Slowness {
 		set := []*Anchor{{}, {}, {}}
-		for now := range time.Duration(windowSamples) {
+		for now := time.Duration(0); now < windowSamples*interval; now += interval {
 			for i, a := range set {
-				a.Answered(now*interval, took[i], sync)
-				a.EndInterval(now*interval, 0)
+				a.Answered(now, took[i], sync)
+				a.EndInterval(now, 0)
 			}
 		}
 		return set[0].Among(set, windowSamples*interval+later, election)

@@ -14,7 +14,7 @@ func needTracer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer other.Wait()
+	defer func() { _ = other.Kill() }()
 	if err := exec.Command("strace", "-qq", "-o", "/dev/null", "-p", strconv.Itoa(other.PID())).Run(); err != nil {
 		t.Skip("a slow disk needs strace, and the right to attach it:", err)
 	}

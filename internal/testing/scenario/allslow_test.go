@@ -17,6 +17,7 @@ var allSlow = map[string]struct {
 	"disks of 170 ms":             {nodes: 170 * time.Millisecond},
 	"disks of 700 ms":             {nodes: 700 * time.Millisecond},
 	"disks of 2 s":                {nodes: 2 * time.Second},
+	"starved":                     {lateness: 100 * time.Millisecond},
 	"anchors of 700 ms":           {anchors: 700 * time.Millisecond},
 	"disks and anchors of 2 s":    {nodes: 2 * time.Second, anchors: 2 * time.Second},
 	"starved, and disks of 0.7 s": {nodes: 700 * time.Millisecond, anchors: 700 * time.Millisecond, lateness: 15 * time.Millisecond},
