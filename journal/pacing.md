@@ -38,6 +38,21 @@ Then on 12 cores, in single runs of 5 s:
 
 So by itself the pace saves 6 to 15% of the CPU. Near saturation, waiting lowers the tail.
 
+## A shorter round at the highest rates
+
+The rule first kept 5 ms at any rate above 63,000/s, because a fleet did best with that. Tracing 200,000/s showed a median of 13 ms inside the node, of which the sync and the anchors took 4.
+Most of the rest was three stages waiting for their rounds, each of which then had a thousand commits to get through at once. Single runs of 4 to 7 s, with the two settings in turns on each of three machines:
+
+| Commits a second | 5 ms: p50; p99; µs a commit | 3 ms | 2 ms |
+|---|--:|--:|--:|
+| 200,000 | 18.2; 47; 42 | 14.1; 32; 42 | |
+| 200,000, with a heap that was touched beforehand (three runs) | 16 to 18; 32 to 47; 35 to 39 | | 12 to 16; 32 to 41; 41 to 42 |
+| 220,000 | | 15.5; 47; 40 | 16.0; 44; 41 |
+| 250,000, with huge pages (two runs) | 18.3, 18.6; 43, 57; 34, 35 | 15.2, 15.7; 37, 43; 36, 37 | |
+
+So 3 ms takes about 3 ms off the median and 10 off p99, for up to 2 µs a commit, and 2 ms gains nothing more. A round now ends once it would hold 680 requests, but lasts at least 3 ms.
+A fleet's nodes stay below that rate.
+
 ## The choice
 
 The round is a millisecond for each 9,000 requests a second on the node, less two, and at most 5 ms. A read counts as an eighth, since it costs only its leader.

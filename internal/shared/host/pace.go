@@ -42,6 +42,8 @@ const (
 	DefaultPaceStep = 9000
 	// The first steps add nothing, since a node with so little to do has processor time to spare.
 	freeSteps, maxSteps = 2, 5
+	// A round of fullRound requests has paid for its batches, so at higher rates it shortens again, down to leastFullRound.
+	fullRound, leastFullRound = 680, 3 * time.Millisecond
 	// A write shows no shortage if it takes no longer than quickWrite, and quickPerCore for each of the node's cores.
 	quickWrite, quickPerCore = 1500 * time.Microsecond, 500 * time.Microsecond
 	maxRound                 = 8 * time.Millisecond
@@ -73,6 +75,9 @@ func (p *Pace) Count(requests, reads int) {
 // setRound picks whole milliseconds. Go's timers fire up to one late, so a shorter round would not be kept.
 func (p *Pace) setRound(rate float64) {
 	byRate := time.Duration(min(max(int(rate)/p.step-freeSteps, 0), maxSteps)) * time.Millisecond
+	if byRate > 0 {
+		byRate = min(byRate, max(time.Duration(fullRound/rate*float64(time.Second)).Truncate(time.Millisecond), leastFullRound))
+	}
 	cores := time.Duration(cmp.Or(p.Cores, usualCores))
 	byWrites := min((p.write-quickWrite-cores*quickPerCore)*usualCores/cores, maxRound).Truncate(time.Millisecond)
 	if rate*byWrites.Seconds() < minGathered {

@@ -21,7 +21,7 @@ func TestTheRoundFollowsTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		perSecond int
 		round     time.Duration
-	}{{1000, 0}, {20_000, 0}, {30_000, time.Millisecond}, {50_000, 3 * time.Millisecond}, {1_000_000, 5 * time.Millisecond}, {5000, 0}, {100_000, 5 * time.Millisecond}} {
+	}{{1000, 0}, {20_000, 0}, {30_000, time.Millisecond}, {50_000, 3 * time.Millisecond}, {160_000, 4 * time.Millisecond}, {1_000_000, 3 * time.Millisecond}, {5000, 0}, {100_000, 5 * time.Millisecond}} {
 		for range 200 {
 			clock.now += time.Millisecond
 			pace.Count(step.perSecond/2000, step.perSecond/250) // Half of the load is reads.
