@@ -44,6 +44,7 @@ Intents go in a folder under --state, which is then removed.`,
 	readRate := flags.Float64("read-rate", 0, "verified head reads a second; 0 is saturation")
 	flags.IntVar(&c.Contenders, "contenders", 0, "further clients that all update one object, as fast as they can")
 	flags.BoolVar(&c.Fleet, "fleet", false, "give each object a client with its own identity and connection (needs the admin's profile)")
+	flags.BoolVar(&c.Fresh, "fresh", false, "load a fleet at once, without first letting its clients move to their leaders")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)
 	flags.BoolVar(&c.Keep, "keep", false, "don't delete the objects afterwards")

@@ -73,6 +73,12 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if c.Fleet && !c.Fresh {
+		c.Progress("letting the fleet move to its leaders")
+		if err := r.settleFleet(ctx); err != nil {
+			return nil, err
+		}
+	}
 	load.Collect()
 	if c.AwaitStart != nil {
 		if r.Start, err = c.AwaitStart(); err != nil {

@@ -44,6 +44,8 @@ type Config struct {
 	Connections int
 	// Fleet gives each object a client with its own connection and its own identity.
 	Fleet bool
+	// Fresh loads a fleet as soon as it has connected, before its clients have moved to their leaders.
+	Fresh bool
 	// InFlight is the most calls of each kind that one part makes at once.
 	InFlight int
 
