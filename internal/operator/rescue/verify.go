@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -110,8 +109,10 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err er
 	}
 	readers[0].entry = census.countLogged
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
+		request := new(pb.Request)
 		census.named[receipt.Object] = receipt.Head.Version
-		return ledger.CommittedRequest(pki.ClusterID(part.Cluster), receipt, encoded) != nil
+		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
+			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})
 	if err != nil {
 		return census, err

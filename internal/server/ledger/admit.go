@@ -102,7 +102,7 @@ type Scratch struct {
 // admission is a commit as it enters the log.
 type admission struct {
 	request           pb.Request
-	seen, expected    pb.Head
+	seen              pb.Head
 	commit            pb.Request_Commit
 	transaction       pb.Transaction
 	wraps             [2]*pb.Wrap
@@ -139,7 +139,14 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	a.binding = proof.Binding(gate.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller, gate)
-	l.logHeads(a, request, gate)
+	switch seen := proof.HeadOf(request.Seen); {
+	case seen == proof.Head{}:
+	case seen == proof.HeadOf(t.Expected) && gate.levelInUse(): // The disk bounds the rate. See journal/shorter-commits.md.
+		a.request.SeenIsExpected, a.request.SeenEpoch = true, request.SeenEpoch
+	default:
+		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
+		a.seen.Version, a.seen.Hash, a.request.Seen = uint64(seen.Version), a.seenHash[:], &a.seen
+	}
 	if seal.IsProvisional(t) && l.skipsSecondWrap(s, t) {
 		return nil, ErrRewrap
 	}

@@ -103,8 +103,9 @@ func (l *Ledger) request(cluster pki.ClusterID, receipt *store.Found) (*pb.Reque
 	if encoded == nil {
 		return nil, err
 	}
-	request := CommittedRequest(cluster, &receipt.Statement, encoded)
-	if request == nil {
+	request := new(pb.Request)
+	if request.UnmarshalVTUnsafe(encoded) != nil || request.GetCommit() == nil ||
+		proof.Binding(cluster, receipt.Object, request.GetCommit()) != receipt.Binding {
 		return nil, fmt.Errorf("%w: the version made by entry %d lacks its contents", store.ErrCorrupt, receipt.Index)
 	}
 	return request, nil

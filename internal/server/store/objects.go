@@ -139,18 +139,6 @@ func (s *Store) InMemory(name string) bool {
 	return s.objects.complete || s.objects.find(name) != nil
 }
 
-// RecentHead returns a head that an object has had, or the zero head. It waits neither for the disk nor for the store's lock.
-func (s *Store) RecentHead(name string) (head proof.Head) {
-	if !s.mu.TryLock() {
-		return head
-	}
-	defer s.mu.Unlock()
-	if o := s.objects.find(name); o != nil {
-		head = o.Head
-	}
-	return head
-}
-
 // Warm brings what applying some requests will read into the processor's cache. Done together, the waits for memory overlap.
 func (s *Store) Warm(requests []Request) {
 	// A commit's contents lie between its header and its trailer, and applying doesn't read them.

@@ -450,6 +450,8 @@ type Request struct {
 	// The latest epoch that is known to have that head. If the shard is in another, and a retention has dropped
 	// that version, the reply is DIVERGED too. In the log, evidence has its own.
 	SeenEpoch uint32 `protobuf:"varint,62,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// Only in the log, at feature level 1: seen is left out, since it is the head that the commit expects.
+	SeenIsExpected bool `protobuf:"varint,23,opt,name=seen_is_expected,json=seenIsExpected,proto3" json:"seen_is_expected,omitempty"`
 	// The active generation of the keys that the client holds for this object, or 0.
 	// If the shard's differs, the reply brings keys.
 	KeyGeneration uint64 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
@@ -566,6 +568,13 @@ func (x *Request) GetSeenEpoch() uint32 {
 		return x.SeenEpoch
 	}
 	return 0
+}
+
+func (x *Request) GetSeenIsExpected() bool {
+	if x != nil {
+		return x.SeenIsExpected
+	}
+	return false
 }
 
 func (x *Request) GetKeyGeneration() uint64 {
@@ -1188,20 +1197,19 @@ func (x *Prepare) GetDeletion() bool {
 // Transaction is answered with a receipt, a closure or a refusal. If that statement is about
 // other contents, the ID is reused.
 type Transaction struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attempt         uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Digest          []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // a deletion has a fixed one, and seals empty contents
-	Change          []byte                 `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`     // digest of the caller's description of an Update; empty otherwise
-	Expected        *Head                  `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"` // an empty hash compares the version alone
-	Writer          *Writer                `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
-	Replaces        *Writer                `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"` // present if the commit carries its session's Open
-	Wraps           []*Wrap                `protobuf:"bytes,8,rep,name=wraps,proto3" json:"wraps,omitempty"`       // one or two, by rising generation
-	Ciphertext      []byte                 `protobuf:"bytes,9,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	Binding         []byte                 `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"`                                         // filled in by the node that admits it
-	ExpectsPrevious bool                   `protobuf:"varint,11,opt,name=expects_previous,json=expectsPrevious,proto3" json:"expects_previous,omitempty"` // only in the log: expected lacks its hash, which is the chain's at that version
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // a deletion has a fixed one, and seals empty contents
+	Change        []byte                 `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`     // digest of the caller's description of an Update; empty otherwise
+	Expected      *Head                  `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"` // an empty hash compares the version alone
+	Writer        *Writer                `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
+	Replaces      *Writer                `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"` // present if the commit carries its session's Open
+	Wraps         []*Wrap                `protobuf:"bytes,8,rep,name=wraps,proto3" json:"wraps,omitempty"`       // one or two, by rising generation
+	Ciphertext    []byte                 `protobuf:"bytes,9,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	Binding       []byte                 `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"` // filled in by the node that admits it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1302,13 +1310,6 @@ func (x *Transaction) GetBinding() []byte {
 		return x.Binding
 	}
 	return nil
-}
-
-func (x *Transaction) GetExpectsPrevious() bool {
-	if x != nil {
-		return x.ExpectsPrevious
-	}
-	return false
 }
 
 type Wrap struct {
@@ -2232,14 +2233,15 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc3\f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xed\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12$\n" +
 	"\x04seen\x18\x04 \x01(\v2\x10.ledgerlock.HeadR\x04seen\x12\x1d\n" +
 	"\n" +
-	"seen_epoch\x18> \x01(\rR\tseenEpoch\x12%\n" +
+	"seen_epoch\x18> \x01(\rR\tseenEpoch\x12(\n" +
+	"\x10seen_is_expected\x18\x17 \x01(\bR\x0eseenIsExpected\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
 	"\achecked\x18F \x01(\x04R\achecked\x12\x1c\n" +
 	"\tfor_admin\x18\xa0\x01 \x01(\bR\bforAdmin\x12\x1e\n" +
@@ -2289,7 +2291,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"%\n" +
 	"\aPrepare\x12\x1a\n" +
-	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xfe\x02\n" +
+	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xd3\x02\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -2303,8 +2305,7 @@ const file_client_proto_rawDesc = "" +
 	"ciphertext\x18\t \x01(\fR\n" +
 	"ciphertext\x12\x18\n" +
 	"\abinding\x18\n" +
-	" \x01(\fR\abinding\x12)\n" +
-	"\x10expects_previous\x18\v \x01(\bR\x0fexpectsPrevious\"U\n" +
+	" \x01(\fR\abinding\"U\n" +
 	"\x04Wrap\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -121,6 +121,7 @@ func (m *Request) CloneVT() *Request {
 	r.Shard = m.Shard
 	r.Seen = m.Seen.CloneVT()
 	r.SeenEpoch = m.SeenEpoch
+	r.SeenIsExpected = m.SeenIsExpected
 	r.KeyGeneration = m.KeyGeneration
 	r.Checked = m.Checked
 	r.ForAdmin = m.ForAdmin
@@ -430,7 +431,6 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Expected = m.Expected.CloneVT()
 	r.Writer = m.Writer.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
-	r.ExpectsPrevious = m.ExpectsPrevious
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -947,6 +947,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.TurnToken != that.TurnToken {
+		return false
+	}
+	if this.SeenIsExpected != that.SeenIsExpected {
 		return false
 	}
 	if this.SeenEpoch != that.SeenEpoch {
@@ -1678,9 +1681,6 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 	if string(this.Binding) != string(that.Binding) {
 		return false
 	}
-	if this.ExpectsPrevious != that.ExpectsPrevious {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2406,6 +2406,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.SeenIsExpected {
+		i--
+		if m.SeenIsExpected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.TurnToken != 0 {
 		i -= 8
@@ -3263,16 +3275,6 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ExpectsPrevious {
-		i--
-		if m.ExpectsPrevious {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
 	}
 	if len(m.Binding) > 0 {
 		i -= len(m.Binding)
@@ -4363,6 +4365,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.TurnToken != 0 {
 		n += 10
 	}
+	if m.SeenIsExpected {
+		n += 3
+	}
 	if m.SeenEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
 	}
@@ -4805,9 +4810,6 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Binding)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ExpectsPrevious {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6480,6 +6482,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TurnToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenIsExpected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenIsExpected = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -7710,26 +7732,6 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Binding = []byte{}
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsPrevious", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpectsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11330,6 +11332,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TurnToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenIsExpected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenIsExpected = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -12545,26 +12567,6 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Binding = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsPrevious", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpectsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,7 @@ type RequestDecoder struct {
 const untouched = 4
 
 // Decode returns a request that points into data, and is valid until the next call.
-// A head or writer that is absent comes out as a zero one.
+// A head or writer that is absent comes out as a zero one, and a seen head that the log has left out is put back.
 func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
 	*d = RequestDecoder{}
 	d.wrapList = [...]*Wrap{&d.wraps[0], &d.wraps[1]}
@@ -29,6 +29,11 @@ func (d *RequestDecoder) Decode(data []byte) (*Request, error) {
 	err := d.request.UnmarshalVTUnsafe(data)
 	if d.request.Call == &d.commit && t.Id == nil && t.SizeVT() == untouched {
 		d.request.Call = nil
+	}
+	if d.request.SeenIsExpected {
+		if d.request.Seen = d.request.GetCommit().GetExpected(); d.request.Seen == nil {
+			d.request.Seen = new(Head)
+		}
 	}
 	return &d.request, err
 }

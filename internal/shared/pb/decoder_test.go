@@ -31,13 +31,16 @@ func FuzzRequestDecoder(f *testing.F) {
 	})
 }
 
-// filled puts zero values where Decode may.
+// filled puts in what Decode may.
 func filled(r *Request) *Request {
 	if r.Seen = cmp.Or(r.Seen, new(Head)); r.Call == nil {
 		r.Call = &Request_Commit{Commit: new(Transaction)}
 	}
 	if t := r.GetCommit(); t != nil {
 		t.Expected, t.Writer = cmp.Or(t.Expected, new(Head)), cmp.Or(t.Writer, new(Writer))
+	}
+	if r.SeenIsExpected {
+		r.Seen = cmp.Or(r.GetCommit().GetExpected(), new(Head))
 	}
 	return r
 }
