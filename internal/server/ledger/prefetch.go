@@ -20,6 +20,12 @@ func (l *Ledger) NeedsDisk(request *pb.Request) bool {
 	return !cached || seen != 0 && seen < object.Head.Version || hasID && object.MayHave(id)
 }
 
+// AdmitNeedsDisk reports whether Admit may read the disk. It does so only for an ID from the future, which must have a record.
+func (l *Ledger) AdmitNeedsDisk(request *pb.Request, latestID int64) bool {
+	id, hasID := idIn(request)
+	return hasID && id.Time().UnixMilli() > latestID && l.NeedsDisk(request)
+}
+
 // idIn returns the ID whose record a request is about.
 func idIn(request *pb.Request) (_ proof.ID, ok bool) {
 	var id []byte

@@ -47,14 +47,16 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case c.Request.GetCommit() != nil && g.overdue():
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
-		logged, err := g.admit(c.Request, r, &b.scratch)
+		logged, err := g.admit(c.Request, r, b)
 		if err == nil && hasQuota(c) {
-			logged, err = g.withinQuota(c, logged)
+			logged, err = g.withinQuota(c, logged, b)
 		}
 		if err != nil && !errors.Is(err, ledger.ErrRewrap) && !errors.Is(err, ledger.ErrAhead) { // Those two are sent again at once.
 			g.set.turns.TurnAway(c)
 		}
 		switch {
+		case errors.Is(err, errNeedsReader):
+			g.submitFromReader(c)
 		case errors.Is(err, ledger.ErrRewrap):
 			g.prepare(c)
 		case errors.Is(err, ledger.ErrAhead):
@@ -74,12 +76,18 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	}
 }
 
-func (g *Shard) admit(request *pb.Request, r *replica.Replica, scratch *ledger.Scratch) (*pb.Request, error) {
+func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Request, error) {
 	if g.Id != control.Group {
-		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
-			return g.admitWithoutRoom(request, lacking)
+		if b.latestID == 0 {
+			b.latestID = g.set.latestID()
 		}
-		return g.ledger.Load().AdmitWith(scratch, request, &g.set.gate)
+		if !b.mayRead && g.ledger.Load().AdmitNeedsDisk(request, b.latestID) {
+			return nil, errNeedsReader
+		}
+		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
+			return g.admitWithoutRoom(request, lacking, b)
+		}
+		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.gate)
 	}
 	if control.Changes(request.GetControl()) {
 		return &pb.Request{Call: request.Call}, nil
@@ -169,8 +177,8 @@ func (e noRoomError) Error() string {
 }
 
 // admitWithoutRoom admits only a commit whose ID has its answer already.
-func (g *Shard) admitWithoutRoom(request *pb.Request, lacking uint32) (*pb.Request, error) {
-	logged, err := g.ledger.Load().AdmitRepeat(request, &g.set.gate)
+func (g *Shard) admitWithoutRoom(request *pb.Request, lacking uint32, b *Batch) (*pb.Request, error) {
+	logged, err := g.admitRepeat(request, b)
 	if errors.Is(err, ledger.ErrNotARepeat) {
 		err = noRoomError{g.Id, g.set.Map().Node(lacking).GetName()}
 	}

@@ -10,9 +10,11 @@ import (
 // Batch gathers the calls that one task admits, so that each replica gets them together, and is woken once.
 // The zero value is ready.
 type Batch struct {
-	scratch ledger.Scratch
-	shards  []shardBatch // Those past the length are kept for reuse.
-	weight  int
+	scratch  ledger.Scratch
+	shards   []shardBatch // Those past the length are kept for reuse.
+	weight   int
+	latestID int64 // This saves reading the clock for each call. It is 0 after a flush.
+	mayRead  bool  // Its task is one of the disk's readers.
 }
 
 type shardBatch struct {
@@ -55,5 +57,5 @@ func (b *Batch) Flush() {
 		clear(s.calls)
 		b.shards[i].calls = s.calls[:0]
 	}
-	b.shards, b.weight = b.shards[:0], 0
+	b.shards, b.weight, b.latestID = b.shards[:0], 0, 0
 }

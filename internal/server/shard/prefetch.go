@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -34,4 +36,24 @@ func (m *machine) Prefetch(e *replica.Entry, later []store.Request) []func() {
 	}
 	addLogged(later)
 	return prefetch.Reads
+}
+
+// errNeedsReader means that admitting a call would read the disk, which an event loop must not.
+var errNeedsReader = errors.New("the call must be admitted by one of the disk's readers")
+
+func (g *Shard) submitFromReader(c *frontend.Call) {
+	g.set.reads.add(c, func() {
+		b := Batch{mayRead: true}
+		g.submit(c, &b)
+		b.Flush()
+	})
+}
+
+// admitRepeat is Ledger.AdmitRepeat, which looks for the ID's record.
+func (g *Shard) admitRepeat(request *pb.Request, b *Batch) (*pb.Request, error) {
+	l := g.ledger.Load()
+	if !b.mayRead && l.NeedsDisk(request) {
+		return nil, errNeedsReader
+	}
+	return l.AdmitRepeat(request, &g.set.gate)
 }

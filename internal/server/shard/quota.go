@@ -18,7 +18,7 @@ func hasQuota(c *frontend.Call) bool {
 }
 
 // withinQuota charges an admitted call to its client, and returns the form in which it may enter the log.
-func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request) (*pb.Request, error) {
+func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb.Request, error) {
 	s, l, request := g.set, g.ledger.Load(), c.Request
 	w := quota.Write{
 		Client: request.Caller, Object: request.Object, Size: logged.SizeVT(), Now: s.Runtime.Elapsed(),
@@ -31,7 +31,7 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request) (*pb.Request, 
 	if exceeded == nil {
 		return logged, nil
 	}
-	repeat, err := l.AdmitRepeat(request, &s.gate)
+	repeat, err := g.admitRepeat(request, b)
 	if errors.Is(err, ledger.ErrNotARepeat) {
 		err = exceeded
 	}

@@ -166,3 +166,17 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 		must.Equal(t, c.send(applianceID, c.b, coldCalls["lookup"].request(v)).statement().Kind, proof.Closure)
 	}
 }
+
+// A shard without room looks up each commit's ID before the log, since it still answers retries.
+func TestAdmittingARetryFromAColdStoreHoldsUpNoEventLoop(t *testing.T) {
+	c := newColdStores(t)
+	each(c.nodes, func(s *server) { s.disk.Limit(diskSize, short) })
+	c.RunFor(4 * moment)
+	reads := 0
+	c.a.disk.ReadTime, c.a.disk.OnRead = time.Hour, func(time.Duration) { reads++ }
+	old := c.verdicts[0]
+	c.send(applianceID, c.a, &pb.Request{Object: old.Object, Call: &pb.Request_Commit{Commit: &pb.Transaction{Id: old.ID[:]}}})
+	c.RunFor(moment)
+	must.Equal(t, reads > 0, true)
+	must.Equal(t, c.send(applianceID, c.a, readRequest()).statement().Kind, proof.State)
+}
