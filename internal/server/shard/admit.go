@@ -51,12 +51,14 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		if err == nil && hasQuota(c) {
 			logged, err = g.withinQuota(c, logged, b)
 		}
+		if errors.Is(err, errNeedsReader) {
+			g.submitFromReader(c)
+			return
+		}
 		if err != nil && !errors.Is(err, ledger.ErrRewrap) && !errors.Is(err, ledger.ErrAhead) { // Those two are sent again at once.
 			g.set.turns.TurnAway(c)
 		}
 		switch {
-		case errors.Is(err, errNeedsReader):
-			g.submitFromReader(c)
 		case errors.Is(err, ledger.ErrRewrap):
 			g.prepare(c)
 		case errors.Is(err, ledger.ErrAhead):

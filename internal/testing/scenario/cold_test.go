@@ -170,11 +170,13 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 // A shard without room looks up each commit's ID before the log, since it still answers retries.
 func TestAdmittingARetryFromAColdStoreHoldsUpNoEventLoop(t *testing.T) {
 	c := newColdStores(t)
-	each(c.nodes, func(s *server) { s.disk.Limit(diskSize, short) })
-	c.RunFor(4 * moment)
+	for _, s := range []*server{c.c, c.b, c.a} { // The leader comes last, or it would hand over.
+		s.disk.Limit(diskSize, short)
+		c.RunFor(4 * moment)
+	}
 	reads := 0
 	c.a.disk.ReadTime, c.a.disk.OnRead = time.Hour, func(time.Duration) { reads++ }
-	old := c.verdicts[0]
+	old := c.verdicts[coldVerdicts/2]
 	c.send(applianceID, c.a, &pb.Request{Object: old.Object, Call: &pb.Request_Commit{Commit: &pb.Transaction{Id: old.ID[:]}}})
 	c.RunFor(moment)
 	must.Equal(t, reads > 0, true)
