@@ -20,6 +20,10 @@ The simulator had found this in 1 seed of 8,000, and we changed the checker to a
 The directory counts its writes. A save is an error if none has begun since the request was queued, apart from those that ran out of space before the end of their first intent.
 The request then leaves the queue, so no log ever has it. An application's own store can't be seen into: its error counts as `Unknown` if the context has ended, and otherwise is believed.
 
+The first version went by the count that `WriteAt` returned. But `os.File` returns 0 for a write that fails partway, so whole intents were on the disk while their callers heard that nothing was saved.
+The simulated disk takes all of a write or none of it when it is full, and so hid that. Reading Go's source found it. The file's size now decides.
+Likewise a rewrite that failed with "read-only" counted as nothing, though ext4 can give that error for the sync after the rename.
+
 ## The command
 
 A `commit` line that was typed again while the cluster was out of reach exited 1, since it could not compare its contents with the intent's digest without the object's keys. Scripts read that as "not committed".

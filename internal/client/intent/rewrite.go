@@ -19,6 +19,7 @@ type rewrite struct {
 	edition uint64
 	size    int64
 	waiting bool // Nothing more happens until the writer finishes the rewrite.
+	filled  bool // The new log has been written whole, so it may have got its name, whatever fails afterwards.
 
 	// These are nil unless it has a task.
 	resume, ended host.Signal
@@ -103,6 +104,8 @@ func (d *Directory) replaceLog(r *rewrite) error {
 		}
 		d.state.forgetShared()
 		b = d.state.appendDirty(d.state.appendIntents(b), due)
-		return flush()
+		err := flush()
+		r.filled = err == nil
+		return err
 	})
 }

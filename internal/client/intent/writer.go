@@ -313,7 +313,7 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	d.writesBegun++
 	if r := l.rewrite; r != nil && (r.waiting || broken || withHeads) {
 		err = d.finishRewrite()
-		wroteNoIntent = noSpace(err) || host.IsReadOnly(err) // The new log never got its name.
+		wroteNoIntent = !r.filled
 	} else {
 		if !withHeads {
 			now -= headsAfter
@@ -362,8 +362,9 @@ func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ er
 			firstEnds = cmp.Or(firstEnds, len(l.records))
 		}
 	}
-	if n, err := l.file.WriteAt(l.records, l.end); err != nil {
-		return noSpace(err) && n < firstEnds, err
+	if _, err := l.file.WriteAt(l.records, l.end); err != nil {
+		size, unknown := l.file.Size() // An os.File counts no byte of a write that fails partway.
+		return noSpace(err) && unknown == nil && size < l.end+int64(firstEnds), err
 	}
 	if l.end += int64(len(l.records)); !durable {
 		return false, nil
