@@ -37,5 +37,9 @@ Until then the thief can pose as a client. We weighed holding such clients to th
 
 ## What went wrong
 
+The first version listed whatever keys answered under the names in the map, even with the machines' own folders at hand. But the thief can move a name to another address,
+and `status` then shows only familiar names. That key would have signed proofs for ever, and the real node would have been shut out. A folder now has the last word.
+A machine whose folder is elsewhere is still taken on the network's word: refusing it would stop the rotation for an owner who keeps no copies.
+
 The test that commits throughout got "the proof's signer is unknown" twice, at the retirement. The appliance had its new profile on disk, but reads that only when it dials.
 The node began to sign with its new certificate some milliseconds before it closed the old connection. A client that can't accept a signer now reads its profile again first.

@@ -109,6 +109,7 @@ func (r *CARotation) unfinished(survey CASurvey) bool {
 }
 
 // holders returns the keys to list. Those that a machine has not shown come from its folder, or from the certificates to keep.
+// A key that it has shown must agree with those, since the thief can answer under any machine's name.
 func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Holder, err error) {
 	files, err := enrolment.Certificates(keep)
 	if err != nil {
@@ -121,23 +122,33 @@ func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Hold
 		}
 		holders = append(holders, holder)
 	}
-	var missing []string
-	add := func(want pki.Holder, file string) {
-		is := func(h pki.Holder) bool { return h.Role == want.Role && h.Name == want.Name }
-		if len(want.Key) > 0 {
-			holders = append(holders, want)
-		} else if slices.ContainsFunc(holders, is) {
-			return
-		} else if found, err := r.holderIn(filepath.Join(r.Dir, want.Name, file)); err == nil && is(found) {
-			holders = append(holders, found)
-		} else {
-			missing = append(missing, want.Name)
+	kept := slices.Clone(holders)
+	var missing, contradicted []string
+	add := func(shown pki.Holder, file string) {
+		own := kept
+		if found, err := r.holderIn(filepath.Join(r.Dir, shown.Name, file)); err == nil {
+			own = append([]pki.Holder{found}, kept...)
+		}
+		own = slices.DeleteFunc(slices.Clone(own), func(h pki.Holder) bool { return h.Role != shown.Role || h.Name != shown.Name })
+		switch {
+		case len(shown.Key) == 0 && len(own) == 0:
+			missing = append(missing, shown.Name)
+		case len(shown.Key) == 0:
+			holders = append(holders, own[len(own)-1])
+		case len(own) == 0 || slices.ContainsFunc(own, shown.Equal):
+			holders = append(holders, shown)
+		default:
+			contradicted = append(contradicted, shown.Name)
 		}
 	}
 	for _, m := range survey {
 		if add(pki.Holder{Role: m.Role, Name: m.Name, Key: m.key}, folder.CertificateFile); m.Role == pki.Node {
 			add(pki.Holder{Role: pki.Signer, Name: m.Name, Key: m.signer}, folder.SignerPrefix+folder.CertificateFile)
 		}
+	}
+	if len(contradicted) > 0 {
+		return nil, fmt.Errorf("what answers as %s has other keys than its folder, and may be an impostor, so nothing has changed: "+
+			"check its address in status. If the folder is only out of date, give the current one with --keep", strings.Join(slices.Compact(contradicted), ", "))
 	}
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("cannot learn the keys of %s, so nothing has changed: start or upgrade each, remove it, or give a copy of its folder with --keep",
