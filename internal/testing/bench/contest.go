@@ -56,8 +56,9 @@ func (c *contest) run(ctx context.Context, w load.Window, recorder *load.Recorde
 func (c *contest) increment(ctx context.Context, client *ledgerlock.Client) (load.Outcome, error) {
 	var count uint64
 	verdict, err := client.Update(ctx, c.name, []byte("add one"), func(current ledgerlock.Value) ([]byte, error) {
-		if count = uint64(current.Head().Version); len(current.Contents) > 0 { // Otherwise it is new, or an earlier run has deleted it.
-			count, _ = strconv.ParseUint(string(current.Contents), 10, 64) // The receipt exposes anything but a number.
+		count, _ = strconv.ParseUint(string(current.Contents), 10, 64) // It is 0 for a new object, and the receipt exposes anything else.
+		if r := current.Verdict.Receipt; r != nil && r.Deleted {       // An earlier run has deleted it.
+			count = uint64(r.Version)
 		}
 		count++
 		return strconv.AppendUint(nil, count, 10), nil

@@ -78,7 +78,7 @@ func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
 }
 
 func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
-	// rate counts the commits of three overloaded seconds, soon after the trouble began. Single seconds differ by a tenth.
+	// rate counts the commits of an overloaded second, soon after the trouble began.
 	rate := func(trouble func(*cluster)) int {
 		c := newBoundedCluster(t)
 		l := c.saturate()
@@ -86,12 +86,12 @@ func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
 		trouble(c)
 		c.RunFor(3 * time.Second / 2)
 		before := l.commits
-		c.RunFor(3 * time.Second)
+		c.RunFor(time.Second)
 		return l.commits - before
 	}
 	dead := rate(func(c *cluster) { c.c.kill() })
 	slow := rate(func(c *cluster) { c.c.disk.SyncTime = time.Second })
-	if dead < 3*writers || slow < dead*9/10 {
+	if dead < writers || slow < dead*9/10 {
 		t.Errorf("%d commits beside a dead follower, and %d beside a slow one", dead, slow)
 	}
 }

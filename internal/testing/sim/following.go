@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -93,7 +92,11 @@ func (s *sim) list(ctx context.Context, c *caller) {
 		delete(missing, entry.Object)
 		last = entry.Object
 	}
-	maps.DeleteFunc(missing, func(object string, _ ledgerlock.Version) bool { return !withDeleted && s.mayBeDeleted[object] })
+	for _, object := range s.names {
+		if version, lacks := missing[object]; lacks && !withDeleted && s.postponeOmission(object, version) {
+			delete(missing, object)
+		}
+	}
 	if s.counts["listings"]++; len(missing) > 0 {
 		s.failf("a listing of %q lacks %v", prefix, missing)
 	}

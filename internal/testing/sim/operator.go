@@ -149,7 +149,7 @@ func (s *sim) settle(c *caller) bool {
 			_, failure := c.Get(ctx, object) // no retention drops a head's contents
 			if failure == nil || errors.Is(failure, ledgerlock.ErrNotFound) {
 				failure = c.Audit(ctx, object, 3)
-				s.requireAuthors(ctx, c, object)
+				s.checkFinalChain(ctx, c, object)
 			}
 			if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))

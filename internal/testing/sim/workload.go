@@ -45,7 +45,7 @@ type change struct {
 func (s *sim) drawWorkload() {
 	s.heads, s.writes = map[string]ledgerlock.Head{}, map[ledgerlock.ID]int{}
 	s.applied = map[application]ledgerlock.Head{}
-	s.mayBeDeleted, s.isDeletion = map[string]bool{}, map[ledgerlock.Head]bool{}
+	s.deletionIDs, s.isDeletion = map[string][]ledgerlock.ID{}, map[ledgerlock.Head]bool{}
 	for i := range s.objects {
 		s.names = append(s.names, fmt.Sprint(objectPrefix, i))
 	}
@@ -106,6 +106,7 @@ func (s *sim) send(ctx context.Context, c *caller, made *change) {
 	var v ledgerlock.Verdict
 	var err error
 	s.writes[made.ID]++
+	s.noteDeletion(made)
 	switch session := c.sessions[made.Object]; {
 	case made.update:
 		v, err = c.Update(ctx, made.Change, func(ledgerlock.Value) ([]byte, error) {
