@@ -44,3 +44,18 @@ At 50,000/s, with [provisional wraps](provisional-wraps.md) too, one run each ga
 
 When a node fails, its clients are now those of the shards that it led, so they both reconnect and wait for an election.
 With fewer shards than nodes, the leaders hold most connections, up to 95% of their slots, and the loss of one sends more clients looking. Both are untested at scale.
+
+## Moves that came at the wrong time
+
+**During a reconnect storm.** A node went on inviting 400 clients a second while a crowd in doubt queued behind them. In a profile of the three seconds after a heal, moves were about half of all handshakes.
+Clients that come uninvited now use up the same allowance, and an invitation is for at most 1 s ahead, where it was 2. See [handshake-limiter.md](handshake-limiter.md).
+
+**During a fleet's first load.** Two forwarded answers were enough to ask. Once set-up had become quicker, a fresh fleet of 60,000 did all its moving under load. These are single runs of 8 s, on a quiet VM with 32 cores.
+
+| Lead for the first move | Moves at 20,000/s | p99, ms | The load's µs a commit | p99 at 90,000/s, ms |
+|--:|--:|--:|--:|--:|
+| 2 | 28,400 | 44.6 | 550 | 878 |
+| **16** | 1,500 | 17.6 | 292 | 140 |
+
+A fleet that had settled first had 15.4 ms at 20,000/s. At 16, forwarding has cost about as much as the handshake will, so a client that then falls silent has wasted at most half.
+With 16, a busy node that slowed its invitations by 3 in place of 10 had 655 ms at 90,000/s. The random simulator's clients still ask at 2, since at 16 its short runs saw one move in 60 seeds.

@@ -55,3 +55,8 @@ No test had a shard that was behind by more than one. Admission now turns such a
 - The head and fence are hints that the fetch used to refresh. They may now be up to two periods old, so a `Commit` is more often closed as `fenced` if another writer has opened the object meanwhile.
 - If a crash and a rotation both overtake a provisional request, and its leader is of the first release, the client can't get the old key. It resolves the ID, which closes it unless it had committed.
 - A client of the first release that finds such an intent after a rotation reports it unknown, until it is resolved.
+
+## The TypeScript client
+
+It fetched keys before every commit. It now follows the same rules (`src/views.ts`), with one simplification: what it knows of an object ends with its connection, so a restored cluster's keys never meet older ones.
+A first version lost the old wrap's key when a leader of the first release made it fetch new keys, and closed the ID. A test with a relay in that leader's place found it.

@@ -1,5 +1,7 @@
 # Handshakes beside live traffic
 
+This is the first release. [handshake-limiter.md](handshake-limiter.md) says what has since replaced its giving way and its early byte.
+
 ## The problem
 
 When 12,000 clients came back from a partition, everyone else's p99 was 189 ms on our fastest machine, and up to 1.2 s on small VMs. The goal is 50.
@@ -27,7 +29,7 @@ At half the size, on the same cores. Each figure is a run. The hosts were noisy,
 | That, with half, giving way while over 32 tasks are ready | 92, 30, 105 | 1.5, 1.5, 1.3 |
 | **The same, while over 4 are** | 41, 48 | 1.6, 1.3 |
 
-We took the last, with the number of threads as the limit (`internal/shared/transport/gate.go`). Giving way for ever would leave a saturated node with 100 handshakes a second,
+We took the last, with the number of threads as the limit. Giving way for ever would leave a saturated node with 100 handshakes a second,
 so a handshake stops doing so once it has waited a second.
 
 At full size, in turns:

@@ -52,3 +52,21 @@ A profile of the 10,000-watcher run shows mostly system calls: the node writes t
 The client asks for a range of hashes, and the shard that owns its start says how far it reaches. So the client needs no map, and a split only divides a range.
 The store keys objects by name, which gives prefixes and order for free. Objects changed since the last checkpoint are only in memory, unsorted, and each page
 searches them all, outside the store's lock. A sorted index would make pages cheaper, and every new object's commit dearer. 60,000 objects list in about 0.1 s, and 600,000 in 2.2 s.
+
+## A crowd asks again later
+
+A node's loop reads each watcher's next request while it is still answering the others. The write takes 15 µs and that read 13, and the watchers' own work divides alike. So the last watcher waited for both.
+The answer to a crowd now names a pause, of 40 µs for each watcher, before the next request.
+
+25,000 watchers of one object, on three nodes with five cores, and the watchers on seven. That is 60,000 for twelve cores. Each figure is a run of 12 commits, on a shared machine.
+
+| Pause for each watcher | A watcher's p50, ms | The last watcher: median, ms | Worst, ms | Unrelated commits' p99, ms |
+|---|--:|--:|--:|--:|
+| None | 183, 185, 196 | 339, 359, 370 | 526, 433, 482 | 23, 26, 27 |
+| 20 µs | 144, 137 | 380, 337 | 538, 484 | 26, 27 |
+| **40 µs** | 148, 125 | 269, 233 | 666, 435 | 30, 24 |
+
+20 µs, the cost of the write alone, ended before the node was done. The worst round did not improve, and we have not traced it. The watchers' processes are busier than the nodes.
+The price is that a second commit just after the first reaches the first watchers later, by up to the pause. A stream would need no request at all, but it needs the queues that we avoided above.
+
+Unrelated commits had 130 to 190 ms in the first release. The [event loops](event-loops.md) mended that, since a loop sends 64 answers between its other work.
