@@ -41,7 +41,8 @@ const (
 	slowRead = 250 * time.Microsecond
 	// parallelReads is about as many as keep a disk busy.
 	parallelReads = 32
-	// laggingHint, as the index in the answer to a heartbeat, says that the follower is far behind in applying.
+	// laggingHint, as the index in the answer to a heartbeat, says that the follower must not be made the leader:
+	// it is far behind in applying, or its node is stopping.
 	// Raft ignores that field there, as the first release does.
 	laggingHint = 1
 )
@@ -188,7 +189,7 @@ func (m *member) reviewApplying() {
 
 // tellLag adds the hint to a message that is about to be sent.
 func (m *member) tellLag(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeatResp && m.lags() {
+	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.retiring) {
 		message.Index = new(uint64(laggingHint))
 	}
 }

@@ -30,7 +30,9 @@ func TestStoppingNodeSendsACrowdAwayAtAPace(t *testing.T) {
 	const clients, perSecond = 100, 40 // Each of the two other nodes has 20 handshakes to spare in a second.
 	c := newCluster(t)
 	crowd := c.crowdAt(c.a, clients)
+	term := c.b.replica().Term
 	must.Equal(t, c.a.stopTime() < 4*time.Second, true)
+	must.Equal(t, c.b.replica().Term, term+1) // It is the preferred leader, and must not be given the shard back meanwhile.
 	var times []time.Duration
 	for _, k := range crowd {
 		must.Equal(t, k.nodes() == "b" || k.nodes() == "c", true)
