@@ -46,6 +46,7 @@ func allFaults() (all []fault) {
 
 	add("slow disk", slowDownOne(slowDisk), node, anchor)
 	add("capped IOPS", slowDownOne(capSyncs), node)
+	add("slow reads", slowDownOne(slowReads), node, node)
 	add("slow network", slowDownOne(slowNetwork), node, anchor)
 	add("lost packets", slowDownOne(losePackets), node)
 	add("starved processor", slowDownOne(starve), node, anchor)
