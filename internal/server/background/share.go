@@ -95,9 +95,7 @@ func (j *Job) Charge(priority Priority, busy time.Duration) (rest time.Duration)
 	return rest
 }
 
-// Rest is Charge, and then that rest, unless ctx ends first.
+// Rest is Charge, and then that rest, unless ctx ends first. Even a rest of 0 lets waiting tasks run.
 func (j *Job) Rest(ctx context.Context, priority Priority, busy time.Duration) {
-	if rest := min(j.Charge(priority, busy), j.share.maxRest); rest > 0 {
-		host.Sleep(ctx, j.share.rt, rest)
-	}
+	host.Sleep(ctx, j.share.rt, min(j.Charge(priority, busy), j.share.maxRest))
 }

@@ -91,7 +91,9 @@ func TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup(t *testing.
 	c.RunFor(wholeRead / 10)
 	c.beginSplit()
 	l.commits = 0
-	if c.RunFor(wholeRead); l.commits < alone/3 {
+	// A commit needs two disks, and each gives up to half of its time to steps that last as long as five commits.
+	// That leaves about a quarter. Work that never rested would leave a thirtieth.
+	if c.RunFor(wholeRead); l.commits < alone/8 {
 		t.Errorf("%d commits beside the background work, and %d without it", l.commits, alone)
 	}
 	l.stopped = true
