@@ -78,21 +78,26 @@ func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
 }
 
 func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
-	// rate counts the commits of an overloaded second, soon after the trouble began.
-	rate := func(trouble func(*cluster)) int {
+	// measure watches three overloaded seconds, soon after the trouble began. Single seconds differ by over a tenth.
+	// So that the average hides no wait, it also finds the longest time without a commit.
+	measure := func(trouble func(*cluster)) (commits int, gap time.Duration) {
 		c := newBoundedCluster(t)
 		l := c.saturate()
-		c.RunFor(time.Second / 2)
+		c.RunFor(time.Second)
 		trouble(c)
 		c.RunFor(3 * time.Second / 2)
 		before := l.commits
-		c.RunFor(time.Second)
-		return l.commits - before
+		for end := c.Now() + 3*time.Second; c.Now() < end; {
+			since, count := c.Now(), l.commits
+			c.RunUntil(time.Second, func() bool { return l.commits > count })
+			gap = max(gap, c.Now()-since)
+		}
+		return l.commits - before, gap
 	}
-	dead := rate(func(c *cluster) { c.c.kill() })
-	slow := rate(func(c *cluster) { c.c.disk.SyncTime = time.Second })
-	if dead < writers || slow < dead*9/10 {
-		t.Errorf("%d commits beside a dead follower, and %d beside a slow one", dead, slow)
+	dead, deadGap := measure(func(c *cluster) { c.c.kill() })
+	slow, slowGap := measure(func(c *cluster) { c.c.disk.SyncTime = time.Second })
+	if dead < 3*writers || slow < dead*9/10 || slowGap > deadGap+time.Second/10 {
+		t.Errorf("%d commits and a gap of %v beside a dead follower, but %d and %v beside a slow one", dead, deadGap, slow, slowGap)
 	}
 }
 
