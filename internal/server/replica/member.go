@@ -246,6 +246,9 @@ func (m *member) process(ctx context.Context, messages []*raftpb.Message) error 
 		case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !m.probing:
 			// It only tells of the commit index, which can wait for the next entry or heartbeat.
 		default:
+			if message.GetType() == raftpb.MsgHeartbeatResp { // One is enough, and for each the leader may send all that this member lacks.
+				m.held = slices.DeleteFunc(m.held, func(h *raftpb.Message) bool { return h.GetType() == raftpb.MsgHeartbeatResp })
+			}
 			m.held = append(m.held, message)
 		}
 	}

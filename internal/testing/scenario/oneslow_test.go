@@ -228,3 +228,23 @@ func TestClientWithNoOtherNodeStaysAtASlowOne(t *testing.T) {
 		t.Errorf("it connected %d times", dials)
 	}
 }
+
+// A follower holds its answers until it has anchored the new term. The leader sends its log again for each answer to a heartbeat.
+func TestSlowFollowerGetsItsBacklogOnce(t *testing.T) {
+	const size = 4 << 10
+	c := newRoomyCluster(t)
+	l := c.startLoad(1, size, 20*time.Millisecond)
+	c.RunFor(time.Second)
+	release := c.a.disk.Stall()
+	c.RunFor(4 * time.Second)
+	sent := 0
+	for _, pipe := range c.Pipes() {
+		if pipe.To == c.a.process {
+			pipe.OnWrite = func(b []byte) { sent += len(b) }
+		}
+	}
+	release()
+	if c.RunFor(time.Second); sent < size || sent > 3*size*l.commits {
+		t.Errorf("it was sent %d bytes for %d commits of %d", sent, l.commits, size)
+	}
+}
