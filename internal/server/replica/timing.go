@@ -11,6 +11,8 @@ type timings struct {
 	worstWrite, worstSync time.Duration // These are since the last sample.
 	lastWrite             time.Duration
 	syncingSince          time.Duration // This is 0 between syncs.
+	// fullAt is when the disk last had no room for a write. What began before then is not sampled, since a full disk is not a slow one.
+	fullAt time.Duration
 }
 
 // A write is expected to take up to lateRatio times as long as the one before, but never more than maxExpected.
@@ -20,8 +22,11 @@ const lateRatio, maxExpected = 8, 20 * time.Second
 func (l *Log) Sample() health.Sample {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := health.Sample{Write: max(l.worstWrite, l.Waiting()), Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
-	if l.syncingSince != 0 {
+	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
+	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.fullAt {
+		s.Write = max(s.Write, s.Waiting)
+	}
+	if l.syncingSince > l.fullAt {
 		s.Sync = max(s.Sync, l.rt.Elapsed()-l.syncingSince)
 	}
 	l.worstWrite, l.worstSync = 0, 0
@@ -46,4 +51,10 @@ func (l *Log) beginSync() (started time.Duration) {
 	defer l.mu.Unlock()
 	l.syncingSince = l.rt.Elapsed()
 	return l.syncingSince
+}
+
+func (l *Log) noteFull() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fullAt = l.rt.Elapsed()
 }
