@@ -27,7 +27,7 @@ func (p *Peer) hearHealth(encoded []byte) error {
 		return fmt.Errorf("%w: malformed health report: %w", transport.ErrProtocol, err)
 	}
 	if p.env.Health.Hear(p.Id, report, now) {
-		p.raftAnswered()
+		p.raftAnswered(false)
 	}
 	return nil
 }

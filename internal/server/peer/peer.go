@@ -55,6 +55,7 @@ type link struct {
 	dialing bool            // A task is dialing, or reading from conn.
 	dialed  time.Duration   // This is when that task began.
 	notYet  time.Duration   // No dial starts until then. It is 0 until the first task has ended.
+	greeted bool            // The peer's Hello has come back on conn. Only the link for Raft notes that.
 	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
 	owed, pinged bool
 	heard        time.Duration
@@ -183,15 +184,19 @@ func (p *Peer) watchRaft(conn *transport.Conn) error {
 	p.mu.Unlock()
 	_, err := conn.ReceiveHello()
 	for ; err == nil; err = conn.Receive(new(raftFrame), 0) {
-		p.raftAnswered()
+		p.raftAnswered(true)
 	}
 	return err
 }
 
-func (p *Peer) raftAnswered() {
+// raftAnswered takes an answer, which came on this node's own connection or on the peer's. The second kind counts only
+// after one of the first: if nothing comes back on the connections that this node dials, it can forward no call.
+func (p *Peer) raftAnswered(onOwnConn bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
+	if p.raft.greeted = p.raft.greeted || onOwnConn; p.raft.greeted {
+		p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
+	}
 }
 
 // ReceiveRaft passes the peer's messages to their replicas. None is ever created for a message.
