@@ -60,7 +60,8 @@ But an emergency is meant to close requests, so it no longer waits.
 
 Two election time-outs were too little for a request on a satellite link, or in a client's back-off. A shard that had been cut off from the control group took two rotations 600 ms apart,
 and closed a request that was 5 s old. So did one that got a single rotation late. A longer pause in the shard would also hold up `keys rotate` and `revoke`, since it can't tell why its keys have come.
-The scheduler can: a generation that came before it was due is an admin's. So it marks the others, and a shard takes those only once it has had its last for 30 s, or half a period.
+The scheduler can: it knows which generation it has asked for itself. So it marks that one, and a shard takes it only once it has had its last for 30 s, or half a period.
+Taking every generation that did not come early for a scheduled one was wrong: a new leader of the control group can't tell, and kept an admin waiting for 30 s.
 We first had the scheduler hold them back itself. It knows of a shard's rotation only from the reply, and the test showed that this can be lost as a partition heals.
 Half a period lets a shard that is behind catch up, and 30 s stays within the minute of the alert for a late rotation. The cost is that a key is retired that much later after an outage.
 

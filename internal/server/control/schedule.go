@@ -30,8 +30,8 @@ type Scheduler struct {
 	seen uint64                   // the generation that due is for
 	due  time.Duration            // of the next rotation
 	sent map[uint32]time.Duration // when each shard was last sent its keys
-	// early is set if that generation came before it was due, so at an admin's call.
-	early bool
+	// scheduled is the last generation that this scheduler has asked for. An admin may be waiting for any other.
+	scheduled uint64
 
 	mu        sync.Mutex
 	asking    map[uint32]bool      // groups that owe an answer
@@ -65,10 +65,11 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		// The wall clock only carries the schedule across a change of leader, and within bounds.
 		period := time.Duration(state.Map.Settings.RotateEveryMs) * time.Millisecond
 		left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
-		s.early, s.seen, s.due = now < s.due, active, now+min(max(left, period/2), period)
+		s.seen, s.due = active, now+min(max(left, period/2), period)
 	}
 	if least := state.Map.Settings.LeastGeneration; now >= s.due || active < least {
 		if roots := usableRoots(state, s.Roots.Current()); len(roots) > 0 {
+			s.scheduled = state.Keyring.GetNext()
 			s.ask(Group, func() *pb.Request { return Request(rotationTo(least, state.Keyring, roots)) })
 		}
 	}
@@ -83,7 +84,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 		}
 		slowest = min(slowest, cmp.Or(installed.GetKeyGeneration(), active))
 	}
-	s.sendKeys(state.Keyring, behind, now, !s.early && state.InstalledRevision >= revision)
+	s.sendKeys(state.Keyring, behind, now, active == s.scheduled && state.InstalledRevision >= revision)
 	// Overloaded shards may never all have the newest keys at once. What they have all left behind is retired even so.
 	if !s.everywhere(state.Map, active, revision) {
 		active, revision = slowest, 0

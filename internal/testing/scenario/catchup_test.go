@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -40,4 +41,16 @@ func TestAnAdminsRotationDoesNotWaitForAShardsRest(t *testing.T) {
 	heal()
 	c.RunFor(3 * time.Second)
 	must.Equal(t, c.rotate(false), 4)
+}
+
+func TestAnAdminsRotationDoesNotWaitAfterTheControlGroupChangesItsLeader(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Shards[1].Members = []*pb.Member{{Replica: 3, Node: 3}} })
+	c.rotate(false)
+	k := c.newClientOf([]string{"b"}, adminID, c.NewDisk("state"))
+	rotated := begin(k, func(ctx context.Context) (ledgerlock.KeyGeneration, error) {
+		return k.Admin().RotateKeys(ctx, false)
+	})
+	c.RunFor(moment) // The shard has just rotated, so it puts this rotation off for a little.
+	c.a.kill()
+	must.Equal(t, must.Get(rotated.wait()), 3)
 }
