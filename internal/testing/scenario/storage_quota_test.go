@@ -115,6 +115,7 @@ func TestCopyOfTheCommitThatUsedUpTheQuotaGetsItsVerdict(t *testing.T) {
 	one, other := c.newClientOn(tenantID, c.NewDisk("state")), c.newClientOn(tenantID, c.NewDisk("state"))
 	c.ends(one.store(0, 1), "v1")
 	c.ends(other.store(0, 1), "v2")
+	one.reads(tenantObject(0), 1, 0) // Either copy may come first, and a stale one would use up the quota for nothing.
 	each(c.nodes, func(s *server) { s.disk.SyncTime = moment })
 	id := ledgerlock.WithID(c.newID())
 	for _, w := range []write{other.store(0, 4*block, id), one.store(0, 4*block, id)} {
