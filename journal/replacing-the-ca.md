@@ -41,5 +41,9 @@ The first version listed whatever keys answered under the names in the map, even
 and `status` then shows only familiar names. That key would have signed proofs for ever, and the real node would have been shut out. A folder now has the last word.
 A machine whose folder is elsewhere is still taken on the network's word: refusing it would stop the rotation for an owner who keeps no copies.
 
+A rotation after a restore lists none of the first cluster's signers. An appliance that had proof of a lost version then had its evidence refused, so it could neither learn of the loss
+nor acknowledge it, and its object was unusable for good. Evidence from an earlier epoch can't halt a shard, so after a rotation it needs no good signature.
+The price is that a client can have the loss of a made-up head stated, which means nothing without that head's receipt.
+
 The test that commits throughout got "the proof's signer is unknown" twice, at the retirement. The appliance had its new profile on disk, but reads that only when it dials.
 The node began to sign with its new certificate some milliseconds before it closed the old connection. A client that can't accept a signer now reads its profile again first.

@@ -72,7 +72,7 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, gate *Gate) (*
 	case *pb.Request_Open:
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))
 	case *pb.Request_Evidence:
-		s, err := gate.Verifier.VerifyExported(call.Evidence)
+		s, err := l.checkEvidence(call.Evidence, gate)
 		if err == nil && s.Object != request.Object {
 			err = errors.New("the evidence is about another object")
 		}

@@ -90,7 +90,19 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 	return d.ledger.save(shard)
 }
 
-// loggedEvidence is a verified proof as it enters the log. Only its statement is judged. The rest is for an admin to inspect.
+// checkEvidence returns the statement in a client's proof. A CA that has replaced another may not list the signer of an honest
+// client's proof, and that client must still learn of a loss. So there, one of an earlier epoch is taken on trust: it can't halt the shard.
+func (l *Ledger) checkEvidence(p *pb.Proof, gate *Gate) (proof.Statement, error) {
+	s, err := gate.Verifier.VerifyExported(p)
+	if err != nil && gate.Verifier.CA().Current().Former != nil {
+		if claimed, malformed := proof.Parse(p.GetStatement(), gate.Cluster); malformed == nil && claimed.Epoch < l.state.Load().Epoch {
+			return claimed, nil
+		}
+	}
+	return s, err
+}
+
+// loggedEvidence is an admitted proof as it enters the log. Only its statement is judged. The rest is for an admin to inspect.
 func loggedEvidence(p *pb.Proof, s *proof.Statement) *pb.Proof {
 	return &pb.Proof{
 		Statement: s.AppendBody(nil), Leaf: p.Leaf, Leaves: p.Leaves, Path: p.Path, Root: p.Root,
