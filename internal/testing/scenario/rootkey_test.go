@@ -101,6 +101,8 @@ func TestLateChangeBringsInNoKeyThatWasGivenUp(t *testing.T) {
 func TestOvertakenChangeSaysSo(t *testing.T) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)
+	c.fill(1, 1) // Calls that waited for an election might arrive in either order.
+	c.rotate(false)
 	k := c.officer()
 	earlier := begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().UseRootKey(ctx, newRoot.ID()) })
 	c.RunFor(moment)
