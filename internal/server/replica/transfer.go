@@ -195,7 +195,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if rows.Took(frame.Progress, log.StoreIndex); frame.Damaged {
 			return nil, sourceError{errSourceDamaged}
 		}
-		if !frame.End && !(r.planting && r.Shard().Loss != nil) { // A restored shard serves nobody until its seed is in.
+		if !frame.End && (!r.planting || r.Shard().Loss == nil) { // A restored shard serves nobody until its seed is in.
 			pacer.rest(ctx, frame.Urgency, frame.SizeVT())
 		}
 		for _, e := range frame.Entries {
