@@ -54,7 +54,8 @@ func TestCommitTakesOneRoundTripWhileTheClientHoldsTheActiveKey(t *testing.T) {
 	k := c.newLoggedClient(c.NewDisk("state"), "b")
 	session := k.open()
 	last := c.ends(k.commit(session, "any"), "v1").Receipt
-	c.RunFor(3 * time.Second) // The client moves to node a.
+	k.reads(object, untilInvited, unhurried)
+	c.RunFor(time.Second) // The client moves to node a.
 	must.Equal(t, k.nodes(), "a")
 	rotations := map[ledgerlock.KeyGeneration]bool{}
 	for idle := time.Second; idle < 3*period; idle += 700 * time.Millisecond {
