@@ -83,7 +83,7 @@ func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
 	measure := func(trouble func(*cluster)) (commits int, gap time.Duration) {
 		c := newBoundedCluster(t)
 		l := c.saturate()
-		c.RunFor(time.Second)
+		c.RunFor(time.Second / 2)
 		trouble(c)
 		c.RunFor(3 * time.Second / 2)
 		before := l.commits
