@@ -18,19 +18,21 @@ So CI keeps one, and whoever writes a script runs it with many. We ran them all 
 | The same script, with 1 of 40 | A new leader of the control group took an admin's rotation for a scheduled one, so the admin waited 30 s. | See [rotation.md](rotation.md). |
 | 3 of 3,200 random seeds | A writer that was turned away kept its turn. | See [turns.md](turns.md). |
 | 1 of 1,600 random seeds | A start puts back a damaged store that nothing has replaced yet. It then ignored the damage for 200 election time-outs, which is meant for damage that no peer could mend. The node led, and failed every read that met it. | Only a repair that has failed starts that wait. |
-| 1 of 4,800 random seeds | A change of members never ended. See below. | |
+| 2 of 8,800 random seeds | A change of members never ended, and a node panicked. | See below. |
 
-## The change of members that Raft dropped
+## Raft heard late of what was applied
 
-Raft allows one change at a time. If it has not heard that the last is applied, it puts an empty entry in the place of the next, and returns no error.
-It hears of a whole run of entries at once. Since an entry that reads the disk is finished by another task, a tick can fall in the middle of a run.
-The leader then proposed its next change, and waited for it for the rest of its term.
+Raft hands over committed entries in runs, and was told only once a whole run was applied. That was harmless while the member did nothing else meanwhile.
+Since an entry that reads the disk is finished by another task, ticks, messages and checkpoints can fall in the middle of a run.
+
+- Raft allows one change of members at a time. If it has not heard that the last is applied, it puts an empty entry in the place of the next, and returns no error. The leader then waited for that change for the rest of its term.
+- Before it campaigns, Raft reads the entries that it takes to be unapplied. A checkpoint had let the log drop them, so it panicked.
 
 | Option | |
 |---|---|
-| Switch off Raft's check | It is the second guard on a safety rule. |
-| Propose only when Raft has heard of all that is applied | A leader that keeps reading a cold store might never get there. |
-| Propose again after a time-out | It hides the cause, and needs a number. |
-| **Wait until Raft has heard of the last change, or of the term's first entry** | Chosen. It is Raft's own condition. |
+| Switch off Raft's check on changes | It is the second guard on a safety rule. |
+| Propose a change only once Raft has heard of the last | Our first fix. The panic then showed that it treated a symptom. |
+| That, and keep the log from what Raft has heard of | Each further use of Raft's index would need a guard of its own. |
+| **Tell Raft of the applied part of a run** | Chosen. Its index then equals the member's whenever it runs. It takes any prefix in its response. |
 
 Four tries at a script failed to hit the window, since a simulated read lets no other task run until its own task next waits. So the test drives Raft by hand.

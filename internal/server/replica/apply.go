@@ -62,9 +62,9 @@ type applier struct {
 }
 
 type committedRun struct {
-	last      uint64
-	at        time.Duration
-	responses []*raftpb.Message
+	entries  []*raftpb.Entry // Raft has not heard that these are applied. Invariant: there is at least one.
+	at       time.Duration
+	response *raftpb.Message
 }
 
 // queueCommitted takes Raft's request to apply some entries.
@@ -74,7 +74,21 @@ func (m *member) queueCommitted(apply *raftpb.Message) {
 	} else {
 		m.committed = append(m.committed, apply.Entries...)
 	}
-	m.runs = append(m.runs, committedRun{apply.Entries[len(apply.Entries)-1].GetIndex(), m.Runtime.Elapsed(), apply.Responses})
+	m.runs = append(m.runs, committedRun{apply.Entries, m.Runtime.Elapsed(), apply.Responses[0]})
+}
+
+// tellApplied brings Raft up to date, also in the middle of a run. It must come before Raft or a checkpoint does anything more:
+// Raft reads the entries that it takes to be unapplied, and silently drops a change of members while the last is among them.
+func (m *member) tellApplied() {
+	for len(m.runs) > 0 && m.runs[0].entries[0].GetIndex() <= m.applied.Load() {
+		run := &m.runs[0]
+		done := min(int(m.applied.Load()-run.entries[0].GetIndex())+1, len(run.entries))
+		run.response.Entries, run.entries = run.entries[:done], run.entries[done:]
+		_ = m.raft.Step(run.response) // It refuses no message of its own.
+		if len(run.entries) == 0 {
+			m.runs = slices.Delete(m.runs, 0, 1)
+		}
+	}
 }
 
 // applyCommitted applies entries until none is left, or one needs the disk.
@@ -89,11 +103,7 @@ func (m *member) applyCommitted(ctx context.Context) error {
 			return err
 		}
 	}
-	done := 0
-	for ; done < len(m.runs) && m.runs[done].last <= m.applied.Load(); done++ {
-		m.deliver(m.runs[done].responses)
-	}
-	m.runs = slices.Delete(m.runs, 0, done)
+	m.tellApplied()
 	m.noteLeader()
 	m.checkpointIfDue()
 	return nil
@@ -122,6 +132,7 @@ func (m *member) finished(err error) error {
 	if m.reading, m.overfull = false, false; err == nil {
 		m.midEntry = false
 		m.applied.Store(m.entry.Index)
+		m.tellApplied()
 	}
 	return err
 }

@@ -22,9 +22,6 @@ type membership struct {
 	nextToGo bool        // this member leads, and is all that is left to drop
 	newborn  bool        // its group was split from another, and has had no leader
 	age      int         // in ticks, while it is newborn
-	// changeAfter is the index of the last change that was applied, or of its term's first entry. Until Raft has heard that
-	// this is applied, it puts an empty entry in the place of another change, and reports no error.
-	changeAfter uint64
 }
 
 const membersName = "members"
@@ -60,9 +57,6 @@ func (m *member) stays(replica uint64) bool {
 
 // applyAny applies an entry of either type.
 func (m *member) applyAny(e *raftpb.Entry) error {
-	if e.GetType() != raftpb.EntryNormal || e.GetTerm() != m.appliedTerm {
-		m.changeAfter = e.GetIndex()
-	}
 	if e.GetType() == raftpb.EntryNormal {
 		return m.apply(e)
 	}
@@ -144,9 +138,6 @@ func (m *member) canDoWithout(voter uint64) bool {
 
 // proposeChange proposes one step, together with the members after it.
 func (m *member) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
-	if m.raft.BasicStatus().Applied < m.changeAfter {
-		return
-	}
 	next := m.members.CloneVT()
 	if next.Version, next.Reached = version, kind == raftpb.ConfChangeUpdateNode; !next.Reached {
 		is := func(id uint64) bool { return id == replica }

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/storetest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -22,7 +25,8 @@ func soleVoter(shard *pb.ShardInfo, learners ...uint64) (*member, *raft.MemorySt
 	}}))
 	m := &member{Replica: &Replica{id: 1, Config: Config{Logger: logger, Shard: func() *pb.ShardInfo { return shard }}}}
 	m.raft = must.Get(raft.NewRawNode(&raft.Config{
-		ID: 1, Storage: storage, ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1, MaxSizePerMsg: maxEntry, Logger: raftLogger{logger},
+		ID: 1, Storage: storage, ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1, MaxSizePerMsg: maxEntry,
+		AsyncStorageWrites: true, Logger: raftLogger{logger},
 	}))
 	must.Do(m.raft.Campaign())
 	m.members = &pb.Members{Version: 5, Voters: []uint64{1}, Learners: learners}
@@ -32,7 +36,7 @@ func soleVoter(shard *pb.ShardInfo, learners ...uint64) (*member, *raft.MemorySt
 // proposesFor reports whether that voter adds the learner of a version.
 func proposesFor(version uint64) bool {
 	m, _ := soleVoter(&pb.ShardInfo{Version: version, Members: []*pb.Member{{Replica: 1, Node: 1}, {Replica: pb.ReplicaID(version, 2), Node: 2, Joining: true}}})
-	m.raft.Advance(m.raft.Ready())
+	stepAll(m, m.raft.Ready().Messages[0].Responses)
 	m.term = 1
 	m.reconcile()
 	return m.changing != 0
@@ -43,22 +47,40 @@ func TestLeaderFollowsNoMapOlderThanItsLogs(t *testing.T) {
 	must.Equal(t, [3]bool{proposesFor(4), proposesFor(5), proposesFor(6)}, [3]bool{false, true, true})
 }
 
-// An entry that needs the disk lets a tick fall between applying a change and telling Raft so.
-func TestChangeOfMembersEndsThoughRaftHearsLateOfWhatIsApplied(t *testing.T) {
+type stoppedClock struct{ host.Runtime }
+
+func (stoppedClock) Elapsed() time.Duration { return 0 }
+
+// Entries are committed several at a time, and each is finished by itself, as if it had needed the disk. A tick follows each.
+func TestRaftHearsOfEachEntryThatWasFinishedInTheBackground(t *testing.T) {
 	m, storage := soleVoter(&pb.ShardInfo{Version: 6, Members: []*pb.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2, Leaving: true}}}, 2)
-	m.state = must.Get(store.Open(storetest.Config(vfs.NewMem())))
+	m.Runtime, m.state = stoppedClock{}, must.Get(store.Open(storetest.Config(vfs.NewMem())))
 	defer m.state.Close()
 	var settled uint64
 	m.Settled = func(version uint64) { settled = version }
-	for range 10 {
-		ready := m.raft.Ready()
-		must.Do(storage.Append(ready.Entries))
-		for _, e := range ready.CommittedEntries {
-			must.Do(m.applyAny(e))
-			m.term = e.GetTerm()
+	for range 20 {
+		_ = m.raft.Propose(nil) // It is refused until the election is over.
+		for _, message := range m.raft.Ready().Messages {
+			if message.GetTo() == raft.LocalApplyThread {
+				m.queueCommitted(message)
+			} else if message.GetTo() == raft.LocalAppendThread {
+				must.Do(storage.Append(message.Entries))
+				stepAll(m, message.Responses)
+			}
 		}
-		m.reconcile()
-		m.raft.Advance(ready)
+		for ; len(m.committed) > 0; m.committed = m.committed[1:] {
+			e := m.committed[0]
+			must.Do(m.applyAny(e))
+			m.entry.Index, m.term = e.GetIndex(), e.GetTerm()
+			must.Do(m.finished(nil))
+			must.Equal(t, m.raft.BasicStatus().Applied, e.GetIndex())
+			m.reconcile()
+		}
 	}
 	must.Equal(t, settled, 6)
+}
+
+// stepAll gives a member the responses that are for itself.
+func stepAll(m *member, responses []*raftpb.Message) {
+	m.deliver(slices.DeleteFunc(responses, func(r *raftpb.Message) bool { return r.GetTo() != m.id }))
 }
