@@ -166,7 +166,8 @@ the rest from their peers. A replica still rejoins only with all that it promise
 		if err != nil {
 			return err
 		}
-		return output.print(cmd, map[string]any{"seeded": shards}, fmt.Sprintf("Seeded the shards %v. Start the node, if it is not running.", shards))
+		return output.print(cmd, map[string]any{"seeded": shards},
+			fmt.Sprintf("Seeded %s. Start the node, if it is not running.", plural(len(shards), "shard")))
 	}
 	return cmd
 }
