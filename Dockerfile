@@ -1,4 +1,4 @@
-# One node or anchor, whose folder is mounted at /machine. See docs/installing.md.
+# One node or anchor, whose folder is mounted at /machine. See docs/deploying.md.
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

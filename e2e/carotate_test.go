@@ -48,7 +48,7 @@ func greets(t *testing.T, address string, role pki.Role, as *pki.Credentials) bo
 	return err == nil
 }
 
-// TestReplacingALeakedCA follows docs/identity.md, while an appliance commits without a pause.
+// TestReplacingALeakedCA follows docs/leaks.md, while an appliance commits without a pause.
 func TestReplacingALeakedCA(t *testing.T) {
 	t.Parallel()
 	released, _ := buildFirstRelease(t)

@@ -44,7 +44,7 @@ func install(t *testing.T, binary, path string) {
 	check(t, os.Rename(path+".new", path))
 }
 
-// TestUpgradeFromTheFirstRelease follows the steps of docs/operations.md on a cluster that the first release made and runs.
+// TestUpgradeFromTheFirstRelease follows the steps of docs/upgrading.md on a cluster that the first release made and runs.
 // That release's clients, agent and command line are in use before, during and after the upgrade, and keys rotate throughout.
 func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Parallel()

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// These are the limits that docs/deploying.md states, on a simulated machine, which has room for 1,024 clients.
+// These are the limits that docs/configuration.md states, on a simulated machine, which has room for 1,024 clients.
 const (
 	clientSlots          = 1024
 	connectionsOfAName   = clientSlots / 8
