@@ -47,7 +47,7 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	if s.dials > outage+slowdown {
 		slowdown += 2
 	}
-	s.nextDial = now + s.timing.stagger(s.dials)<<min(slowdown, maxSlowdown)
+	s.nextDial = now + s.timing.handshake(s.dials)<<min(slowdown, maxSlowdown)
 	a.reached = true
 	alone := s.inOutage()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })

@@ -105,3 +105,13 @@ func TestEachHandshakeThatWaitsMakesTheNextDialRarer(t *testing.T) {
 	}
 	must.Equal(t, s.handshakes() <= 7, true)
 }
+
+// A fleet that starts at once makes each other's handshakes wait, and a second dial from each would only add to that.
+func TestFirstDialThatHasReachedAMachineGetsMostOfASecond(t *testing.T) {
+	s := newScript("a", "b")
+	s.timing.roundTrip = 0
+	first := s.round()[0]
+	must.Equal(t, s.nextDial, 400*time.Millisecond)
+	s.reached(0, first)
+	must.Equal(t, s.nextDial > 800*time.Millisecond && s.nextDial < 900*time.Millisecond, true)
+}
