@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -69,6 +70,10 @@ func (r *run) latency(label string, from, to int64, g group) {
 	r.figure(label, func(t *timeline) string { return t.latency(from, to, g) })
 }
 
+func (r *run) slowestSecond(label string, from, to int64, g group) {
+	r.figure(label, func(t *timeline) string { return t.slowestSecond(from, to, g) })
+}
+
 func (r *run) doubts(label string, at int64, g group) {
 	r.figure("time to a verdict "+label, func(t *timeline) string { return t.doubts(at, g) })
 }
@@ -97,6 +102,18 @@ func (t *timeline) latency(from, to int64, g group) string {
 		}
 	}
 	return fmt.Sprintf("%.0f verdicts/s, %d closed, %s%s", float64(len(waits))/time.Duration(to-from).Seconds(), closed, percentiles(waits), withoutVerdict(tooOld))
+}
+
+// slowestSecond is about the second, between two times, whose verdicts have the highest p99.
+func (t *timeline) slowestSecond(from, to int64, g group) string {
+	seconds := make([][]int64, (to-from)/1e9+1)
+	for _, s := range t.spans {
+		if s.end >= from && s.end < to && g(s.client) && !s.tooOld {
+			i := (s.end - from) / 1e9
+			seconds[i] = append(seconds[i], s.end-s.start)
+		}
+	}
+	return percentiles(slices.MaxFunc(seconds, func(a, b []int64) int { return cmp.Compare(percentile(a, 99), percentile(b, 99)) }))
 }
 
 // doubts is about the IDs that had no verdict at a time.
@@ -151,11 +168,19 @@ func (t *timeline) fences(g group) string {
 	return fmt.Sprintf("%d in all, at most %d on one object", total, most)
 }
 
+// percentile sorts the waits, and is 0 if there are none.
+func percentile(waits []int64, percent int) int64 {
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)*percent+99)/100-1]
+}
+
 func percentiles(waits []int64) string {
 	if len(waits) == 0 {
 		return "no samples"
 	}
-	slices.Sort(waits)
-	at := func(percent int) float64 { return float64(waits[(len(waits)*percent+99)/100-1]) / 1e6 }
+	at := func(percent int) float64 { return float64(percentile(waits, percent)) / 1e6 }
 	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", at(50), at(99), at(100))
 }

@@ -328,6 +328,7 @@ func partitionStorm(r *run) {
 	r.wait(window)
 	r.doubts("after the heal", healed, r.victim)
 	r.latency("everyone else, from the heal", healed, now(), r.bystander)
+	r.slowestSecond("everyone else, in their worst second", healed, now(), r.bystander)
 }
 
 func rotationName(emergency bool) string {
