@@ -99,7 +99,7 @@ func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	if !sleep(ctx, state.out.Delay+state.back.Delay) {
 		return nil, ctx.Err()
 	}
-	raw, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	raw, err := dialerFor(address).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
