@@ -79,6 +79,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.handler.Flush()
 		l.sweep()
+		l.endTurn()
 		if len(l.writable)+len(l.pending) == 0 {
 			l.sleep(ctx, idle)
 		}

@@ -21,6 +21,7 @@ type overload struct {
 	// behind is set if the last poll was full. They have all been so since behindSince.
 	behind, overloaded bool
 	behindSince        time.Duration
+	lastTurn           time.Duration // This is how long the turn before took.
 }
 
 // noteAdopted sees each new connection.
@@ -48,4 +49,11 @@ func (l *loop) notePoll(full bool) {
 			l.attend(c, false)
 		}
 	}
+}
+
+// endTurn reports how long turns take. It needs two long ones in a row, since a pause of the whole process says nothing about what follows it.
+func (l *loop) endTurn() {
+	took := l.Runtime.Elapsed() - l.now
+	l.Pace.NoteTurn(min(took, l.lastTurn))
+	l.lastTurn = took
 }

@@ -186,6 +186,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		return n.frontend.NewCall(request, done)
 	})
 	env.Map, env.Addresses = n.router.Map, c.Addresses
+	env.LongestTurn = n.rounds.LongestTurn
 	n.watches = watch.NewHub(env, n.router)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.dating = cluster.NewDating(n.cluster, n.time)

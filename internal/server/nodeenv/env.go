@@ -27,6 +27,8 @@ type Env struct {
 	Map func() *pb.ClusterMap
 	// Addresses are those of machines that have moved, which the map may not have yet.
 	Addresses pb.Addresses
+	// LongestTurn returns the longest turn of an event loop since its last call.
+	LongestTurn func() time.Duration
 	// Election is the election time-out, which sets every other wait between machines.
 	Election time.Duration
 	// Health knows how quick the node and its peers are.
@@ -47,8 +49,9 @@ type Env struct {
 func New(id uint32, first *pb.ClusterMap, rt host.Runtime, network transport.Network, logger *slog.Logger) *Env {
 	e := &Env{
 		ID: id, Runtime: rt, Clock: clock.New(rt), Logger: logger, Map: func() *pb.ClusterMap { return first },
-		Election: time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
-		Tasks:    host.NewGroup(rt), Dialer: transport.NewPatient(rt, network),
+		LongestTurn: func() time.Duration { return 0 },
+		Election:    time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
+		Tasks:       host.NewGroup(rt), Dialer: transport.NewPatient(rt, network),
 	}
 	e.Health = health.New(e.Election)
 	e.Ctx, e.Stop = context.WithCancelCause(context.Background())

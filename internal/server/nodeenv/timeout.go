@@ -7,12 +7,15 @@ import (
 
 // A node that is short of processor time is late with its own writes, and in reading its peers' answers. If it took that
 // for their silence, or for a dead disk, it would give up leaders that work, and every waiting call would be routed again.
-// So it measures how long its tasks wait for a processor, and stretches its time-outs to fit.
+// So it measures how long its tasks wait for a processor, and stretches its time-outs to fit. The kernel favours a thread
+// that mostly sleeps, so a busy event loop can be much later than a timer, and its turns count too.
 
 const (
 	// turnsPerRound is about how often a round of Raft waits for a processor, on its way through disk, anchors and peers.
 	turnsPerRound = 16
-	maxStretch    = 16
+	// loopTurns is how many turns of an event loop a time-out should last. A ping to a peer takes two, and gets half of a time-out.
+	loopTurns  = 8
+	maxStretch = 16
 	// relaxOver is the time, in election time-outs, in which a stretch falls to about a third.
 	relaxOver = 8
 )
@@ -30,7 +33,7 @@ func (e *Env) MeasureLoad() {
 		now := e.Runtime.Elapsed()
 		late := now - start - period
 		stretch -= time.Duration(float64(stretch) * min(float64(now-start)/float64(relaxOver*e.Election), 1))
-		stretch = max(stretch, min(turnsPerRound*min(late, before), maxStretch*e.Election)-e.Election)
+		stretch = max(stretch, min(max(turnsPerRound*min(late, before), loopTurns*e.LongestTurn()), maxStretch*e.Election)-e.Election)
 		e.stretch.Store(int64(stretch))
 		start, before = now, late
 	}

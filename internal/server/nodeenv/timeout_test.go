@@ -46,3 +46,11 @@ func TestOnlyLastingLoadStretchesTheTimeout(t *testing.T) {
 	relaxed := timeoutAfter(append([]time.Duration{late, late}, make([]time.Duration, 500)...)...)
 	must.Equal(t, relaxed.Round(time.Millisecond), time.Second)
 }
+
+func TestASlowEventLoopStretchesTheTimeout(t *testing.T) {
+	rt := &lateRuntime{Runtime: host.Real, delays: []time.Duration{0}}
+	rt.env = New(1, &pb.ClusterMap{Settings: &pb.Settings{ElectionTimeoutMs: 1000}}, rt, nil, nil)
+	rt.env.LongestTurn = func() time.Duration { return time.Second / 2 }
+	rt.env.MeasureLoad()
+	must.Equal(t, rt.env.Timeout(), loopTurns*time.Second/2)
+}

@@ -29,7 +29,7 @@ type Pace struct {
 	round atomic.Int64
 	busy  atomic.Bool
 
-	overloadedLoops atomic.Int64
+	overloadedLoops, longestTurn atomic.Int64
 
 	mu       sync.Mutex
 	since    time.Duration // This is when the current measurement began.
