@@ -17,7 +17,7 @@ func TestRolloutsAndDeletedObjects(t *testing.T) {
 	}
 	sh.run(ok, "delete", "s/1")
 	id := sh.newID()
-	rollout(ok, id, "--objects", names(t, "s/1", "s/2")).says("1 committed", "passing by 1 deleted object")
+	rollout(ok, id, "--objects", names(t, "s/1", "s/2")).says("1 committed", "skipping 1 deleted object")
 	sh.run(ok, "delete", "s/2")
 	sh.run(ok, "delete", "s/3")
 	rollout(ok, id).says("1 object under", "1 committed")

@@ -90,7 +90,7 @@ func TestRolloutPassesByReportsUnlessTheyAreNamed(t *testing.T) {
 	c.runAgent(l, 1).terminate()
 	sh := c.admin()
 	report := sh.run(ok, "get", "fleet/a1/status").stdout.String()
-	sh.with("new").run(ok, "rollout", "-", "--prefix", "fleet/", "--id", sh.newID()).says("1 committed", "passing by 1 object that agents report to")
+	sh.with("new").run(ok, "rollout", "-", "--prefix", "fleet/", "--id", sh.newID()).says("1 committed", "skipping 1 object that agents report to")
 	sh.with("new").run(failed, "rollout", "-", "--prefix", "fleet/", "--match", "*/*/status", "--id", sh.newID()).says("agents' reports")
 	c.holds(map[string]string{"fleet/a1/config": "new", "fleet/a1/status": report})
 

@@ -262,6 +262,6 @@ func TestRolloutFromADirectoryToTheObjectsThatMatch(t *testing.T) {
 
 	// An appliance may name its objects as it likes, and that neither stops the rollout nor leads to another's file.
 	c.commitAll(map[string]string{"fleet/a/../b/config": "mine"})
-	sh.run(ok, "rollout", "--from", dir, "--prefix", "fleet/", "--id", sh.newID()).says("passing by 2 objects")
+	sh.run(ok, "rollout", "--from", dir, "--prefix", "fleet/", "--id", sh.newID()).says("skipping 2 objects")
 	c.holds(map[string]string{"fleet/a/../b/config": "mine", "fleet/a/config": "a1", "fleet/a/status": "up", "fleet/b/config": "b1", "fleet/c/config": "c1"})
 }

@@ -182,10 +182,10 @@ func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
 		note(c.cmd, "%v\n%s", err, text)
 	}
 	if n.Deleted > 0 {
-		note(c.cmd, "passing by %s, which --create would make again", plural(n.Deleted, "deleted object"))
+		note(c.cmd, "skipping %s, which --create would make again", plural(n.Deleted, "deleted object"))
 	}
 	if n.Reports > 0 {
-		note(c.cmd, "passing by %s that agents report to", plural(n.Reports, "object"))
+		note(c.cmd, "skipping %s that agents report to", plural(n.Reports, "object"))
 	}
 	for _, object := range n.MovedObjects[:min(n.Moved, maxNamedMoved)] {
 		note(c.cmd, "moved: %q has changed since the rollout began, and is left alone", object)

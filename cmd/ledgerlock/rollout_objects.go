@@ -174,7 +174,7 @@ func (o *objectChoice) withFiles(cmd *cobra.Command, objects []string) (chosen [
 		return nil, codeNotFound.errorf("no object under %s has a file, such as %s", quote(o.prefix), quote(o.from+"/"+without[0]))
 	}
 	if len(without) > 0 {
-		note(cmd, "passing by %s with no file under %s, such as %q", plural(len(without), "object"), quote(o.from), without[0])
+		note(cmd, "skipping %s with no file under %s, such as %q", plural(len(without), "object"), quote(o.from), without[0])
 	}
 	return chosen, nil
 }
