@@ -52,3 +52,15 @@ None of these was measured against another. They differ in what must be proven, 
 | An idle client that loses its connection? | Waits for its next call; dials at once; or dials after some minutes | After 5 to 10 minutes: 60,000 clients of dead nodes then make 200 handshakes a second, not one storm. |
 
 Not solved: a client sends no keep-alives, so an idle one doesn't notice a node that vanishes without closing the connection.
+
+## The steps of a move and of a split
+
+| Step of a move | Rule | Where |
+|---|---|---|
+| The map lists a new replica, with an ID that is never used again. | A node's replicas are those of the newest map that it has recorded on its anchors. An older map, from a restored disk, changes nothing. | `internal/server/control/plan.go`, `internal/server/replica/roster.go` |
+| The replica copies a follower's store, and joins as a learner. | It doesn't count until it keeps up. | `internal/server/replica/newcomer.go` |
+| The group's leader makes it a voter, and then drops the old replica. | A group makes one change at a time. Its list of members is part of the store, so a repair copies that together with the log. | `internal/server/replica/members.go` |
+| The leader reports that, and the map drops the old replica. | Its files are deleted only once the anchors have recorded its deletion. | `internal/server/hosting/host.go` |
+
+In a split, the new shard's replicas copy their range while the parent still serves it. Then one entry in the parent's log gives the range up, and they copy the rest and elect a leader.
+Only that last step keeps callers waiting. `internal/server/shard/split.go` lists the steps.

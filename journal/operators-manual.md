@@ -1,0 +1,31 @@
+# The operator's manual: one guide for each task
+
+## The problem
+
+Each feature had added its own page or section. Steps, rules and measurements stood side by side, and no page defined terms such as promise, floor or epoch.
+One task could span several pages: a leak needed three, and upgrading was the last section of the runbook. Tests run the walk-through, and compare the lists of alerts and metrics, but no test can tell that a page is hard to read.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Reword each page where it stood | It keeps every link, but a reader still has to know which feature a task belongs to. |
+| A guide and a reference page for every topic | It doubles the pages, and many would be a screen long. |
+| **A guide for each task, with its look-up material after the steps** | Chosen. Only configuration, rollouts and the agent have enough of that for a page of their own. |
+
+Headings kept their names where they could, and the runbook kept one section for each alert.
+
+## What it cost
+
+The operator's pages and the README grew by about a tenth, from 22,300 words, though the [measurements](measurements-of-operations.md) moved out. The concepts page, the guides to a fleet and to leaks, and whole sentences added more than that.
+We preferred that to dropping rules. A comparison of the old and the new text found every quantity with a unit again.
+
+## What following the guides found
+
+We ran the guides' commands on loopback clusters, except those for systemd and Docker.
+
+- `node add` and `anchor replace` fail with a named admin's profile, though the runbook asked only for "an admin's".
+- After a move of one node at a time, `admin.toml` kept the old addresses, and no step said to change it.
+- When every node is stale, a node whose good disk is put back does not get its shards serving by itself, if its peers promised more. The runbook's wait now speaks only of the shards that kept serving.
+- The rehearsal's commands left out the second `restore`, with `--confirm`, and ran `audit` in the terminal that `up` occupies.
+- `backup seed` printed a Go slice, and `rollout` said "passing by" for objects that it skips.
