@@ -42,13 +42,14 @@ Three nodes and three anchors on 8 cores of a shared machine, one run each. `str
 | Node: fsyncs of 170 ms | 500 | 7 to 9 | 299 | 1 | 6 to 10 |
 | Node: 20 ms | 20,000 | 11 to 12 | 53 | 1 | 8 to 12 |
 | Node: 2 s | 20,000 | 6 to 7 | 313 | 1 | 6 to 8 |
+| Node: 2 s | 500 | 5 to 7 | 319 | 1 | 4 to 16 |
 | Node: starved | 20,000 | 9 to 10 | 96 | 2 | 8 to 23 |
 | Node: 20 ms | 70,000 | 24 to 37 | 93 | 2 | 27 to 35, and once 58 |
 | Node: starved | 70,000 | 25 to 26 | 317 | 2 | 25 to 37 |
 | Anchor: 170 ms | 20,000 | 6 to 7 | 6 | 0 | 5 to 6 |
 
 These cores saturated at 108,000/s. No node was called slow at that rate, nor under a fleet of 20,000 clients, nor with one shard at over three times its capacity.
-Delay and loss that reach the clients too were measured only in the simulator, where no commit takes over 50 ms from 3 s on. Without the clients' leaving, 200 ms of delay and starvation fail that.
+Delay and loss that reach the clients too were measured only in the simulator, where no commit takes over 50 ms from 3 s on. With 10% loss at 100 commits/s, two schedules of 36 need longer, and under 5 s. Without the clients' leaving, 200 ms of delay and starvation fail that.
 
 ## What went wrong on the way
 
@@ -58,6 +59,8 @@ Delay and loss that reach the clients too were measured only in the simulator, w
 - **A slow peer hid a second slow node,** since it was the measure. Such peers are now left out.
 - **A follower with a 2 s disk stalled its leader for 200 ms,** once, 4 s into the fault. It had held 60 answers to heartbeats until its term was anchored, and the leader sent the whole backlog for each: 45 MB for 1 MB of commits.
   The simulator's work takes no time, so only real processes showed it. One answer is held now.
+- **A slow disk was blamed on the network** when a write had waited behind a long sync, and its own was short. The disk's part now counts from the write's submission.
+- **A restarted slow node got its groups back,** since the best of its first few samples was a write that had only just begun.
 - **A full disk counted as a slow one,** and its node sat out a probation under the wrong name.
 - **A client with one address dialed the slow node beside a learned one,** and could come back to it.
 

@@ -43,7 +43,7 @@ func (a *Anchor) Among(set []*Anchor, now, election time.Duration) *pb.Slowness 
 		delays = append(delays, other.write.figure)
 	}
 	slices.Sort(delays)
-	delay, usual := a.write.trusted(), delays[len(delays)/2]
+	delay, usual := a.write.trusted, delays[len(delays)/2]
 	if !Slower(delay, usual, election) || now-a.sampledAt > anchorMemory {
 		return nil
 	}

@@ -86,7 +86,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 		if p := j.lately(info.ID, now); p != nil {
 			p.roundTrips.add(p.worstTrip)
 			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || p.roundTrips.figure < trip) {
-				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted()
+				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted
 			}
 			heard = append(heard, info)
 		}
@@ -95,7 +95,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
 		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
 	}
-	j.decide(now, j.compare(j.write.trusted()+trustedTrip, s, heard))
+	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, heard))
 	j.own.Slow = j.slowness != nil
 }
 
@@ -131,12 +131,12 @@ func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slownes
 }
 
 // causeOf finds the part of a node's delay that accounts for its excess over a peer's.
-// A write may wait for two syncs, and a commit for a processor many times.
+// A commit waits for a processor many times, and some of those fall within its sync.
 func causeOf(own, peer *pb.HealthReport, anchorsAreQuick bool) pb.Slowness_Cause {
 	excess := (delayOf(own) - delayOf(peer)).Microseconds()
 	sync, lateness := own.SyncUs-peer.SyncUs, own.LatenessUs-peer.LatenessUs
 	switch {
-	case sync > excess/4 && sync > 4*lateness:
+	case sync > excess/4 && sync > 6*lateness:
 		return pb.Slowness_DISK
 	case lateness > excess/16:
 		return pb.Slowness_PROCESSOR

@@ -13,8 +13,8 @@ const windowSamples, badSamples = 30, 6
 type window struct {
 	samples [windowSamples]time.Duration
 	added   int
-	// figure is the sixth worst sample, or the best if there are fewer. It is 0 if there is none.
-	figure time.Duration
+	// figure is reached by a fifth of the samples so far, and trusted by badSamples of them. They are 0 without so many.
+	figure, trusted time.Duration
 }
 
 // add takes an interval's worst delay, which is 0 if nothing was measured.
@@ -27,13 +27,8 @@ func (w *window) add(worst time.Duration) {
 	copied := w.samples
 	sorted := copied[:min(w.added, windowSamples)]
 	slices.Sort(sorted)
-	w.figure = sorted[max(len(sorted)-badSamples, 0)]
-}
-
-// trusted returns the figure, or 0 while there are too few samples to judge by.
-func (w *window) trusted() time.Duration {
-	if w.added < badSamples {
-		return 0
+	w.figure = sorted[len(sorted)*(windowSamples-badSamples)/windowSamples]
+	if len(sorted) >= badSamples {
+		w.trusted = sorted[len(sorted)-badSamples]
 	}
-	return w.figure
 }

@@ -84,7 +84,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		if len(writes) == 0 {
 			continue
 		}
-		started := l.beginSync()
+		started := l.rt.Elapsed()
 		stamp := &pb.Stamp{Incarnation: incarnation, Counter: fsync}
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
@@ -105,10 +105,10 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		for _, w := range writes {
 			w.counter, w.syncBegan = counter, started
 		}
+		l.noteSync(writes[0])
 		l.release()
-		took := l.rt.Elapsed() - started
-		l.worstSync, l.syncingSince = max(l.worstSync, took), 0
 		l.mu.Unlock()
+		took := l.rt.Elapsed() - started
 		l.Syncs.Observe(took)
 		if rest := l.pace.Round() - took; rest > 0 {
 			host.Sleep(ctx, l.rt, rest)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
@@ -8,9 +9,9 @@ import (
 
 // timings is how long a log's writes have lately taken. The log's lock guards it.
 type timings struct {
-	worstWrite, worstSync time.Duration // These are since the last sample.
+	// These are since the last sample. A write's sync counts from when it was submitted, so it includes the one before.
+	worstWrite, worstSync time.Duration
 	lastWrite             time.Duration
-	syncingSince          time.Duration // This is 0 between syncs.
 	// fullAt is when the disk last had no room for a write. What began before then is not sampled, since a full disk is not a slow one.
 	fullAt time.Duration
 }
@@ -22,12 +23,12 @@ const lateRatio, maxExpected = 8, 20 * time.Second
 func (l *Log) Sample() health.Sample {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.outstanding, func(w *write) bool { return w.counter == 0 }); i >= 0 {
+		l.noteSync(l.outstanding[i])
+	}
 	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
 	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.fullAt {
 		s.Write = max(s.Write, s.Waiting)
-	}
-	if l.syncingSince > l.fullAt {
-		s.Sync = max(s.Sync, l.rt.Elapsed()-l.syncingSince)
 	}
 	l.worstWrite, l.worstSync = 0, 0
 	return s
@@ -46,11 +47,11 @@ func (l *Log) Overdue(timeout time.Duration) bool {
 	return waiting > timeout && waiting > timeout+l.Expected()
 }
 
-func (l *Log) beginSync() (started time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.syncingSince = l.rt.Elapsed()
-	return l.syncingSince
+// noteSync takes a write that is being synced, or has just been. The caller holds the lock.
+func (l *Log) noteSync(w *write) {
+	if w.submitted > l.fullAt {
+		l.worstSync = max(l.worstSync, l.rt.Elapsed()-w.submitted)
+	}
 }
 
 func (l *Log) noteFull() {
