@@ -53,5 +53,5 @@ on the disk that the others sync to. Separate machines don't share that.
 ## What is left
 
 - The large store, and separate machines, were not measured again. A slow network would bound the copy there.
-- A copy is not paced. Its seconds have a p99 of 20 to 30 ms, against 9, and a wipe's reached 64.
+- A copy was not paced, and a wipe's seconds reached a p99 of 64 ms. [It is now](background-work.md).
 - Each shard picks its source alone, so two often pick the same node.

@@ -48,3 +48,5 @@ An earlier set, beside a test suite that used the same disk, reached only 51,000
 - A leader that stalled for a moment forgot which followers were in step, and outran them.
 - The leader kept its log for a follower with a full disk. An existing scenario caught that.
 - Our first test failed before the fix for the wrong reason: it took any new connection for a copy. The next one passed without the fix. Only breaking the rule on purpose showed that.
+- An overload began with no credit, so one slow write of a healthy follower in its first second could end the wait. A change of timing elsewhere made the scenario show that.
+  Credit now grows eight times as fast while every follower is close.
