@@ -30,6 +30,7 @@ type loop struct {
 	callers  []*caller              // A caller's token is its place here. A free place is nil.
 	requests []request              // These have been read in this turn.
 	in, out  []byte
+	pace     pace
 }
 
 // caller is a node's connection.
@@ -90,8 +91,12 @@ func (s *server) run(ctx context.Context) error {
 		for _, c := range s.arrivals.Take() {
 			s.adopt(c)
 		}
+		began := s.Runtime.Elapsed()
 		if err := s.answer(s.requests); err != nil {
 			return err
+		}
+		if round := s.pace.round(began, len(s.requests), len(s.callers)); round > 0 {
+			host.Sleep(ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
 		}
 		s.requests = slices.Delete(s.requests, 0, len(s.requests))
 	}
