@@ -18,6 +18,7 @@ So CI keeps one, and whoever writes a script runs it with many. We ran them all 
 | The same script, with 1 of 40 | A new leader of the control group took an admin's rotation for a scheduled one, so the admin waited 30 s. | See [rotation.md](rotation.md). |
 | 3 of 3,200 random seeds | A writer that was turned away kept its turn. | See [turns.md](turns.md). |
 | 1 of 1,600 random seeds | A start puts back a damaged store that nothing has replaced yet. It then ignored the damage for 200 election time-outs, which is meant for damage that no peer could mend. The node led, and failed every read that met it. | Only a repair that has failed starts that wait. |
+| 1 of 16,800 random seeds | Mended contents waited in memory for the next checkpoint, which an idle shard never makes. A crash undid the mending, and then both peers lost their disks. | Each round of mending ends with a flush. |
 | 2 of 8,800 random seeds | A change of members never ended, and a node panicked. | See below. |
 
 ## Raft heard late of what was applied

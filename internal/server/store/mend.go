@@ -82,7 +82,7 @@ func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
 }
 
 // Mend puts a peer's rows in place of a chunk's damaged contents, if they have the checksums that those should have.
-// It counts the contents that it has mended, and those that are still damaged. The next checkpoint makes it durable.
+// It counts the contents that it has mended, and those that are still damaged. SyncMended or the next checkpoint makes it durable.
 func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, err error) {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
@@ -109,4 +109,12 @@ func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, er
 		return b.Commit(pebble.NoSync)
 	})
 	return mended, left, err
+}
+
+// SyncMended makes all that has been mended durable. An idle shard has no next checkpoint.
+func (s *Store) SyncMended() error {
+	return s.db.use(func(p *pebble.DB) error {
+		flushed, err := p.AsyncFlush()
+		return errors.Join(err, s.db.await(flushed))
+	})
 }

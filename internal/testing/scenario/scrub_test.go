@@ -125,3 +125,15 @@ func TestAStoreIsPutTogetherFromPeersThatAreBothDamaged(t *testing.T) {
 	c.RunFor(5 * time.Minute)
 	c.eachHasAll(40)
 }
+
+// The shard is idle, so no checkpoint follows the mending. Then the node loses power, and its peers their disks.
+func TestMendedContentsOutlastAPowerCut(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.b.rotInLog(pieces[3])
+	c.b.restart()
+	must.Equal(t, c.eventually(func() bool { return c.b.replica().GetStore().GetMended() == 1 }), true)
+	c.b.losePower()
+	each([]*server{c.a, c.c}, func(s *server) { s.restore(c.empty()) })
+	must.Equal(t, c.unreadable(12), 0)
+}
