@@ -54,4 +54,4 @@ A fleet's clients still have a reading goroutine each. The scheduler was a tenth
 
 **Reads.** `Head` and `Get` were blocking calls, so 16,384 in flight were as many stacks for the collector to scan. They are now steps of the same state machine (`reading.go`), with or without a pipeline, and reuse their requests.
 At 170,000 reads a second, with five cores for the servers and seven for the load, p99 was 223 ms with blocking calls and 23 ms through pipelines, in one run each on a shared machine.
-That is 400,000 a second for twelve cores. The seven saturated at 334,000, which is 20 µs a read. We had meant to reuse the replies too, but allocation was 5% of that profile, so we left them.
+With [reads that write nothing](reads-without-writes.md) it is 10 ms. That rate is 400,000 a second for twelve cores. The seven saturated at 334,000, which is 20 µs a read. We had meant to reuse the replies too, but allocation was 5% of that profile, so we left them.

@@ -51,7 +51,7 @@ Each figure is one storm of 4,000 among 20,000 clients, in runs that changed the
 | 1 | `Gosched` | No | 1.4, 1.3, 1.6, 1.3 | 51, 49, 60, 42 |
 
 A goroutine that is handed a slot runs next, on the same time slice, so without `Gosched` one handshake after another keeps the thread. Even with a limit, leaving it out gave the others 119 and 171 ms, and 400 to 460 on four cores.
-So we did not try no limit at all. Counting handshakes in the pace gained nothing once [the pace followed the writes](pacing-small-nodes.md).
+So we did not try no limit at all. Counting handshakes in the pace gained nothing once the pace followed the time of writes.
 One slot did as well as two here. We kept two thirds of the threads, since at full size each node has half as many clients again, which one slot would not clear in time.
 
 ## The early byte goes
@@ -85,7 +85,7 @@ With 20,000 clients on three nodes, the slowest verdict, in ms:
 A reply now caps a client's estimate of its round trip. A queued dial had inflated that, and every time-out with it.
 
 No limiter can save a planned stop: a third of all calls would need a handshake, at once. So the node first sends its clients away at a pace, with the notice that a slow node uses, and serves each until it has another connection.
-That took 9 s for 6,700 clients, and 14 s for 10,000. It gives up after 15 s, or if most of those it has told stay. Our first version stalled a shard for 600 ms, because the new leader handed it back to the node that was stopping.
+That took 9 s for a third of the fleet, and 14 s for half. It gives up after 15 s, or if most of those it has told stay. Our first version stalled a shard for 600 ms, because the new leader handed it back to the node that was stopping.
 
 ## The client's policy, and one silence detector
 

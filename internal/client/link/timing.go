@@ -118,7 +118,9 @@ func (t *timing) stagger(dials int) time.Duration {
 
 // handshake is stagger for a dial that has reached a machine. That may hang, but far more often it has a queue.
 // A client's very first dial still leaves time to try another node within a second.
-func (t *timing) handshake(dials int) time.Duration { return max(t.stagger(dials), 850*time.Millisecond) }
+func (t *timing) handshake(dials int) time.Duration {
+	return max(t.stagger(dials), 850*time.Millisecond)
+}
 
 // reach is how long a dial may take to reach a machine. Every eighth is patient, for a link that is slower than it was.
 // In an outage the others end as the next starts. TCP repeats each one's SYN, so all that are left would connect at the heal.
