@@ -86,7 +86,9 @@ sleep 4.2
 began=$(date +%s%3N)
 say() { echo "$(($(date +%s%3N) - began)) ms: $*"; }
 # timed runs an admin's command in the background, until the load ends.
-timed() { { timeout "$((window - 3))" "${on_load_cpus[@]}" "${@:2}" >/dev/null 2>>"$logs/admin.log" && say "$1" || say "NOT $1"; } & }
+timed() {
+	if timeout "$((window - 3))" "${on_load_cpus[@]}" "${@:2}" >/dev/null 2>>"$logs/admin.log"; then say "$1"; else say "NOT $1"; fi &
+}
 for act; do
 	case $act in
 	wipe)

@@ -29,7 +29,7 @@ Two kinds of copy never rest, and the source says so in each frame:
 - **Its shard outgrows it.** A paced copy would never catch up with a shard at its peak. So it rests only while it has read three times what the shard has gained. A backup has nothing to catch up with.
 
 Two smaller changes shorten the bursts that a log's sync can queue behind. The kernel no longer reads ahead of a copy, by up to 8 MB on our disk, and a backup's file is synced every 4 MiB.
-Compactions rest too, unless level 0 is deep or the disk needs their space. We measured none of these three by itself.
+Compactions rest too, unless level 0 is deep or the disk needs their space. We did not measure the last two by themselves.
 
 ## Measurements
 
@@ -41,10 +41,11 @@ Compactions rest too, unless level 0 is deep or the disk needs their space. We m
 | | After | 31 to 39 | 12.2 s, or 180 MB/s |
 | The same, with a split and a backup | Before | 66 to 107 | 13.3 s, but for the backup |
 | | After, without the change to reading ahead | 32 to 77 | 20.2 s, but for the backup |
+| | After | 32 to 53, and 35 over the whole run | 18.4 s, but for the backup |
 | The same, and all nodes lose power | Before | The longest wait is 3.8 s | |
 | | After | The longest wait is 2.1 s | |
 
-The price is the repair's time, in which its shards have no replica to spare.
+No run lasted until the backup was done, since that waits for the split. The price is the repair's time, in which its shards have no replica to spare.
 
 ## What is left
 

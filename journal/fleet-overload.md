@@ -25,8 +25,10 @@ Each row is one run on a shared machine, and adds to the last. The load offered 
 | Before, with the counters | 5.3, 4.1, 2.3, 4.9, 12.3 | 13.5 s |
 | Nodes are read in every turn. Handshakes give way for 100 ms after a loop was behind. | 5.9, 11.2, 9.5, 4.6, 12.4 | 6.7 s |
 | They give way until that loop has caught up | 5.7, 11.8, 14.7, 20.2, 16.4 | 2.4 s |
+| Long turns stretch the time-outs | 5.9, 11.8, 12.5, 10.5, 16.2 | 2.8 s |
 
 The third row failed because a starved loop's turn took longer than the 100 ms. No follower left its group in any run.
+In the last two, the queue was gone 1 to 2 s after the load fell back. p99 was then 21 to 64 ms in each second, against 31 and 57 before the overload.
 
 A client that dials keeps its old connection, and hangs up when that answers. So a handshake that waits usually costs the node nothing.
 The price is that a client with no connection also gets in slowly, at 100 a second on a small node, for as long as the overload lasts.

@@ -38,7 +38,7 @@ func (f timedFile) ReadAt(b []byte, offset int64) (int, error) {
 // coldStores is a cluster that has just started, with verdicts that are only on its disks.
 type coldStores struct {
 	*cluster
-	verdicts []ledgerlock.Verdict // Each is in a block of its own.
+	verdicts []ledgerlock.Verdict // Few of them share a block.
 }
 
 const coldVerdicts = 100
@@ -48,11 +48,12 @@ func newColdStores(t *testing.T) coldStores {
 	c.sizes = replica.Sizes{Segment: 1 << 20, Checkpoint: 8 << 20, Keep: 1 << 20}
 	each(c.nodes, (*server).restart)
 	k := c.newClient()
-	for i := range 20 * coldVerdicts {
+	const perBlock = 8 // Long names make each record large.
+	for i := range perBlock * coldVerdicts {
 		v := get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
-			return k.Put(ctx, fmt.Sprint(object, i%coldVerdicts*20+i/coldVerdicts), []byte("old"))
+			return k.Put(ctx, fmt.Sprintf("%s%0200d", object, i), []byte("old"))
 		})
-		if i%20 == 0 {
+		if i%perBlock == 0 {
 			c.verdicts = append(c.verdicts, v)
 		}
 	}
@@ -146,7 +147,12 @@ func TestALeaderWhoseReadsHangGivesWay(t *testing.T) {
 func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 	c := newColdStores(t)
 	c.c.kill()
-	c.b.disk.ReadTime, c.a.disk.SyncTime = time.Hour, moment/10 // Calls gather into few entries.
+	c.b.disk.ReadTime = time.Hour
+	release := c.b.disk.Stall()
+	for range 2 { // While two entries are under way, all later calls gather in one.
+		c.send(applianceID, c.a, resolveRequest(c.newID()))
+		c.RunFor(moment / 2)
+	}
 	var closed []ledgerlock.Verdict
 	var closing []*exchange
 	for _, old := range c.verdicts[:20] {
@@ -154,10 +160,14 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 		c.send(applianceID, c.a, coldCalls["resolve"].request(old))
 		closed, closing = append(closed, v), append(closing, c.send(applianceID, c.a, coldCalls["resolve"].request(v)))
 	}
+	c.RunFor(moment)
+	release()
 	for _, call := range closing {
 		must.Equal(t, call.statement().Kind, proof.Closure)
 	}
+	c.send(applianceID, c.a, resolveRequest(c.newID()))
 	c.RunFor(4 * patience) // A checkpoint comes due.
+	must.Equal(t, c.b.replica().GetApplied()+2 <= c.a.replica().GetApplied(), true) // It is stuck in that entry.
 	c.a.kill()
 	c.b.restart()
 	c.c.start()
