@@ -57,7 +57,7 @@ func (c *cluster) saturate() *load { return c.startLoad(writers, 192<<10, 0) }
 
 func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
 	c := newBoundedCluster(t)
-	c.c.disk.SyncsPerSecond = 18 // A longer SyncTime would have a longer tail too, and a follower that stalls is rightly given up.
+	c.c.disk.SyncTime = 55 * time.Millisecond
 	l := c.saturate()
 	left := false
 	c.OnConnect = func(p *machine.Pipe) {

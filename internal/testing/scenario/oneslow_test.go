@@ -104,9 +104,7 @@ func TestCallersSoonStopSeeingASlowNode(t *testing.T) {
 			c := newSpreadCluster(t)
 			l := c.startTimedLoad(9, 80*time.Millisecond)
 			way.apply(c.a)
-			if c.RunFor(3 * time.Second); c.a.Loss > 0 {
-				c.RunFor(2 * time.Second) // Loss shows by chance, and strikes the handover too. One schedule in 18 needs longer.
-			}
+			c.RunFor(3 * time.Second)
 			terms := c.b.terms()
 			if worst := l.worstOver(5 * time.Second); worst > moment {
 				t.Errorf("a commit took %v", worst)
