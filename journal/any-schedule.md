@@ -37,3 +37,13 @@ Since an entry that reads the disk is finished by another task, ticks, messages 
 | **Tell Raft of the applied part of a run** | Chosen. Its index then equals the member's whenever it runs. It takes any prefix in its response. |
 
 Four tries at a script failed to hit the window, since a simulated read lets no other task run until its own task next waits. So the test drives Raft by hand.
+
+## What still depends on the seed
+
+| Test | How often | Why |
+|---|---|---|
+| `TestALossIsAccepted` | 1 of about 530 seeds of the two tests on losses | Damage to a client's state directory takes a signing certificate, and leaves the head that it signed. The client then has no evidence to send. After an accepted loss it reports a rollback, which can't be acknowledged. |
+| `TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower` | 2 of 120 | In the one that we traced, a sync of the follower took 350 ms just as the overload began, when the leader had 270 ms of credit. |
+
+The first is a fault of the product, though a loud one. Forgetting such a head would hide real rollbacks. Letting the shard state a loss without evidence would let any client obtain such a statement.
+The likely fix is a way to acknowledge a head whose proof is damaged, once a signed statement shows a later epoch.
