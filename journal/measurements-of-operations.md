@@ -48,7 +48,7 @@ These latencies miss 50 ms. The anchors' cores were full, and the load machines 
 
 - Calls of up to 4.6 s came from one load machine at a time, while the others used the same nodes undisturbed. Each kept 6,000 state directories on one disk.
   On the six that never stalled, p99 was 49 to 56 ms before collection and 59 to 65 ms with it. Up to the storm, no commit took a node over 0.5 s.
-- The 12,000 reconnected from two machines, 1,500 to a core. [scale.md](../docs/scale.md#1000-machines) has the storm with fewer.
+- The 12,000 reconnected from two machines, 1,500 to a core. [The drill on 1,000 machines](first-release-at-scale.md#1000-machines) has the storm with fewer.
 
 `ledgerlock-faults run collection` runs the same on one machine, with a retention of a third of the run.
 

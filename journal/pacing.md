@@ -60,4 +60,4 @@ Our first rule began at lower rates and counted reads for more. It added latency
 
 The price is in the median: about 15 ms at 150,000/s. An idle cluster pays nothing.
 
-**What it doesn't solve.** The rule goes by one node's rate. Twelve nodes that share 20,000/s never pace, and cost about 330 µs a commit. Many small nodes need a rule that goes by spare CPU.
+**What it doesn't solve.** The rule goes by one node's rate. Twelve nodes that share 20,000/s never pace, and cost about 330 µs a commit. [A second rule](pacing-small-nodes.md) covers them.

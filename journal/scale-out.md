@@ -1,6 +1,6 @@
 # Many machines: what broke
 
-[docs/scale.md](../docs/scale.md) has the figures, and the machines.
+[first-release-at-scale.md](first-release-at-scale.md) has the figures, and the machines.
 
 ## Gathering the history
 
