@@ -64,4 +64,4 @@ The runs at 60,000/s are of three builds: `4814148` with a contents retention (6
 In a tenth run the farm took a node back: p99 was 86 ms, and the slowest call 0.99 s. The other curves are of `c0ac6df`, except that two runs of 12 nodes (61 and 56 ms) have the anchors' rounds. The 50 million records are of `4814148`.
 
 **Not solved: a pause under a heavy load.** At 60,000/s, a node that was paused for 3 s was behind the start of a leader's log when it woke. That is about 70 MB of a shard's entries, and a leader of three shards keeps a third of 96 MiB.
-Calls then waited up to 8 s. We did not trace why they waited so long.
+Calls then waited up to 8 s. We did not trace why they waited so long. Only at 20,000/s did the power cut also drop unsynced writes.

@@ -78,8 +78,9 @@ func (p *Pace) setRound(rate float64) {
 	if byRate > 0 {
 		byRate = min(byRate, max(time.Duration(fullRound/rate*float64(time.Second)).Truncate(time.Millisecond), leastFullRound))
 	}
-	cores := time.Duration(cmp.Or(p.Cores, usualCores))
-	byWrites := min((p.write-quickWrite-cores*quickPerCore)*usualCores/cores, maxRound).Truncate(time.Millisecond)
+	cores := cmp.Or(p.Cores, usualCores)
+	excess := p.write - quickWrite - time.Duration(cores)*quickPerCore
+	byWrites := min(excess*usualCores/time.Duration(cores), maxRound).Truncate(time.Millisecond)
 	if rate*byWrites.Seconds() < minGathered {
 		byWrites = 0
 	}
