@@ -126,7 +126,7 @@ func TestCallersWaitLittleAfterAPowerCutAmidARepairASplitAndABackup(t *testing.T
 	each(c.nodes, (*server).losePower)
 	before := l.commits
 	c.RunFor(5 * time.Second)
-	if l.stopped = true; l.commits < before+20 {
+	if l.stopped = true; l.commits < before+25 {
 		t.Errorf("%d commits in the 5 s after the power cut", l.commits-before)
 	}
 	c.finishes(backedUp)
