@@ -29,10 +29,10 @@ type Audit struct {
 
 // AuditCounts say how much an audit has checked. Only one with no error and no Findings has shown that all is sound.
 type AuditCounts struct {
-	Objects  int `json:"objects"` // whose check has ended
+	Objects  int `json:"objects"` // Objects counts the objects whose check has ended.
 	Versions int `json:"versions"`
-	Opened   int `json:"opened"`  // versions whose contents were checked too
-	Dropped  int `json:"dropped"` // further versions, which a shard has signed that its retention dropped
+	Opened   int `json:"opened"`  // Opened counts the versions whose contents were checked too.
+	Dropped  int `json:"dropped"` // Dropped counts further versions, which a shard has signed that its retention dropped.
 	Findings int `json:"findings"`
 }
 

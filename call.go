@@ -21,10 +21,10 @@ type call struct {
 	object    string
 	known     known
 	view      view
-	seen      Head   // the newest proven head when the last request was sent
-	seenEpoch uint32 // the latest that was then known to have it
-	hinted    bool   // the last reply gave the head and fence beside its proofs
-	oldKey    []byte // the last reply turned a provisional request back, and this opens its wrap
+	seen      Head   // This was the newest proven head when the last request was sent.
+	seenEpoch uint32 // This is the latest epoch that was then known to have that head.
+	hinted    bool   // The last reply gave the head and fence beside its proofs.
+	oldKey    []byte // If the last reply turned a provisional request back, this opens its wrap.
 	turn      turn
 }
 
@@ -33,9 +33,9 @@ type fact struct {
 	proof.Statement
 	proof    *pb.Proof
 	verifier *proof.Verifier
-	secret   seal.ObjectSecret // gives the salt; zero if the proof carries its own
+	secret   seal.ObjectSecret // This gives the salt. It is zero if the proof carries its own.
 
-	authorship *pb.Proof // of a receipt's Author, if that was asked for
+	authorship *pb.Proof // This proves a receipt's Author, if that was asked for.
 }
 
 func (c *Client) begin(ctx context.Context, object string) (call, error) {
@@ -115,7 +115,7 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 func (k *call) accuse(ctx context.Context) error {
 	evidence := k.known.heads.Evidence()
 	if proven, _ := k.known.heads.Get(); evidence == nil && proven != k.seen {
-		return nil // the application has acknowledged its loss meanwhile
+		return nil // The application has acknowledged the head's loss meanwhile.
 	} else if evidence == nil {
 		return fmt.Errorf("%w: it lacks version %d of %q", ErrRolledBack, k.seen.Version, k.object)
 	}
@@ -230,7 +230,7 @@ func (k *call) current(ctx context.Context, facts []fact, nonce []byte) (*fact, 
 	if k.covers(head) {
 		return &facts[0], nil
 	}
-	_ = k.accuse(ctx) // so that the shard stops; whatever it says, this head won't do
+	_ = k.accuse(ctx) // This makes the shard stop. Whatever it answers, this head is refused.
 	return nil, fmt.Errorf("%w: %q is at version %d (%s), and this client has proof of version %d (%s)",
 		ErrRolledBack, k.object, head.Version, head.Hash, k.seen.Version, k.seen.Hash)
 }

@@ -23,7 +23,7 @@ type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
 	identity pki.Identity
-	restore  string // the tag in the certificate of a restored cluster's admin
+	restore  string // This is the tag in the certificate of a restored cluster's admin.
 	verifier *proof.Verifier
 	pool     *link.Pool
 	state    *intent.Directory

@@ -14,13 +14,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// driver carries out a write's actions, and decides nothing. It has no task or timer of its own: its owner, a blocking
+// driver carries out a write's actions, and decides nothing. It has no goroutine or timer of its own: its owner, a blocking
 // call or a Pipeline, calls advance when it is notified, when the time that advance asked for is up, and when ctx ends.
 type driver struct {
 	*write
 	ctx  context.Context
 	wake host.Notifier
-	// shared is set if the owner looks after other writes too, so that whatever waits needs a task.
+	// shared is set if the owner looks after other writes too, so that whatever waits needs a goroutine.
 	shared bool
 
 	action  action
@@ -37,7 +37,7 @@ type task struct {
 	done   atomic.Bool
 }
 
-// run takes a write to its end in the caller's task, and releases it.
+// run takes a write to its end in the caller's goroutine, and releases it.
 func (w *write) run(ctx context.Context) (Verdict, error) {
 	defer w.release()
 	return w.finish(ctx)
@@ -164,7 +164,7 @@ func (d *driver) save() (result, time.Duration) {
 	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
 		return d.saveResult(err), 0
 	}
-	return result{}, link.Patience
+	return result{}, link.MaxOwnerSleep
 }
 
 // saveResult counts a request that may have been saved as sent, since the next call with its ID would send it.

@@ -36,7 +36,7 @@ var statementNames = map[proof.Kind]string{
 }
 
 func (f *fact) statementJSON() statementJSON {
-	exported, _ := f.verifier.Export(f.proof, nil).MarshalVT() // it has no field that can fail
+	exported, _ := f.verifier.Export(f.proof, nil).MarshalVT() // The message has no field that can fail to encode.
 	return statementJSON{statementNames[f.Kind], f.Object, f.Head, f.KeyGeneration, f.Shard, f.Epoch, f.Index, time.UnixMilli(f.TimeMillis).UTC(), exported}
 }
 

@@ -17,9 +17,9 @@ type fleetClient struct {
 	pipeline *Pipeline
 }
 
-func (c *Client) fleet(patience time.Duration) fleet.Fleet {
+func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
 	calls := fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
-	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: c.identity, Patience: patience}
+	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: c.identity, IdleTimeout: idleTimeout}
 }
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
@@ -61,7 +61,7 @@ func (f fleetClient) Check(ctx context.Context, object string, id ID, contents [
 	if found != nil {
 		v := found.verdictOn(w.identify(found.secret))
 		if v.Earlier = true; settle {
-			w.intents.Settle(object, id) // left by a run that was killed
+			w.intents.Settle(object, id) // A run that was killed left this intent.
 			w.report(v)
 		}
 		return answerOf(v, nil)

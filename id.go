@@ -30,7 +30,7 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 // idClock makes IDs rise within a millisecond, with a counter in the 12 bits after the time (RFC 9562).
 type idClock struct {
 	mu   sync.Mutex
-	last int64 // the time and the counter
+	last int64 // This holds the time and the counter of the last ID.
 }
 
 func (c *idClock) next(now time.Time) ID {

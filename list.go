@@ -19,7 +19,7 @@ type Entry struct {
 	Object string `json:"object"`
 	// Head is at least as new as any commit that was confirmed before the listing began.
 	Head             Head             `json:"head"`
-	WriterGeneration WriterGeneration `json:"writer_generation"` // the object's fence
+	WriterGeneration WriterGeneration `json:"writer_generation"` // WriterGeneration is the object's fence.
 	// Deleted is set if the head is a deletion. Only [Client.ListWithDeleted] yields such objects.
 	Deleted bool `json:"deleted,omitempty"`
 }
@@ -82,9 +82,9 @@ func (c *Client) readable(prefix string) (prefixes []string, err error) {
 
 // span is a listing's progress through a range of hashes. It names no shard, so a split only divides it.
 type span struct {
-	entries []*pb.Listing_Entry // not yet yielded
-	rest    *pb.List            // asks for those that follow; nil if none do
-	ahead   *pageAhead          // is the call with that request, if it has been started
+	entries []*pb.Listing_Entry // These have not been yielded yet.
+	rest    *pb.List            // This asks for the entries that follow. It is nil if none do.
+	ahead   *pageAhead          // This is the call with that request, if it has been started.
 }
 
 // merge yields the entries of all spans in order. It reports whether it reached the end.
@@ -92,12 +92,12 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages := &pager{client: c}
-	var ready []*span // by their first entries
+	var ready []*span // These are sorted by their first entries.
 	for unsorted := []*span{{rest: all}}; len(unsorted)+len(ready) > 0; {
 		if len(unsorted) == 0 {
 			s, e := ready[0], ready[0].entries[0]
 			head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
-			hidden := !all.RolloutRecords && proof.IsRolloutRecord(e.Object) // an older node lists these to everyone
+			hidden := !all.RolloutRecords && proof.IsRolloutRecord(e.Object) // An older node lists these records to everyone.
 			if !hidden && !yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer), e.Deleted}, nil) {
 				return false, nil
 			}

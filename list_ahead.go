@@ -22,7 +22,7 @@ type pager struct {
 	running atomic.Int32
 }
 
-// pageAhead is a call that a task of its own makes. The results are set once done has been notified.
+// pageAhead is a call that a goroutine of its own makes. The results are set once done has been notified.
 type pageAhead struct {
 	done  host.Signal
 	reply *pb.Reply

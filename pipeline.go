@@ -89,7 +89,7 @@ const (
 	minSweep, maxSweep = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
-// loop owns a pipeline's writes once they have started. Its task runs only while there are any.
+// loop owns a pipeline's writes once they have started. Its goroutine runs only while there are any.
 type loop struct {
 	rt     host.Runtime
 	limits PipelineLimits
@@ -114,7 +114,7 @@ type entry struct {
 	size   int
 
 	// The loop's mutex guards these.
-	listed bool          // It is in all, so it belongs to the loop's task.
+	listed bool          // It is in all, so it belongs to the loop's goroutine.
 	index  int           // This is its place there.
 	woken  bool          // It needs advancing. If it is listed, it is among the ready.
 	due    time.Duration // It needs advancing by then.
@@ -137,7 +137,7 @@ func (l *loop) unlocked(f func()) {
 	f()
 }
 
-// start takes a write's first steps in the caller's task, so that callers seal side by side.
+// start takes a write's first steps in the caller's goroutine, so that callers seal side by side.
 func (l *loop) start(ctx context.Context, e *entry) error {
 	if e.write.err != nil {
 		return e.write.err

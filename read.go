@@ -73,12 +73,12 @@ func (c *Client) history(ctx context.Context, object string, from Version, autho
 // page is a verified answer to a read.
 type page struct {
 	head     Head
-	receipts []fact // consecutive, from the version asked for; at least one if any was asked for and exists
+	receipts []fact // These are consecutive, from the version asked for. There is at least one if any was asked for and exists.
 	sealed   []*pb.Sealed
-	horizon  *fact // set if that version has been dropped; the receipts then start after it
+	horizon  *fact // This is set if that version has been dropped. The receipts then start after it.
 
-	state     *fact  // of the head
-	rotations []fact // if asked for
+	state     *fact  // This proves the head.
+	rotations []fact // These are set if they were asked for.
 }
 
 func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {

@@ -21,7 +21,7 @@ type reading struct {
 	read    pb.Read
 	nonce   ID
 
-	answer result // This is the reply, while a task deals with it.
+	answer result // This is the reply, while a goroutine deals with it.
 
 	head  Head // These are the results, once it has ended.
 	value Value
@@ -57,7 +57,7 @@ func (w *write) startRead() action {
 	return action{do: doRead, then: (*write).readAnswered}
 }
 
-// readAnswered takes the proven answer. If that shows a rollback, the shard must be sent the evidence, which takes a task.
+// readAnswered takes the proven answer. If that shows a rollback, the shard must be sent the evidence, which takes a goroutine.
 func (w *write) readAnswered(r result) action {
 	switch w.reading.answer = r; {
 	case r.err != nil:
@@ -82,7 +82,7 @@ func (w *write) endRead(r result) action {
 	return action{}
 }
 
-// runRead takes a read to its end in the caller's task, and releases it.
+// runRead takes a read to its end in the caller's goroutine, and releases it.
 func (w *write) runRead(ctx context.Context) (Head, Value, error) {
 	defer w.releaseRead()
 	_, err := w.finish(ctx)

@@ -34,7 +34,7 @@ func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Trans
 	size := t.SizeVT()
 	b := append(append(slices.Grow(buffer[:0], requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
-	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // it has room, so it can't fail
+	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The buffer has room, so this can't fail.
 	b = b[:len(b)+size]
 	return &Request{
 		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)},
@@ -56,7 +56,7 @@ func (r *Request) transaction() []byte {
 // parse returns a transaction that points into the request.
 func (r *Request) parse() *pb.Transaction {
 	t := new(pb.Transaction)
-	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote it
+	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote these bytes, so this can't fail.
 	return t
 }
 

@@ -22,7 +22,7 @@ type Session struct {
 	object   string
 	known    known
 	writer   proof.Writer
-	cursor   intent.Mark // what the application had been told of when the session opened
+	cursor   intent.Mark // The application had been told of everything up to here when the session opened.
 	openedAt Head
 	settled  []Verdict
 

@@ -83,14 +83,14 @@ type Verdict struct {
 	Earlier bool `json:"-"`
 
 	fact     *fact
-	rejected *contents // set if the outcome is Reused
+	rejected *contents // This is set if the outcome is Reused.
 }
 
 // Receipt says that an ID committed.
 type Receipt struct {
 	Version  Version `json:"version"`
 	Hash     Hash    `json:"hash"`
-	Previous Hash    `json:"previous"` // the hash of the version before
+	Previous Hash    `json:"previous"` // Previous is the hash of the version before.
 	// Deleted is set if the version deletes its object, and so has no contents.
 	Deleted bool `json:"deleted,omitempty"`
 	Decision
@@ -107,14 +107,14 @@ func (r *Receipt) Head() Head {
 // Closure says that an ID can never commit.
 type Closure struct {
 	Reason Reason `json:"reason"`
-	Head   Head   `json:"head"` // the object's, when the ID was closed
+	Head   Head   `json:"head"` // Head was the object's head when the ID was closed.
 	Decision
 }
 
 // Decision is what was decided, under which generations, and where in the shard's log.
 type Decision struct {
 	KeyGeneration    KeyGeneration    `json:"key_generation"`
-	WriterGeneration WriterGeneration `json:"writer_generation"` // the object's fence
+	WriterGeneration WriterGeneration `json:"writer_generation"` // WriterGeneration is the object's fence.
 	Attempt          uint32           `json:"attempt"`
 	// Binding is the hash of the whole request, and Digest the salted hash of its contents.
 	// Both are zero in a closure by Resolve.
@@ -123,7 +123,7 @@ type Decision struct {
 	Shard   uint32    `json:"shard"`
 	Epoch   uint32    `json:"epoch"`
 	Index   uint64    `json:"index"`
-	Time    time.Time `json:"time"` // by the leader's clock
+	Time    time.Time `json:"time"` // Time was read from the leader's clock.
 }
 
 // verdict is the fact as the verdict of its own contents. A refusal is none.
@@ -165,7 +165,7 @@ func (v Verdict) Proof() []byte {
 	if v.fact == nil {
 		return nil
 	}
-	exported, _ := v.fact.verifier.Export(v.fact.proof, v.fact.salt()).MarshalVT() // it has no field that can fail
+	exported, _ := v.fact.verifier.Export(v.fact.proof, v.fact.salt()).MarshalVT() // The message has no field that can fail to encode.
 	return exported
 }
 

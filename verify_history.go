@@ -24,8 +24,8 @@ type VerifiedHistory struct {
 	Head     Head      `json:"head"`
 	Time     time.Time `json:"time"`
 	Versions int       `json:"versions"`
-	Opened   int       `json:"opened"`  // versions whose contents the file includes
-	Dropped  int       `json:"dropped"` // further versions, which a retention had dropped
+	Opened   int       `json:"opened"`  // Opened counts the versions whose contents the file includes.
+	Dropped  int       `json:"dropped"` // Dropped counts further versions, which a retention had dropped.
 	// Last is the head's verdict.
 	Last Verdict `json:"-"`
 }
@@ -45,7 +45,7 @@ func VerifyHistory(history io.Reader, caPEM []byte) (VerifiedHistory, error) {
 	}
 	buffered := bufio.NewReaderSize(history, 64<<10)
 	if start, _ := buffered.Peek(len(byteOrderMark)); bytes.Equal(start, byteOrderMark) {
-		_, _ = buffered.Discard(len(start)) // it has been buffered
+		_, _ = buffered.Discard(len(start)) // Those bytes are buffered, so this can't fail.
 	}
 	h, limited := historyReader{verifier: verifier}, &io.LimitedReader{R: buffered}
 	values := json.NewDecoder(limited)
@@ -70,7 +70,7 @@ type historyReader struct {
 	verifier *proof.Verifier
 	chain    *fleet.Chain
 	result   VerifiedHistory
-	opened   Version // the last with contents
+	opened   Version // This is the last version that had contents.
 }
 
 func (h *historyReader) take(value []byte) error {

@@ -85,10 +85,10 @@ type watch struct {
 	report           func(error)
 	yield            func(Value, error) bool
 
-	at       Head // the last version that was passed on, or over
-	head     Head // the object's, when the watch last made contact
-	failures int  // since the watch last worked
-	troubled bool // and has reported that
+	at       Head // This is the last version that was yielded or skipped.
+	head     Head // This was the object's head when the watch last made contact.
+	failures int  // This counts the failures since the watch last worked.
+	troubled bool // The watch has reported that it is failing.
 
 	notBefore time.Duration // The node has asked for no further watch until then.
 }
@@ -166,7 +166,7 @@ func (w *watch) next(ctx context.Context) error {
 	if w.rt.Elapsed()-start > 4*contactTimeout {
 		w.failures = 0
 	}
-	switch w.view = w.known.get(); { // other calls may have learned more meanwhile
+	switch w.view = w.known.get(); { // Other calls may have learned more meanwhile.
 	case err != nil:
 		return outage{err}
 	case reply.Status == pb.Reply_UNAVAILABLE || reply.Status == pb.Reply_BUSY:
@@ -177,7 +177,7 @@ func (w *watch) next(ctx context.Context) error {
 		return w.readOn(ctx)
 	}
 	w.notBefore = w.rt.Elapsed() + min(time.Duration(reply.RetryAfterMs)*time.Millisecond, maxCrowdPause)
-	w.seen = Head{} // a watch names none, so only a read can show that a later epoch has the proven head
+	w.seen = Head{} // A watch names no head, so only a read can show that a later epoch has the proven head.
 	receipts, err := w.accept(reply)
 	if err != nil {
 		return err
@@ -232,7 +232,7 @@ func (w *watch) pass(ctx context.Context, p page) error {
 			return errLate
 		}
 		if w.at, w.failures = r.Head, 0; w.newest && w.at.Version < w.head.Version {
-			continue // it was read for others, just before this watch made contact
+			continue // This version was read for other watchers, just before this watch made contact.
 		}
 		if err := w.show(ctx, p, i); err != nil {
 			return err
@@ -250,7 +250,7 @@ func (w *watch) show(ctx context.Context, p page, i int) (err error) {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case dropped && w.newest:
-		return nil // so it is no longer the newest
+		return nil // Its contents were dropped, so this version is no longer the newest.
 	case err != nil && !dropped && !r.Deletes():
 		return err
 	}

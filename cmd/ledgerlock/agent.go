@@ -54,7 +54,7 @@ pass it by.`,
 		}
 		queueOutput(cmd)
 		config.HookOutput = queueTo(os.Stderr) // its own, so that a talkative hook can't crowd out what the agent says
-		return f.follow(cmd, func(c *conversation) error {
+		return f.follow(cmd, func(c *invocation) error {
 			config.Object, config.Heartbeat = args[0], f.heartbeat
 			return c.runAgent(config)
 		})
@@ -63,7 +63,7 @@ pass it by.`,
 }
 
 // stateDir returns the path of the state directory that the client uses.
-func (c *conversation) stateDir() (string, error) {
+func (c *invocation) stateDir() (string, error) {
 	if c.state == "" {
 		path, err := c.DefaultStateDir()
 		if err != nil {
@@ -78,7 +78,7 @@ func (c *conversation) stateDir() (string, error) {
 	return profile.Credentials.CA.StateDir(c.state), nil
 }
 
-func (c *conversation) runAgent(config agent.Config) error {
+func (c *invocation) runAgent(config agent.Config) error {
 	c.timer.Stop()
 	profile, err := c.loadProfile()
 	if err = cmp.Or(err, proof.CheckObject(config.Object)); err != nil {

@@ -40,7 +40,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 		case *withContents && *export == "":
 			return usageErrorf("--with-contents needs --export")
 		}
-		return f.converse(cmd, func(c *conversation) (err error) {
+		return f.withClient(cmd, func(c *invocation) (err error) {
 			plan := ledgerlock.Audit{Objects: args, SkipContents: *skip, Patience: f.timeout}
 			if *export != "" {
 				c.timer.Stop()
@@ -66,7 +66,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 }
 
 // audit runs a plan, and prints its findings and counts.
-func (c *conversation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (ledgerlock.AuditCounts, error)) error {
+func (c *invocation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (ledgerlock.AuditCounts, error)) error {
 	var unprinted error
 	bar := newProgressBar(c.cmd)
 	plan.Progress = func(n ledgerlock.AuditCounts) { bar.show("auditing", n.Objects, len(plan.Objects)) }

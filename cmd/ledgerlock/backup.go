@@ -20,8 +20,8 @@ func backupCommand() *cobra.Command {
 }
 
 // rescue runs work with an admin. The time-out starts afresh whenever that makes progress.
-func (f *clientFlags) rescue(cmd *cobra.Command, work func(*conversation, *rescue.Admin) error) error {
-	return f.converse(cmd, func(c *conversation) error {
+func (f *clientFlags) rescue(cmd *cobra.Command, work func(*invocation, *rescue.Admin) error) error {
+	return f.withClient(cmd, func(c *invocation) error {
 		profile, err := f.loadProfile()
 		if err != nil {
 			return err
@@ -129,7 +129,7 @@ that was given before the command began. Contents stay sealed: keep the root key
 	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
 	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve or is damaged, take all that is left")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
 			dir, err := host.OpenDir(args[0])
 			if err != nil {
 				return err

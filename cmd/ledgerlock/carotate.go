@@ -161,7 +161,7 @@ func caStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show which machines have this profile's CA, and who still uses the former one", Args: arguments()}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			admin, err := f.loadProfile()
 			if err != nil {
 				return err

@@ -60,8 +60,8 @@ func (f *clientFlags) awaitProfile(cmd *cobra.Command) {
 	}
 }
 
-// conversation is one command's use of the cluster.
-type conversation struct {
+// invocation is one command's use of the cluster.
+type invocation struct {
 	*ledgerlock.Client
 	*clientFlags
 	cmd       *cobra.Command
@@ -70,8 +70,8 @@ type conversation struct {
 	directory *intent.Directory
 }
 
-// converse runs talk with a client, within the time-out.
-func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) error) error {
+// withClient runs talk with a client, within the time-out.
+func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) error) error {
 	profile, err := f.loadProfile()
 	if err != nil {
 		return err
@@ -101,11 +101,11 @@ func (f *clientFlags) converse(cmd *cobra.Command, talk func(*conversation) erro
 	defer cancel(nil)
 	timer := time.AfterFunc(f.timeout, func() { cancel(link.Timeoutf("timed out after %s", f.timeout)) })
 	defer timer.Stop()
-	return talk(&conversation{client, f, cmd, ctx, timer, directory})
+	return talk(&invocation{client, f, cmd, ctx, timer, directory})
 }
 
 // list prints one of many results. The time-out starts afresh, however long the printing waits.
-func (c *conversation) list(v any, text string) error {
+func (c *invocation) list(v any, text string) error {
 	c.timer.Stop()
 	defer c.timer.Reset(c.timeout)
 	return c.print(c.cmd, v, text)
@@ -127,7 +127,7 @@ func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
 
 // concludeWrite is conclude for a command that has told the state directory to hold its intents.
 // They stay unless the verdict has been printed, so that the next command still finds them.
-func (c *conversation) concludeWrite(v ledgerlock.Verdict) error {
+func (c *invocation) concludeWrite(v ledgerlock.Verdict) error {
 	if c.printVerdict(c.cmd, v) {
 		c.directory.Release()
 	}

@@ -19,7 +19,7 @@ A name that only the first release has enrolled is missing until it is enrolled 
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			c.syncRegister()
 			holders, err := c.Admin().Clients(c.ctx, strings.Join(args, ""))
 			if err != nil {

@@ -31,7 +31,7 @@ directory has one whose verdict was never printed.`,
 		if ch.contents, err = input.read(cmd, args[1]); err != nil {
 			return err
 		}
-		return f.converse(cmd, func(c *conversation) error { return c.change(ch) })
+		return f.withClient(cmd, func(c *invocation) error { return c.change(ch) })
 	}
 	return cmd
 }
@@ -69,7 +69,7 @@ type change struct {
 }
 
 // change makes a change, and prints its verdict.
-func (c *conversation) change(ch change) error {
+func (c *invocation) change(ch change) error {
 	c.directory.Hold()
 	if ch.id != (ledgerlock.ID{}) {
 		return c.commit(ch)
@@ -77,7 +77,7 @@ func (c *conversation) change(ch change) error {
 	return c.commitOnce(ch)
 }
 
-func (c *conversation) commit(ch change) error {
+func (c *invocation) commit(ch change) error {
 	var earlier []byte
 	if ch.id != (ledgerlock.ID{}) {
 		earlier, _ = c.directory.Load(c.ctx, ch.object, ch.id) // The call meets the same error.
@@ -91,7 +91,7 @@ func (c *conversation) commit(ch change) error {
 	return c.concludeCommit(ch, v)
 }
 
-func (c *conversation) send(ch change) (v ledgerlock.Verdict, err error) {
+func (c *invocation) send(ch change) (v ledgerlock.Verdict, err error) {
 	var options []ledgerlock.WriteOption
 	if ch.id != (ledgerlock.ID{}) {
 		options = append(options, ledgerlock.WithID(ch.id))
@@ -110,7 +110,7 @@ func (c *conversation) send(ch change) (v ledgerlock.Verdict, err error) {
 	return v, nil
 }
 
-func (c *conversation) concludeCommit(ch change, v ledgerlock.Verdict) error {
+func (c *invocation) concludeCommit(ch change, v ledgerlock.Verdict) error {
 	if v.Outcome == ledgerlock.Unknown {
 		again := append([]string{"--id", v.ID.String()}, givenFlags(c.cmd, "expect")...)
 		how := ", with the same contents"

@@ -28,12 +28,12 @@ or is deleted already, it sends nothing and exits 1.`,
 			return err
 		}
 		ch.deletion = true
-		return f.converse(cmd, func(c *conversation) error { return c.change(ch) })
+		return f.withClient(cmd, func(c *invocation) error { return c.change(ch) })
 	}
 	return cmd
 }
 
-func (c *conversation) sendDeletion(ch change, options []ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
+func (c *invocation) sendDeletion(ch change, options []ledgerlock.WriteOption) (ledgerlock.Verdict, error) {
 	if err := c.checkDeletable(ch); err != nil {
 		return ledgerlock.Verdict{}, err
 	}
@@ -45,7 +45,7 @@ func (c *conversation) sendDeletion(ch change, options []ledgerlock.WriteOption)
 
 // checkDeletable refuses a new deletion of an object that is not there, since "committed" for a misspelt name would
 // be read as the end of the object that was meant. An ID with a past always gets its verdict, and so does a wrong --expect.
-func (c *conversation) checkDeletable(ch change) error {
+func (c *invocation) checkDeletable(ch change) error {
 	value, absent := c.Get(c.ctx, ch.object)
 	switch head := value.Head().Version; {
 	case !errors.Is(absent, ledgerlock.ErrNotFound):

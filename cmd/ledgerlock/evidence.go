@@ -26,7 +26,7 @@ It changes nothing. No command dismisses evidence: a halt ends with accept-loss,
 		if err != nil {
 			return usageErrorf("%s is not a shard's number", quote(args[0]))
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			halts, err := c.Admin().Halts(c.ctx)
 			if err != nil {
 				return err

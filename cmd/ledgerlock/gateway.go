@@ -43,7 +43,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 			return err
 		}
 		queueOutput(cmd)
-		return f.converse(cmd, func(c *conversation) (err error) {
+		return f.withClient(cmd, func(c *invocation) (err error) {
 			c.timer.Stop()
 			if config.StateDir, err = c.stateDir(); err != nil {
 				return err

@@ -29,7 +29,7 @@ With no profile it takes this machine's clock, and fails if that can't be right.
 		if f.profile == "" {
 			return show(localID(time.Now()))
 		}
-		return f.converse(cmd, func(c *conversation) error { return show(c.NewID(c.ctx)) })
+		return f.withClient(cmd, func(c *invocation) error { return show(c.NewID(c.ctx)) })
 	}
 	return cmd
 }

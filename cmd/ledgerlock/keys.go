@@ -22,7 +22,7 @@ func keysRotateCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	emergency := cmd.Flags().Bool("emergency", false, "skip the announced next key too; requests in flight are closed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			active, err := c.Admin().RotateKeys(c.ctx, *emergency)
 			if err != nil {
 				return err
@@ -38,7 +38,7 @@ func keysStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the active and the retired key generations", Args: arguments()}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			status, err := c.Admin().Status(c.ctx)
 			if err != nil {
 				return err

@@ -25,7 +25,7 @@ A name that a shell or a terminal would act on is quoted. With --json, print eac
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 		cmd.SetOut(out)
-		err := f.converse(cmd, func(c *conversation) error {
+		err := f.withClient(cmd, func(c *invocation) error {
 			printed, list := uint(0), c.ListAfter
 			if *deleted {
 				list = c.ListWithDeleted
@@ -50,12 +50,12 @@ A name that a shell or a terminal would act on is quoted. With --json, print eac
 }
 
 // objectsUnder returns the sorted names under a prefix, and leaves the time-out to whatever uses them.
-func (c *conversation) objectsUnder(prefix string) ([]string, error) {
+func (c *invocation) objectsUnder(prefix string) ([]string, error) {
 	return c.names(c.List(c.ctx, prefix))
 }
 
 // names is objectsUnder for any listing.
-func (c *conversation) names(listing iter.Seq2[ledgerlock.Entry, error]) (objects []string, err error) {
+func (c *invocation) names(listing iter.Seq2[ledgerlock.Entry, error]) (objects []string, err error) {
 	defer c.timer.Stop()
 	for entry, err := range listing {
 		if err != nil {

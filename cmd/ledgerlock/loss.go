@@ -38,7 +38,7 @@ If the command is interrupted, run it again.`,
 		if err != nil {
 			return usageErrorf("a shard is named by its number, not %s", quote(args[0]))
 		}
-		return f.rescue(cmd, func(c *conversation, admin *rescue.Admin) error {
+		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
 			plan, err := admin.Assess(c.ctx, uint32(shard), folder.ReadOnly(*from))
 			if err != nil {
 				return err

@@ -25,7 +25,7 @@ It listens only on loopback. The address that it prints holds a secret, which is
 	listen := cmd.Flags().String("listen", anyLoopbackPort, "the loopback `address` to listen on; port 0 picks a free one")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		queueOutput(cmd)
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			server, err := page.Serve(*listen, page.Through(c.Client))
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)

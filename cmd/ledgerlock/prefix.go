@@ -17,7 +17,7 @@ func addOpenPrefixFlag(cmd *cobra.Command, open *bool) {
 func inWord(r rune, _ int) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
 
 // checkRevertReach is checkReach for all objects under a prefix. It lists them only if the prefix could be refused.
-func (c *conversation) checkRevertReach(prefix string) error {
+func (c *invocation) checkRevertReach(prefix string) error {
 	if !inWord(utf8.DecodeLastRuneInString(prefix)) {
 		return nil
 	}

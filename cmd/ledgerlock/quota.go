@@ -36,7 +36,7 @@ A SIZE is a number of bytes with a unit, such as 500MB or 2GiB, or "unlimited", 
 			}
 		}
 		given := cmd.Flags().Changed
-		return f.converse(cmd, func(c *conversation) (err error) {
+		return f.withClient(cmd, func(c *invocation) (err error) {
 			var s *admin.QuotaStatus
 			if !given("live") && !given("growth") {
 				s, err = c.Admin().Quotas(c.ctx)

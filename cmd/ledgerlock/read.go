@@ -23,7 +23,7 @@ func getCommand() *cobra.Command {
 		if cmd.Flags().Changed("version") && *version == 0 {
 			return usageErrorf("versions count from 1")
 		}
-		return f.converse(cmd, func(c *conversation) (err error) {
+		return f.withClient(cmd, func(c *invocation) (err error) {
 			var value ledgerlock.Value
 			if *version == 0 {
 				value, err = c.Get(c.ctx, args[0])
@@ -62,7 +62,7 @@ func logCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			for v, err := range c.HistoryWithAuthors(c.ctx, args[0], ledgerlock.Version(*from)) {
 				if passGap(cmd, err) {
 					continue

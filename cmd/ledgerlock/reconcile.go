@@ -23,12 +23,12 @@ A program that shares the state directory is still told of those versions.`,
 	f := addClientFlags(cmd)
 	cmd.Flags().Bool(acknowledgeFlag, false, "go on even if an admin has accepted the loss of a version that this client has proof of")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.converse(cmd, func(c *conversation) error { return c.reconcile(args[0]) })
+		return f.withClient(cmd, func(c *invocation) error { return c.reconcile(args[0]) })
 	}
 	return cmd
 }
 
-func (c *conversation) reconcile(object string) error {
+func (c *invocation) reconcile(object string) error {
 	c.directory.Hold()
 	session, err := c.acknowledging(object)
 	if err != nil {
@@ -66,7 +66,7 @@ func (c *conversation) reconcile(object string) error {
 }
 
 // acknowledging opens an object, after acknowledging any loss if the flag says so.
-func (c *conversation) acknowledging(object string) (*ledgerlock.Session, error) {
+func (c *invocation) acknowledging(object string) (*ledgerlock.Session, error) {
 	session, err := c.Open(c.ctx, object)
 	loss, lost := errors.AsType[*ledgerlock.LossError](err)
 	if acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag); !lost || !acknowledge {

@@ -19,7 +19,7 @@ func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Re
 
 // syncRegister brings the first admin's copy of the register and the cluster's up to date with each other.
 // A failure does not stop the command, whose own work needs only the cluster.
-func (c *conversation) syncRegister() {
+func (c *invocation) syncRegister() {
 	admin, err := c.loadProfile()
 	if err != nil || !admin.Credentials.Identity.FirstAdmin() {
 		return

@@ -9,7 +9,7 @@ import (
 
 // commitOnce commits a change that has no ID. An intent for its object and contents means that an earlier command
 // never printed its verdict, so this one is a repeat. A new ID is minted only with proof that every such ID is closed.
-func (c *conversation) commitOnce(ch change) error {
+func (c *invocation) commitOnce(ch change) error {
 	earlier, err := c.inDoubt(ch)
 	if doubt, ok := errors.AsType[*ledgerlock.VerdictError](err); ok {
 		// That ID may be of other contents, so the advice to send these with it would be wrong.
@@ -48,7 +48,7 @@ func (c *conversation) commitOnce(ch change) error {
 }
 
 // inDoubt returns the unsettled requests that make the same change.
-func (c *conversation) inDoubt(ch change) ([]*ledgerlock.Request, error) {
+func (c *invocation) inDoubt(ch change) ([]*ledgerlock.Request, error) {
 	if ch.deletion {
 		return c.DeletionsInDoubt(c.ctx, ch.object)
 	}
@@ -72,7 +72,7 @@ func (ch change) expectsAs(r *ledgerlock.Request) bool {
 }
 
 // concludeRepeat prints the verdict of an earlier command's request, and says what has happened to the head since then.
-func (c *conversation) concludeRepeat(ch change, r *ledgerlock.Request, v ledgerlock.Verdict) error {
+func (c *invocation) concludeRepeat(ch change, r *ledgerlock.Request, v ledgerlock.Verdict) error {
 	exit := c.concludeCommit(ch, v)
 	if errors.Is(v.Cause, ledgerlock.ErrTooOld) {
 		note(c.cmd, "this line gets that answer until the intent is dropped:\n  %s", suggest(c.cmd, "reconcile", []string{ch.object}))

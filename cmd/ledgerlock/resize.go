@@ -20,7 +20,7 @@ import (
 
 // resizing is a conversation that changes the map.
 type resizing struct {
-	*conversation
+	*invocation
 	resizer *deploy.Resizer
 	dir     string
 }
@@ -35,7 +35,7 @@ func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) erro
 		} else if !cmd.Flags().Changed("profile") {
 			f.profile = filepath.Join(*dir, profile.AdminFile)
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			resizer, err := deploy.NewResizer(f.profile)
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ taken to be misspelt, and nothing is closed.`,
 		if err != nil {
 			return err
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			if err := c.checkSpelling(args[0], id); err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ taken to be misspelt, and nothing is closed.`,
 
 // checkSpelling refuses to close an ID on an object that seems to be a slip for another, since "closed" would
 // then be read as the verdict of a change that may have committed. One ID may be in use on many objects, though.
-func (c *conversation) checkSpelling(object string, id ledgerlock.ID) error {
+func (c *invocation) checkSpelling(object string, id ledgerlock.ID) error {
 	elsewhere, err := c.knownElsewhere(object, id)
 	if err != nil || elsewhere == "" {
 		return err
@@ -63,7 +63,7 @@ func (c *conversation) checkSpelling(object string, id ledgerlock.ID) error {
 }
 
 // knownElsewhere says where the state directory knows an ID, unless that is nowhere, or on this object too.
-func (c *conversation) knownElsewhere(object string, id ledgerlock.ID) (advice string, err error) {
+func (c *invocation) knownElsewhere(object string, id ledgerlock.ID) (advice string, err error) {
 	objects, err := c.directory.ObjectsOf(c.ctx, id)
 	if err != nil || len(objects) == 0 || slices.Contains(objects, object) {
 		return "", err
@@ -90,7 +90,7 @@ So an ID without a verdict is unknown, and may still commit.`,
 		if err != nil {
 			return err
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			v, err := c.Lookup(c.ctx, args[0], id)
 			if err != nil && !errors.Is(err, ledgerlock.ErrTooOld) {
 				return err

@@ -44,7 +44,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.rescue(cmd, func(c *conversation, rescuer *rescue.Admin) error {
+		return f.rescue(cmd, func(c *invocation, rescuer *rescue.Admin) error {
 			c.timer.Stop() // nothing here waits for a cluster
 			profile, err := f.loadProfile()
 			if err != nil {

@@ -25,7 +25,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 	cmd.Flags().Var(&history, "history", "keep verdicts, and replaced versions, for this long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		given := cmd.Flags().Changed
-		return f.converse(cmd, func(c *conversation) (err error) {
+		return f.withClient(cmd, func(c *invocation) (err error) {
 			var s *admin.RetentionStatus
 			if !given("contents") && !given("history") {
 				s, err = c.Admin().Retention(c.ctx)

@@ -26,7 +26,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 	f, list := addClientFlags(cmd), addListFlags(cmd)
 	namesake := cmd.Flags().Bool("namesake", false, "revoke a client that has the name of the first admin or of a machine, and only that client")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			names, err := list.names(cmd, args)
 			if err != nil {
 				return err
@@ -60,7 +60,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 }
 
 // checkRevocable looks at all names before any is revoked.
-func (c *conversation) checkRevocable(names []string, namesake bool) error {
+func (c *invocation) checkRevocable(names []string, namesake bool) error {
 	p, err := c.loadProfile()
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func (c *conversation) checkRevocable(names []string, namesake bool) error {
 }
 
 // rolesOf returns the roles that the register has, and those of the names that it lacks. Both are empty if the cluster does not answer.
-func (c *conversation) rolesOf(names []string) (roles map[string]string, unknown []string) {
+func (c *invocation) rolesOf(names []string) (roles map[string]string, unknown []string) {
 	c.timer.Reset(c.timeout)
 	c.syncRegister()
 	holders, err := c.Admin().Clients(c.ctx, "")
@@ -103,7 +103,7 @@ func revocationsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revocations", Short: "List the names that have been revoked, and when they last were", Args: arguments()}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			all, err := c.Admin().Revocations(c.ctx)
 			for _, name := range slices.Sorted(maps.Keys(all)) {
 				if at := date(time.Unix(int64(all[name]), 0)); err == nil {

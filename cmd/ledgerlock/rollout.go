@@ -80,7 +80,7 @@ appliances, 5 the ID belongs to other contents, 4 some object has no proof yet, 
 		if err != nil {
 			return err
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			if plan.Objects, err = r.choose(c, list); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
@@ -114,7 +114,7 @@ type rolloutResult struct {
 	named map[ledgerlock.Outcome][]ledgerlock.Verdict // the first few of each outcome
 }
 
-func (r *rolloutFlags) run(c *conversation, plan ledgerlock.Rollout) error {
+func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 	record, finish, err := r.openVerdicts()
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
@@ -168,7 +168,7 @@ func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish f
 	return func(v ledgerlock.Verdict) { _ = lines.Encode(v) }, func() error { return cmp.Or(buffered.Flush(), file.Close()) }, err
 }
 
-func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
+func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 	text := fmt.Sprintf("%s: %s under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
 		n.Outcome, plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
 	if w := n.Waves; w != nil {
@@ -204,7 +204,7 @@ func (r *rolloutFlags) print(c *conversation, n rolloutResult) {
 }
 
 // advise says what to do next, and returns the exit code.
-func (r *rolloutFlags) advise(c *conversation, n rolloutResult) error {
+func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), slices.Concat(r.given(c.cmd), givenFlags(c.cmd, "id", "rate", "verdicts", "waves", "max-failed"))...)
 	if n.Waves != nil {
 		n.Waves.mention(c.cmd)

@@ -98,7 +98,7 @@ func (o *objectChoice) readList(cmd *cobra.Command) (string, error) {
 }
 
 // choose returns the objects to change.
-func (o *objectChoice) choose(c *conversation, list string) ([]string, error) {
+func (o *objectChoice) choose(c *invocation, list string) ([]string, error) {
 	if o.objects != "" {
 		known, err := c.names(c.ListWithDeleted(c.ctx, o.prefix, "")) // A list stays good after one of its objects is deleted.
 		if err != nil {

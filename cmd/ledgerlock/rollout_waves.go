@@ -95,7 +95,7 @@ func failure(o ledgerlock.RolloutStatus) string {
 	return fmt.Sprintf("failed: %q: %q", o.Object, o.Error)
 }
 
-func (r *rolloutFlags) adviseStopped(c *conversation, n rolloutResult, again string) {
+func (r *rolloutFlags) adviseStopped(c *invocation, n rolloutResult, again string) {
 	switch {
 	case n.Stopped == ledgerlock.StoppedFailed:
 		note(c.cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, r.maxFailed)

@@ -42,7 +42,7 @@ func listRolloutsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "Print the IDs and prefixes of the latest rollouts, newest first", Args: cobra.MaximumNArgs(1)}
 	f, limit := addClientFlags(cmd), cmd.Flags().Uint16("limit", 20, "print at most this `number`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			recent, err := c.RecentRollouts(c.ctx, strings.Join(args, ""), int(*limit))
 			for i := 0; err == nil && i < len(recent); i++ {
 				text := fmt.Sprintf("%s  %s", recent[i].ID, quote(recent[i].Prefix))
@@ -70,7 +70,7 @@ Reports are found under any name that this profile may read. --list prints each 
 	r := addReportFlags(cmd, rolloutStates)
 	r.countsReports = true
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return r.run(args[0], func(c *conversation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			return c.ShowRollout(c.ctx, q)
 		})
 	}
@@ -87,7 +87,7 @@ Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: ru
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return r.run(args[0], func(c *conversation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			return c.AbortRollout(c.ctx, q)
 		})
 	}
@@ -116,7 +116,7 @@ contents, 4 some object has no proof yet, 3 some object could not be put back, a
 		if err = cmp.Or(err, checkRate(cmd, rate)); err != nil {
 			return err
 		}
-		return r.run(args[0], func(c *conversation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			if !openPrefix {
 				if err := c.checkRevertReach(q.Prefix); err != nil {
 					return ledgerlock.RolloutReport{}, err
@@ -149,7 +149,7 @@ func addReportFlags(cmd *cobra.Command, states []ledgerlock.RolloutState) *repor
 
 func (r *reportFlags) reverts() bool { return r.revertID != ledgerlock.ID{} }
 
-func (r *reportFlags) run(idText string, call func(*conversation, ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)) error {
+func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)) error {
 	id, err := parseID(idText)
 	if err = cmp.Or(err, checkPrefix(r.prefix)); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (r *reportFlags) run(idText string, call func(*conversation, ledgerlock.Rol
 	if id == r.revertID {
 		return usageErrorf("a revert needs an ID of its own, which ledgerlock id makes")
 	}
-	return r.converse(r.cmd, func(c *conversation) error {
+	return r.withClient(r.cmd, func(c *invocation) error {
 		c.timer.Stop()
 		bar := newProgressBar(r.cmd)
 		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.timeout, Progress: bar.show})

@@ -59,7 +59,7 @@ func rootUseCommand() *cobra.Command {
 		if len(id) != len(seal.RootKey{}.ID()) { // it may be the key itself, so it is not shown
 			return usageErrorf("that is not a root key's ID: see ledgerlock keys root status")
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			status, err := c.Admin().RootKeys(c.ctx)
 			if err != nil {
 				return err
@@ -90,7 +90,7 @@ func rootStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show each node's root keys, and which are needed", Args: arguments()}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			status, err := c.Admin().RootKeys(c.ctx)
 			if err != nil {
 				return err

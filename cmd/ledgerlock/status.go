@@ -29,7 +29,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 			f.timeout = *wait
 			f.awaitProfile(cmd)
 		}
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			status, err := local.AwaitStatus(c.ctx, c.Client, func(s *admin.Status) bool { return *wait <= 0 || good(s) })
 			if err != nil {
 				return err

@@ -60,7 +60,7 @@ Each logs to D/NAME.log. One that ends is reported, and not restarted: start it 
 
 // supervise reports on a cluster until the command is interrupted, a machine can't start, or all have ended.
 func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error {
-	const patience = 30 * time.Second
+	const startTimeout = 30 * time.Second
 	ctx := cmd.Context()
 	client, err := ledgerlock.New(cluster.AdminProfile())
 	if err != nil {
@@ -72,7 +72,7 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 		return err
 	}
 	defer statusPage.Close()
-	starting, cancel := context.WithTimeout(ctx, patience)
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	switch err := cluster.WaitHealthy(starting); {
 	case ctx.Err() != nil:

@@ -14,7 +14,7 @@ new version's author outlives its contents. It names any node that has yet to be
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.converse(cmd, func(c *conversation) error {
+		return f.withClient(cmd, func(c *invocation) error {
 			level, err := c.Admin().FinishUpgrade(c.ctx)
 			if err != nil {
 				return err

@@ -28,7 +28,7 @@ after being out of touch for so long. A signal ends it with exit code 0.`,
 		if cmd.Flags().Changed("from") && *from == 0 {
 			return usageErrorf("versions count from 1")
 		}
-		return f.follow(cmd, func(c *conversation) error {
+		return f.follow(cmd, func(c *invocation) error {
 			head, err := c.Head(c.ctx, args[0])
 			if err != nil {
 				return err
@@ -69,12 +69,12 @@ func addFollowFlags(cmd *cobra.Command) *followFlags {
 	return f
 }
 
-// follow is converse for a command that runs until a signal.
-func (f *followFlags) follow(cmd *cobra.Command, talk func(*conversation) error) error {
+// follow is withClient for a command that runs until a signal.
+func (f *followFlags) follow(cmd *cobra.Command, talk func(*invocation) error) error {
 	if f.heartbeat < ledgerlock.MinHeartbeat {
 		return usageErrorf("--heartbeat is at least %s", ledgerlock.MinHeartbeat)
 	}
-	err := f.converse(cmd, talk)
+	err := f.withClient(cmd, talk)
 	if signal := context.Cause(cmd.Context()); signal != nil && errors.Is(err, signal) {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (f *followFlags) follow(cmd *cobra.Command, talk func(*conversation) error)
 }
 
 // trouble reports the start or the end of an outage, and times it if that was asked for.
-func (c *conversation) trouble(cause error) {
+func (c *invocation) trouble(cause error) {
 	if cause == nil {
 		c.timer.Stop()
 		note(c.cmd, "in touch with the cluster again")

@@ -24,7 +24,7 @@ const (
 	// maxCalls and MaxBytes bound the calls, and the bytes of contents, that are under way.
 	maxCalls = 2048
 	MaxBytes = 16 << 20
-	// sealers is how many tasks read and seal the contents that a rollout hands to the pipeline.
+	// sealers is how many goroutines read and seal the contents that a rollout hands to the pipeline.
 	sealers = 4
 )
 
@@ -103,12 +103,12 @@ type Fleet struct {
 	Client   Client
 	Runtime  host.Runtime
 	Identity pki.Identity
-	// Patience ends an operation once no call has been answered for this long. 0 waits until the context ends.
-	Patience time.Duration
+	// IdleTimeout ends an operation once no call has been answered for this long. 0 waits until the context ends.
+	IdleTimeout time.Duration
 }
 
 func (f Fleet) sweep(width int, tick func(done int)) *sweep {
-	return &sweep{rt: f.Runtime, width: width, patience: f.Patience, onTick: tick}
+	return &sweep{rt: f.Runtime, width: width, idleTimeout: f.IdleTimeout, onTick: tick}
 }
 
 // contentsSweep returns a sweep whose jobs hold contents, and tell it of them.
@@ -118,15 +118,15 @@ func (f Fleet) contentsSweep(tick func(done int)) *sweep {
 	return s
 }
 
-// patiently runs one job of many calls, which says when each is answered.
-func (f Fleet) patiently(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
+// withIdleTimeout runs one job of many calls, which says when each is answered.
+func (f Fleet) withIdleTimeout(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
 	s := f.sweep(1, nil)
 	return s.run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.answered) })
 }
 
 // list passes on each object under a prefix, in order, with those that hold records and markers.
 func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
-	return f.patiently(ctx, func(ctx context.Context, answered func()) error {
+	return f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
 		for head, err := range f.Client.List(ctx, prefix) {
 			if err != nil {
 				return err

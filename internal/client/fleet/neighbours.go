@@ -17,7 +17,7 @@ func (r *run) recordNeighbours(ctx context.Context) error {
 	for object := range s.targets() {
 		entries = append(entries, entry{Object: object, Start: s.start(object)})
 	}
-	return s.patiently(ctx, func(ctx context.Context, answered func()) error {
+	return s.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
 		return s.records[top].extend(ctx, s.Client, change{}, "", entries, answered)
 	})
 }

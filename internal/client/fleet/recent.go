@@ -42,7 +42,7 @@ func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []B
 	slices.SortFunc(found, func(a, b *record) int {
 		return cmp.Or(bytes.Compare(b.id[:], a.id[:]), strings.Compare(a.prefix, b.prefix))
 	})
-	err = f.patiently(ctx, func(ctx context.Context, answered func()) error {
+	err = f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
 		for _, r := range found {
 			if len(recent) >= limit {
 				break

@@ -263,7 +263,7 @@ func (r *run) commitSome(ctx context.Context, some []int) error {
 	s := r.sweep(maxCalls, r.progress)
 	s.rate = r.plan.Rate
 	if !slices.ContainsFunc(some, func(i int) bool { return r.aborted(r.plan.Objects[i]) }) {
-		s.starters = sealers // Only closing an ID needs a task that waits for the answer.
+		s.starters = sealers // Only closing an ID needs a goroutine that waits for the answer.
 	}
 	return s.runPipelined(ctx, len(some), func(ctx context.Context, at int, done func(error)) {
 		r.commit(ctx, r.entries[some[at]], func(a Answer, err error) {

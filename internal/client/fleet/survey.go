@@ -243,7 +243,7 @@ func (s *survey) amend(ctx context.Context, homes []string, write func(context.C
 	for _, home := range homes {
 		r := s.records[home]
 		before := r.segments
-		if err := s.patiently(ctx, func(ctx context.Context, answered func()) error { return write(ctx, r, answered) }); err != nil {
+		if err := s.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error { return write(ctx, r, answered) }); err != nil {
 			return err
 		}
 		grown = grown || r.segments > before

@@ -19,16 +19,16 @@ type sweep struct {
 	rt host.Runtime
 	// width is the most jobs at a time.
 	width int
-	// starters is how many tasks start the jobs. 0 is one for each job that may be under way, as those that wait need.
+	// starters is how many goroutines start the jobs. 0 is one for each job that may be under way, as those that wait need.
 	starters int
 	// holdsContents means that the jobs hold contents of a size that is not known beforehand, and call holds with it.
 	// The sweep then starts narrow, and widens as far as the largest so far allows.
 	holdsContents bool
 	// rate is the most jobs to start in a second. 0 is no limit.
 	rate float64
-	// patience is how long all the running jobs may go without an answer. 0 is for ever.
-	patience time.Duration
-	// onTick, if set, is called now and then, and at the end, by the task that called run.
+	// idleTimeout is how long all the running jobs may go without an answer. 0 is for ever.
+	idleTimeout time.Duration
+	// onTick, if set, is called now and then, and at the end, by the goroutine that called run.
 	onTick func(done int)
 
 	mu      sync.Mutex
@@ -37,19 +37,19 @@ type sweep struct {
 	taken   int
 	due     time.Duration // the earliest start of the next job
 	places  int           // This counts the jobs that are running or about to. Invariant: running <= places <= the width.
-	waiting []host.Signal // These tasks wait for a place to come free.
+	waiting []host.Signal // These goroutines wait for a place to come free.
 	running int
 	done    int
 	heard   time.Duration // since when the running jobs have had no answer
 }
 
 // run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
-// It returns that error, or why ctx or its patience ended, or nil if all were done.
+// It returns that error, or why ctx or the idle time-out ended, or nil if all were done.
 func (s *sweep) run(ctx context.Context, n int, job func(ctx context.Context, i int) error) error {
 	return s.runPipelined(ctx, n, func(ctx context.Context, i int, done func(error)) { done(job(ctx, i)) })
 }
 
-// runPipelined is run for jobs that may return before they end. Each calls done exactly once, from any task.
+// runPipelined is run for jobs that may return before they end. Each calls done exactly once, from any goroutine.
 func (s *sweep) runPipelined(ctx context.Context, n int, job func(ctx context.Context, i int, done func(error))) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -91,8 +91,8 @@ func (s *sweep) runPipelined(ctx context.Context, n int, job func(ctx context.Co
 		done.Notify()
 	})
 	for !done.Wait(context.WithoutCancel(ctx), sweepTick) {
-		if s.patience > 0 && s.silence() > s.patience {
-			abort(link.Timeoutf("no answer for %s", s.patience))
+		if s.idleTimeout > 0 && s.silence() > s.idleTimeout {
+			abort(link.Timeoutf("no answer for %s", s.idleTimeout))
 		}
 		s.tick()
 	}

@@ -148,7 +148,7 @@ func (w *waves) commitUpTo(ctx context.Context, size int) error {
 	}
 }
 
-// await returns nil once the rollout may go on. When its patience has run out, the silent count as failed,
+// await returns nil once the rollout may go on. When the idle time-out has passed, the silent count as failed,
 // since a bad configuration may have cut them off. With no report at all, it never goes on.
 func (w *waves) await(ctx context.Context) error {
 	c := &w.counts
@@ -164,7 +164,7 @@ func (w *waves) await(ctx context.Context) error {
 		if c.Applied+c.Failed > reports {
 			heard, reports = now, c.Applied+c.Failed
 		}
-		if awaited == 0 || w.Patience > 0 && began-heard > w.Patience {
+		if awaited == 0 || w.IdleTimeout > 0 && began-heard > w.IdleTimeout {
 			if reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
 				c.Stopped = StopSilent
 				return errStopped

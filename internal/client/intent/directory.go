@@ -44,33 +44,33 @@ var errClosed = errors.New("the state directory is closed")
 type Directory struct {
 	rt      host.Runtime
 	cluster pki.ClusterID
-	open    func() (host.Dir, error) // nil if nothing is to be stored
-	log     logFile                  // the writer's alone
-	command bool                     // this process is the ledgerlock command
+	open    func() (host.Dir, error) // This is nil if nothing is to be stored.
+	log     logFile                  // Only the writer uses this.
+	command bool                     // This process is the ledgerlock command.
 
 	limits Limits
 	names  names
 
 	// These are read without the lock:
-	certificates sync.Map    // by SignerID
-	loaded       atomic.Bool // the log has been read
+	certificates sync.Map    // These are keyed by SignerID.
+	loaded       atomic.Bool // The log has been read.
 
 	mu      sync.Mutex
 	state   state
-	queue   []change  // that the state has, and the log lacks
-	savers  []*waiter // wait for the queue to be durable
-	readers []*waiter // wait for the state to have all of the log
-	closers []*waiter // wait for the writer to end
+	queue   []change  // The state has these changes, and the log lacks them.
+	savers  []*waiter // These wait for the queue to be durable.
+	readers []*waiter // These wait for the state to have all of the log.
+	closers []*waiter // These wait for the writer to end.
 	wake    host.Signal
-	running bool  // the writer's task
-	current bool  // the writer holds the lock and has read the log, so nobody else has added to it
-	blocked error // why the writer can't have the lock
+	running bool  // The writer's goroutine is running.
+	current bool  // The writer holds the lock and has read the log, so nobody else has added to it.
+	blocked error // This says why the writer can't have the lock.
 	closed  bool
 	// These count the writes that may have put an intent on the disk. They differ while one is under way.
 	writesBegun, writesEnded uint64
 
 	holding  bool  // Settle waits for Release
-	held     []key // what it has been asked to drop meanwhile
+	held     []key // Settle has been asked to drop these meanwhile.
 	released bool  // Release has dropped something
 }
 
@@ -83,13 +83,13 @@ type change struct {
 type waiter struct {
 	wake   host.Notifier
 	err    error
-	done   atomic.Bool // err is set
+	done   atomic.Bool // Once this is set, err may be read.
 	next   Starter
-	sleeps atomic.Bool // so the writer may start next in place of waking it
+	sleeps atomic.Bool // The waiter is asleep, so the writer may start next in place of waking it.
 }
 
 // Starter is what follows a save. The writer starts it, so that the saver needs waking only for the result:
-// waking a task costs a busy client more than sealing its contents.
+// waking a goroutine costs a busy client more than sealing its contents.
 type Starter interface {
 	// Start never waits. It reports whether it took the step, whose result will notify the saver.
 	Start() bool

@@ -21,18 +21,18 @@ const (
 type Heads struct {
 	directory *Directory
 	object    string
-	size      int         // of its record, when last read or written; under the directory's lock
-	stored    atomic.Bool // size is not 0
-	used      atomic.Bool // since trim last looked at it
+	size      int         // This was the size of the record when it was last read or written. The directory's lock guards it.
+	stored    atomic.Bool // This is set if size is not 0.
+	used      atomic.Bool // The heads have been used since trim last looked at them.
 
 	mu       sync.Mutex
 	attached any
-	proven   proof.Head // the newest with a proof
-	proof    []byte     // a pb.Proof of it, without the certificate
-	epoch    uint32     // the latest that is known to have that head; it is not stored, and 0 only costs a question
+	proven   proof.Head // This is the newest head that has a proof.
+	proof    []byte     // This is a pb.Proof of that head, without the certificate.
+	epoch    uint32     // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
 	cursors  cursors
-	dirty    bool   // it differs from the log
-	losses   uint32 // how often they have been set back
+	dirty    bool   // The heads differ from the log.
+	losses   uint32 // This counts how often the heads have been set back.
 }
 
 // Attached returns the one value that the directory's user keeps beside an object's heads. It is never stored.
@@ -79,7 +79,7 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 		}
 		size := p.SizeVT()
 		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
-		_, _ = p.MarshalToSizedBufferVT(h.proof) // it has room, so it can't fail
+		_, _ = p.MarshalToSizedBufferVT(h.proof) // The buffer has room, so this can't fail.
 		return true
 	})
 	return late

@@ -86,7 +86,7 @@ func scan(data []byte, apply func(k kind, object string, fields []byte)) (end in
 			apply(kind(rest[8]), string(rest[recordOverhead:fields]), rest[fields:size])
 			at += int(size)
 			end = at
-		case fits && at == end: // this record's name is passed over, since whoever chose it could have spelled a record in it
+		case fits && at == end: // Skip this record's name, since whoever chose it could have spelled a record in it.
 			at += int(fields)
 		default:
 			at++

@@ -8,13 +8,13 @@ import (
 
 // nodes is the newest list of the cluster's nodes.
 type nodes struct {
-	list     *pb.NodeList // never changed, only replaced
+	list     *pb.NodeList // The list is never changed, only replaced.
 	unlogged bool
 }
 
 // Nodes returns the newest list that was kept, or nil.
 func (d *Directory) Nodes(ctx context.Context) *pb.NodeList {
-	_ = d.Ready(ctx) // a call that needs the directory reports that
+	_ = d.Ready(ctx) // A call that needs the directory reports any error.
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.state.nodes.list
@@ -43,6 +43,6 @@ func (n *nodes) appendTo(b []byte) []byte {
 		return b
 	}
 	n.unlogged = false
-	fields, _ := n.list.MarshalVT() // it can't fail
+	fields, _ := n.list.MarshalVT() // The message has no field that can fail to encode.
 	return appendRecord(b, kindNodes, "", fields)
 }

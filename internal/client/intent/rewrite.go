@@ -11,7 +11,7 @@ import (
 const headsPerWrite = 128
 
 // rewrite replaces the log with the fewest records that add up to the state. It first copies the heads, which are most of
-// that, and then the intents. For a busy client a task of its own copies the heads, while the writer appends to the old log.
+// that, and then the intents. For a busy client a goroutine of its own copies the heads, while the writer appends to the old log.
 //
 // Invariants: the writer holds the directory's lock throughout, and writes nothing from when the intents are copied until
 // the new log is durable under its name. So every intent that has been reported durable is in whichever log a crash leaves.
@@ -21,7 +21,7 @@ type rewrite struct {
 	waiting bool // Nothing more happens until the writer finishes the rewrite.
 	filled  bool // The new log has been written whole, so it may have got its name, whatever fails afterwards.
 
-	// These are nil unless it has a task.
+	// These are nil unless it has a goroutine.
 	resume, ended host.Signal
 	err           error
 }

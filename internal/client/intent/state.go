@@ -17,8 +17,8 @@ const idSize = len(proof.ID{})
 type state struct {
 	intents     map[key]saved
 	intentBytes int
-	all         []*Heads     // those that have something to store, in a fixed order
-	dirty       []dirtyHeads // those that differ from the log, oldest first
+	all         []*Heads     // These have something to store. Their order is fixed.
+	dirty       []dirtyHeads // These differ from the log. The oldest is first.
 	headBytes   int
 	signers     []signer
 	nodes       nodes
@@ -32,7 +32,7 @@ type key struct {
 
 type saved struct {
 	request []byte
-	by      *waiter // the call that saved it, unless another may rely on it too
+	by      *waiter // This is the call that saved the intent, unless another may rely on it too.
 }
 
 type dirtyHeads struct {

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// The writer is the one task that touches the disk. It runs only while there is work, and holds the directory's
+// The writer is the one goroutine that touches the disk. It runs only while there is work, and holds the directory's
 // lock from its first write until intents stop coming. So processes take turns, and an idle client holds no file.
 const (
 	// linger is how long the writer waits for another intent. The verdict of the last usually comes within it.
@@ -21,10 +21,10 @@ const (
 	// headsAfter is how long a busy writer leaves heads that have moved, since they may well move again.
 	headsAfter = 2 * time.Second
 	lockPoll   = 8 * time.Millisecond
-	// hintPatience is how long the writer waits for the lock when no intent does.
-	hintPatience = 250 * time.Millisecond
-	// releasePatience takes its place once a command has dropped an intent.
-	releasePatience = 30 * time.Second
+	// hintLockTimeout is how long the writer waits for the lock when no intent does.
+	hintLockTimeout = 250 * time.Millisecond
+	// releaseLockTimeout takes its place once a command has dropped an intent.
+	releaseLockTimeout = 30 * time.Second
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
@@ -33,17 +33,17 @@ const (
 // logFile is what the writer knows of the log.
 type logFile struct {
 	dir      host.Dir
-	lock     io.Closer // nil unless held
-	file     host.File // open while the lock is held, if the log exists
-	edition  uint64    // 0 if the log is missing or its header is damaged
-	end      int64     // of the intact records, all of which the state has
-	torn     bool      // something else follows them
-	failed   bool      // a write has failed, so the disk may not hold what reads return
-	readOnly error     // why the file is open only for reading
-	named    bool      // this edition's directory entry is known to be durable
-	rewrite  *rewrite  // nil unless one is under way
+	lock     io.Closer // This is nil unless the lock is held.
+	file     host.File // This is open while the lock is held, if the log exists.
+	edition  uint64    // This is 0 if the log is missing or its header is damaged.
+	end      int64     // The intact records end here, and the state has them all.
+	torn     bool      // Something else follows the intact records.
+	failed   bool      // A write has failed, so the disk may not hold what reads return.
+	readOnly error     // This says why the file is open only for reading.
+	named    bool      // This edition's directory entry is known to be durable.
+	rewrite  *rewrite  // This is nil unless a rewrite is under way.
 	wroteAt  time.Duration
-	spare    []change // the queue's other buffer
+	spare    []change // This is the queue's other buffer.
 	records  []byte
 }
 
@@ -114,7 +114,7 @@ func (d *Directory) runWriter() {
 			break
 		}
 	}
-	if (errors.Is(err, host.ErrLocked) || host.IsReadOnly(err)) && !d.released { // only hints are lost
+	if (errors.Is(err, host.ErrLocked) || host.IsReadOnly(err)) && !d.released { // Only hints are lost.
 		err = nil
 	}
 	answer(take(&d.closers), err)
@@ -181,7 +181,7 @@ func (d *Directory) lock() error {
 		if d.blocked = nil; err == nil {
 			break
 		}
-		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > d.lockPatience() {
+		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > d.lockTimeout() {
 			return err
 		}
 		d.blocked = d.describe(err)
@@ -194,11 +194,11 @@ func (d *Directory) lock() error {
 	return l.readOnly
 }
 
-func (d *Directory) lockPatience() time.Duration {
+func (d *Directory) lockTimeout() time.Duration {
 	if d.released {
-		return releasePatience
+		return releaseLockTimeout
 	}
-	return hintPatience
+	return hintLockTimeout
 }
 
 func (d *Directory) unlock() {
@@ -214,7 +214,7 @@ func (d *Directory) unlock() {
 
 func (l *logFile) closeFile() {
 	if l.file != nil {
-		_ = l.file.Close() // whatever had to be durable has been synced
+		_ = l.file.Close() // Whatever had to be durable has been synced.
 		l.file = nil
 	}
 }
@@ -231,7 +231,7 @@ func (d *Directory) read() error {
 		if err = d.openDir(); err == nil {
 			tail, replaced, err = d.readTail()
 		} else if host.IsReadOnly(err) {
-			return nil // a directory that can't be made has nothing to read
+			return nil // A directory that can't be made has nothing to read.
 		}
 		if l.lock == nil || err != nil {
 			l.closeFile()
@@ -372,6 +372,6 @@ func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ er
 	if err := l.file.Sync(); err != nil || l.named {
 		return false, err
 	}
-	l.named = true // the process that made this edition may have died before it synced the directory
+	l.named = true // The process that made this edition may have died before it synced the directory.
 	return false, l.dir.SyncDir()
 }

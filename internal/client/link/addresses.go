@@ -53,7 +53,7 @@ func (p *Pool) takeNodes(list *pb.NodeList) *pb.NodeList {
 	return &pb.NodeList{Edition: s.edition, Addresses: addresses}
 }
 
-// recall is the task that asks the memory for the search.
+// recall is the goroutine that asks the memory for the search.
 func (p *Pool) recall() {
 	p.takeNodes(p.memory.Nodes(context.Background()))
 	p.mu.Lock()
@@ -75,7 +75,7 @@ func (p *Pool) stayInTouch() {
 	})
 }
 
-// inTouch ends the task of stayInTouch.
+// inTouch ends the goroutine of stayInTouch.
 func (p *Pool) inTouch() {
 	if p.absence != nil {
 		p.absence.Notify()

@@ -68,13 +68,13 @@ func (s *search) ended(now time.Duration, a *attempt, err error) (wanted bool, r
 	return true, s.failed(now, a.address, (a.reached || a.round == s.dials) && s.handshakes() == 0, err)
 }
 
-// thinPatientDials makes room for another patient round, so that longer time-outs leave no more dials open.
+// thinLongDials makes room for another round of long dials, so that longer time-outs leave no more dials open.
 // The oldest round stays, for a link that needs all of its time, and so does the newest.
-func (s *search) thinPatientDials() {
-	waits := func(a *attempt) bool { return patient(a.round) && !a.reached }
+func (s *search) thinLongDials() {
+	waits := func(a *attempt) bool { return isLongDial(a.round) && !a.reached }
 	if oldest := slices.IndexFunc(s.attempts, waits); oldest >= 0 {
 		first := s.attempts[oldest].round
-		s.abandon(func(a *attempt) bool { return waits(a) && a.round != first && a.round < s.dials-patientEvery })
+		s.abandon(func(a *attempt) bool { return waits(a) && a.round != first && a.round < s.dials-longDialEvery })
 	}
 }
 

@@ -12,11 +12,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Patience is how long the owner of a call that another task may [Call.Start] can sleep before it advances the call.
-const Patience = minQuiet
+// MaxOwnerSleep is how long the owner of a call that another goroutine may [Call.Start] can sleep before it advances the call.
+const MaxOwnerSleep = minQuiet
 
 // Call delivers one request: it waits for a connection, sends the request, and sends it again until some node answers.
-// It has no task or timer of its own. Its owner calls Advance whenever it is notified, or the time that Advance asked for is up.
+// It has no goroutine or timer of its own. Its owner calls Advance whenever it is notified, or the time that Advance asked for is up.
 type Call struct {
 	pool    *Pool
 	request *pb.Request
@@ -89,7 +89,7 @@ func (w *Call) fail(err error, final bool) {
 	w.wake.Notify()
 }
 
-// Start lets another task send the request while the owner sleeps on, for up to [Patience]. It never waits.
+// Start lets another goroutine send the request while the owner sleeps on, for up to [MaxOwnerSleep]. It never waits.
 // It reports whether it has sent the request, which takes a connection, and an owner that has not advanced the call.
 func (w *Call) Start() bool {
 	p := w.pool
@@ -104,7 +104,7 @@ func (w *Call) Start() bool {
 	}
 	w.begun = true
 	p.owe(context.Background(), c, w)
-	w.due = w.sentAt + Patience // Otherwise the owner's sleep could pass for a stall of this process.
+	w.due = w.sentAt + MaxOwnerSleep // Otherwise the owner's sleep could pass for a stall of this process.
 	return true
 }
 

@@ -22,33 +22,33 @@ var errSilent = errors.New("the node does not answer")
 // conn is one connection to a node.
 type conn struct {
 	address string
-	node    string // its name
+	node    string // This is the node's name.
 	wire    *transport.Conn
 	stream  heardStream
-	leader  *leader // nil for a main connection
+	leader  *leader // This is nil for a main connection.
 
-	pending   map[uint64]*Call // by tag; nil once the connection is dropped
-	greeted   bool             // the node's Hello has arrived
-	direct    bool             // the node was dialed by its own address, so no load balancer or NAT stands between
-	fastest   time.Duration    // the shortest round trip seen
-	standing  standing         // towards the node that answers most requests
-	level     uint32           // the node's feature level
-	owedSince time.Duration    // the first request since the node was last heard
-	usedAt    time.Duration    // the last request
-	servedAt  time.Duration    // the last reply that was OK, pongs aside
-	pongs     int              // since the last other reply
-	took      time.Duration    // for the last reply,
-	tookAt    time.Duration    // which came then
+	pending   map[uint64]*Call // These are keyed by tag. The map is nil once the connection is dropped.
+	greeted   bool             // The node's Hello has arrived.
+	direct    bool             // The node was dialed by its own address, so no load balancer or NAT stands between.
+	fastest   time.Duration    // This is the shortest round trip seen.
+	standing  standing         // This says whether the connection leads to the node that answers most requests.
+	level     uint32           // This is the node's feature level.
+	owedSince time.Duration    // This is the time of the first request since the node was last heard.
+	usedAt    time.Duration    // This is the time of the last request.
+	servedAt  time.Duration    // This is the time of the last reply that was OK, other than a pong.
+	pongs     int              // This counts the pongs since the last other reply.
+	took      time.Duration    // The last reply took this long.
+	tookAt    time.Duration    // The last reply came at this time.
 	ping      struct {
-		tag    uint64 // 0 if no pong is owed
+		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
-		behind int // the size of the largest request ahead of it
+		behind int // This is the size of the largest request ahead of the ping.
 	}
 	// doubt is why another node is being sought. The connection stays in use until one is found,
 	// so a node that was only busy loses no client.
 	doubt   error
-	trouble error  // the latest sign of any, for the error of a call that runs out of time
-	holdUp  string // why the node holds requests, as its last pong said
+	trouble error  // This is the latest sign of trouble, for the error of a call that runs out of time.
+	holdUp  string // This says why the node holds requests, according to its last pong.
 }
 
 // heardStream notes when bytes last arrived, so that a long frame on a slow link is not silence.
@@ -103,7 +103,7 @@ func refusal(address string, err error) error {
 	return nil
 }
 
-// read is the connection's task.
+// read is the connection's goroutine.
 func (p *Pool) read(c *conn) {
 	hello, err := c.wire.ReceiveHello()
 	p.readAfter(c, hello, err)
@@ -183,7 +183,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	if c.doubt != nil && (recovered && !reply.SlowNode || errors.Is(c.doubt, errSilent)) {
 		if errors.Is(c.doubt, errSilent) {
-			p.timing.alarmed() // for nothing
+			p.timing.alarmed() // The node has answered, so the alarm was false.
 		}
 		c.doubt, c.trouble = nil, nil
 		p.stopSearch()
@@ -202,7 +202,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	delete(c.pending, reply.Tag)
 	w.reply, c.pongs = reply, 0
-	if w.request != nil { // not a watch
+	if w.request != nil { // The call is not a watch.
 		c.took, c.tookAt = now-w.sentAt, now
 		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {
 			p.tally(c, reply, now)
@@ -318,7 +318,7 @@ func (p *Pool) drop(c *conn, why error) {
 	c.pending = nil
 	c.wire.CloseWith(why)
 	if p.keys.informant == c {
-		p.keys = keyNews{} // the next may be in a cluster that was restored from a backup
+		p.keys = keyNews{} // The next node may be in a cluster that was restored from a backup.
 	}
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address

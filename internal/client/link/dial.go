@@ -81,7 +81,7 @@ func (p *Pool) act() {
 	}
 }
 
-// tell gives the search an event, from a task that holds no lock.
+// tell gives the search an event, from a goroutine that holds no lock.
 func (p *Pool) tell(event func(now time.Duration)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -89,7 +89,7 @@ func (p *Pool) tell(event func(now time.Duration)) {
 	p.act()
 }
 
-// runDial is the task of one dial.
+// runDial is the goroutine of one dial.
 func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	if delay := a.startAt - p.rt.Elapsed(); delay > 0 && !host.Sleep(ctx, p.rt, delay) {
 		return

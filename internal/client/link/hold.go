@@ -38,7 +38,7 @@ func (c *conn) failWatches(err error) {
 }
 
 func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
-	p.startSearch() // for next time, if the calls so far have all taken shortcuts
+	p.startSearch() // This finds a main connection for next time, if the calls so far have all taken shortcuts.
 	c := p.main
 	if c == nil {
 		return nil, errNoConnection
@@ -48,7 +48,7 @@ func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	w := &Call{wake: signal, sentAt: p.rt.Elapsed()}
 	request.Tag, c.pending[p.lastTag] = p.lastTag, w
 	p.unlocked(func() { c.wire.Send(request) })
-	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // so that a fleet that was told something at once drifts apart
+	heartbeat -= host.Jitter(heartbeat/4) - heartbeat/8 // The jitter spreads out a fleet that was told something at once.
 	for w.reply == nil && w.err == nil {
 		if ctx.Err() != nil || c.doubt != nil {
 			delete(c.pending, request.Tag)

@@ -46,7 +46,7 @@ type mover struct {
 	moves     int    // This counts dials that followed an invitation, whether or not they connected.
 	firstLead int    // This replaces moveLead, unless it is 0.
 	restUntil time.Duration
-	cancel    context.CancelFunc // This ends the task that moves. It is nil if none runs.
+	cancel    context.CancelFunc // This ends the goroutine that moves. It is nil if none runs.
 	leaving   *conn              // This is the former main connection, while it owes replies.
 }
 
@@ -117,7 +117,7 @@ const (
 	away
 )
 
-// move is the task that replaces the main connection. It changes nothing unless the other node greets it in time.
+// move is the goroutine that replaces the main connection. It changes nothing unless the other node greets it in time.
 // That node is asked for the notices of rotations after a generation, so the client's keys stay fresh.
 func (p *Pool) move(ctx context.Context, from *conn, address string, generation uint64, wait, timeout time.Duration) {
 	var c *conn

@@ -1,7 +1,7 @@
 // Package link is a client's connections to its cluster. It delivers a request until some node answers it.
 //
 // A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
-// Each connection has a task that reads it. Nothing else runs while no reply is owed: the calls that wait
+// Each connection has a goroutine that reads it. Nothing else runs while no reply is owed: the calls that wait
 // are the ones that notice silence (conn.go), and that keep a search for another node going (search.go, dial.go).
 // The one exception is a slow timer while the main connection is lost (addresses.go).
 package link
@@ -26,16 +26,16 @@ type Pool struct {
 	rt       host.Runtime
 	network  transport.Network
 	verifier *proof.Verifier
-	memory   Memory     // may be nil
-	homes    HomeMemory // may be nil
+	memory   Memory     // This may be nil.
+	homes    HomeMemory // This may be nil.
 	homeKey  string
 
-	mu       sync.Mutex // guards all below, and every conn and call
+	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool
-	main     *conn       // nil if there is none
-	waiting  []*Call     // for a main connection
-	absence  host.Signal // of the task that replaces a lost main connection; nil if none runs
-	searcher host.Signal // of the task that starts dials; nil if none runs
+	main     *conn       // This is nil if there is no main connection.
+	waiting  []*Call     // These calls wait for a main connection.
+	absence  host.Signal // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
+	searcher host.Signal // This wakes the goroutine that starts dials. It is nil if none runs.
 	lastTag  uint64
 	timing   timing
 	search   search
@@ -44,8 +44,8 @@ type Pool struct {
 	leaver   leaver
 
 	// What the authority has told this client.
-	clock    atomic.Int64 // its Unix time when Elapsed was 0, in microseconds; 0 until it has said
-	earliest atomic.Int64 // the least date for a new ID, in milliseconds
+	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
+	earliest atomic.Int64 // This is the earliest date for a new ID, in milliseconds.
 	keys     keyNews
 }
 

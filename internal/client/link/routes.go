@@ -23,7 +23,7 @@ var errIdle = errors.New("the connection is idle")
 
 // routes are the shortcuts of a busy client. No call ever waits for one to be dialed.
 type routes struct {
-	ranges  []route // rising, and apart
+	ranges  []route // These are in rising order, and don't overlap.
 	leaders []*leader
 }
 
@@ -36,10 +36,10 @@ type route struct {
 type leader struct {
 	address  string
 	conn     *conn
-	cancel   context.CancelFunc // ends the task that dials and keeps conn; nil if none runs
+	cancel   context.CancelFunc // This ends the goroutine that dials and keeps conn. It is nil if none runs.
 	forwards int
-	since    time.Duration // when forwards was last 0
-	failures int           // dials in a row
+	since    time.Duration // This is when forwards was last 0.
+	failures int           // This many dials in a row have failed.
 	nextDial time.Duration
 }
 

@@ -86,12 +86,12 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
 		s.next++
 	}
-	if s.dials++; patient(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
+	if s.dials++; isLongDial(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
 		s.next, s.nextLearned = int(host.Random()>>48), int(host.Random()>>48)
 	}
 	s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
-	if patient(s.dials) {
-		s.thinPatientDials()
+	if isLongDial(s.dials) {
+		s.thinLongDials()
 	}
 	s.nextDial = now + s.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
 	if s.dialHome(now) {

@@ -34,8 +34,8 @@ func Backoff(try int) time.Duration {
 	return host.Jitter(min(5*time.Millisecond<<min(try, 10), maxBackoff))
 }
 
-// await is Signal.Wait for a task that blames a node if its time runs out. It first lets the tasks that are ready run,
-// as one may have the news. A timer's task would jump that queue, and hide how far behind this process is.
+// await is Signal.Wait for a goroutine that blames a node if its time runs out. It first lets the goroutines that are ready run,
+// as one may have the news. A timer's goroutine would jump that queue, and hide how far behind this process is.
 func await(ctx context.Context, signal host.Signal, timeout time.Duration) (notified bool) {
 	if notified = signal.Wait(ctx, timeout); !notified {
 		runtime.Gosched()
@@ -45,7 +45,7 @@ func await(ctx context.Context, signal host.Signal, timeout time.Duration) (noti
 
 // timing derives every time-out from what the link has shown.
 type timing struct {
-	roundTrip time.Duration // 0 until it is measured
+	roundTrip time.Duration // This is 0 until it is measured.
 	// slowness counts how often the time for sending a large request has been quadrupled.
 	slowness int
 	// lag is how late this process's timers have lately been. Its readers are no quicker.
@@ -53,7 +53,7 @@ type timing struct {
 	// alarms is how often the shortest wait for a pong has been doubled. If every node is slow, dials only make
 	// them slower, so each one that silence starts makes the next rarer, until replies are prompt again.
 	alarms    int
-	calmSince time.Duration // the last reply that was slow, or that lowered alarms
+	calmSince time.Duration // This is the time of the last reply that was slow, or that lowered alarms.
 }
 
 // measure takes a time that is all network, or a busy node's delay in reading.
@@ -122,11 +122,11 @@ func (t *timing) handshake(dials int) time.Duration {
 	return max(t.stagger(dials), 850*time.Millisecond)
 }
 
-// reach is how long a dial may take to reach a machine. Every eighth is patient, for a link that is slower than it was.
+// reach is how long a dial may take to reach a machine. Every eighth gets a long time-out, for a link that is slower than it was.
 // In an outage the others end as the next starts. TCP repeats each one's SYN, so all that are left would connect at the heal.
 func (t *timing) reach(dials int, inOutage bool) time.Duration {
 	switch {
-	case patient(dials):
+	case isLongDial(dials):
 		return t.dial(dials)
 	case inOutage:
 		return 700*time.Millisecond + 4*t.roundTrip
@@ -134,9 +134,9 @@ func (t *timing) reach(dials int, inOutage bool) time.Duration {
 	return 2500*time.Millisecond + 10*t.roundTrip
 }
 
-const patientEvery = 8
+const longDialEvery = 8
 
-func patient(dials int) bool { return dials%patientEvery == 1 }
+func isLongDial(dials int) bool { return dials%longDialEvery == 1 }
 
 // dial is a whole dial's time-out, with its wait in a busy node's queue of handshakes.
 // It grows with the number of dials that have brought no connection.

@@ -95,16 +95,16 @@ func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 
 // probe finds a machine's state and key. Even an anchor, which serves no admin, says so only to one that it trusts.
 func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
-	const patience = 10 * time.Second
+	const probeTimeout = 10 * time.Second
 	m.State = Silent
-	stream, err := transport.ClientTLS(admin).Dial(ctx, m.address, m.Role, patience)
+	stream, err := transport.ClientTLS(admin).Dial(ctx, m.address, m.Role, probeTimeout)
 	if err != nil {
 		return
 	}
 	cert := transport.PeerCertificate(stream)
 	conn := transport.NewConn(host.Real, stream, new(pb.Hello))
 	defer conn.Close()
-	defer time.AfterFunc(patience, conn.Close).Stop()
+	defer time.AfterFunc(probeTimeout, conn.Close).Stop()
 	if stream.Peer().Name != m.Name {
 		return
 	}

@@ -17,7 +17,7 @@ const (
 	// maxInterval is the longest wait between two statuses that still gives a point.
 	maxInterval = 20 * time.Second
 	window      = 5 * time.Minute
-	patience    = 8 * time.Second
+	callTimeout = 8 * time.Second
 )
 
 // history keeps the latest status, and the rate and latency between those before it.
@@ -52,7 +52,7 @@ func (h *history) refresh(cluster Cluster) snapshot {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Since(h.asked) >= minInterval {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
 		status, err := cluster.Status(ctx)
 		if h.asked, h.err = time.Now(), err; err == nil {

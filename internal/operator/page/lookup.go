@@ -30,7 +30,7 @@ func lookUp(ctx context.Context, cluster Cluster, query url.Values) lookup {
 	l := lookup{Object: query.Get("object"), ID: strings.TrimSpace(query.Get("id")), Class: "warn"}
 	id, err := ledgerlock.ParseID(l.ID)
 	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		l.Verdict, err = cluster.Lookup(ctx, l.Object, id)
 	}

@@ -113,7 +113,7 @@ func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
 	if err != nil {
 		return err
 	}
-	report, err := cluster.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id, Prefix: v.Shown.Prefix, Patience: patience})
+	report, err := cluster.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id, Prefix: v.Shown.Prefix, Patience: callTimeout})
 	if err != nil {
 		return err
 	}

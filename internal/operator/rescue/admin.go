@@ -33,14 +33,14 @@ type Config struct {
 // Admin speaks to one cluster.
 type Admin struct {
 	Config
-	dialer   *transport.Patient
+	dialer   *transport.AdaptiveDialer
 	pool     *link.Pool
 	election time.Duration // known after the first status
 }
 
 // New returns an admin, which must be closed.
 func New(c Config) *Admin {
-	dialer := transport.NewPatient(c.Runtime, c.Network)
+	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	c.Network = dialer // so the pool's first dial tells the others how long to wait
 	return &Admin{Config: c, dialer: dialer, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
 }
@@ -99,7 +99,7 @@ func (a *Admin) pause(ctx context.Context, waitingFor string) error {
 }
 
 // These are in election time-outs.
-const dialPatience, framePatience = 4, 40
+const dialTimeout, frameTimeout = 4, 40
 
 // peer is a connection to one node, which ends if it stands still.
 type peer struct {
@@ -113,13 +113,13 @@ func (a *Admin) dial(ctx context.Context, node *pb.NodeInfo, purpose pb.Hello_Pu
 	if node == nil {
 		return nil, errors.New("it has been removed")
 	}
-	conn, err := transport.DialMachine(ctx, a.Runtime, a.Network, node.Address, pki.Identity{Role: pki.Node, Name: node.Name}, purpose, dialPatience*a.election)
+	conn, err := transport.DialMachine(ctx, a.Runtime, a.Network, node.Address, pki.Identity{Role: pki.Node, Name: node.Name}, purpose, dialTimeout*a.election)
 	if err != nil {
 		return nil, err
 	}
 	progress, stop := transport.Watch(ctx, a.Runtime, conn, a.election)
-	p := &peer{Conn: conn, alive: func() { progress(framePatience * a.election) }, close: func() { stop(); conn.Close() }}
-	progress(dialPatience * a.election)
+	p := &peer{Conn: conn, alive: func() { progress(frameTimeout * a.election) }, close: func() { stop(); conn.Close() }}
+	progress(dialTimeout * a.election)
 	if p.hello, err = conn.ReceiveHello(); err != nil {
 		p.close()
 		return nil, err

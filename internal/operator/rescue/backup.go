@@ -77,7 +77,7 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 
 // doubt says why a shard's part might lack verdicts, or nothing.
 func (v view) doubt(shard uint32) string {
-	switch child := v.Map.UnbornChild(shard); {
+	switch child := v.Map.UninitializedChild(shard); {
 	case !v.shard(shard).GetServing():
 		return fmt.Sprintf("shard %d, which does not serve (%q)", shard, v.shard(shard).GetProblem())
 	case child != nil:

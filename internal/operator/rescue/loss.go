@@ -195,15 +195,15 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 	}
 	slowness := a.dialer.Allowance()
 	ctx, stop := context.WithCancelCause(ctx)
-	tasks, stored := host.NewGroup(a.Runtime), a.Runtime.NewSignal()
-	defer tasks.Wait()
+	goroutines, stored := host.NewGroup(a.Runtime), a.Runtime.NewSignal()
+	defer goroutines.Wait()
 	defer stop(nil)
-	tasks.Go(func() {
-		host.Sleep(ctx, a.Runtime, framePatience*a.election+4*slowness)
+	goroutines.Go(func() {
+		host.Sleep(ctx, a.Runtime, frameTimeout*a.election+4*slowness)
 		stop(fmt.Errorf("the anchors of %s do not answer", node.Name))
 	})
-	set := anchor.NewSet(ctx, tasks, anchor.SetConfig{
-		Runtime: a.Runtime, Network: transport.NewPatient(a.Runtime, network), Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialPatience * a.election,
+	set := anchor.NewSet(ctx, goroutines, anchor.SetConfig{
+		Runtime: a.Runtime, Network: transport.NewAdaptiveDialer(a.Runtime, network), Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialTimeout * a.election,
 		Superseded: stop, Anchored: func(counter uint64) {
 			if counter > 1 {
 				stored.Notify()

@@ -62,12 +62,12 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if err != nil {
 		return nil, err
 	}
-	lost, heir := v.Map.Shard(shard), successor(v.Map, shard)
-	switch child := v.Map.UnbornChild(shard); {
+	lost, newShard := v.Map.Shard(shard), successor(v.Map, shard)
+	switch child := v.Map.UninitializedChild(shard); {
 	case !v.shard(control.Group).GetServing():
 		return nil, errors.New("the control group does not serve. If it is lost, restore the whole cluster: " +
 			"take what is left with `backup create DIR --salvage`, and then see `restore --help`")
-	case lost == nil && heir == nil:
+	case lost == nil && newShard == nil:
 		return nil, fmt.Errorf("there is no shard %d", shard)
 	case v.shard(shard).GetServing():
 		return nil, fmt.Errorf("shard %d serves, so it knows of no loss", shard)
@@ -76,17 +76,17 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UnbornChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
-	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, heir)); err != nil {
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
+	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, newShard)); err != nil {
 		return nil, err
 	}
-	if p.Begun && (p.Part.Shard.Id != heir.Loss.Shard || p.Part.Log.LastIndex != heir.Loss.Index) {
-		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", heir.Id, shard, heir.Loss.Index)
+	if p.Begun && (p.Part.Shard.Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
+		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", newShard.Id, shard, newShard.Loss.Index)
 	}
 	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
 		return p, err
 	}
-	if p.Begun && v.shard(heir.Id).GetServing() {
+	if p.Begun && v.shard(newShard.Id).GetServing() {
 		return p, nil
 	}
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {

@@ -91,12 +91,12 @@ func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	}
 	slices.Sort(addresses)
 	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
-	const patience = 20 * time.Second
+	const probeTimeout = 20 * time.Second
 	var mu sync.Mutex
 	dials := host.NewGroup(a.Runtime)
 	for _, address := range slices.Compact(addresses) {
 		dials.Go(func() {
-			if stream, err := a.Network.Dial(ctx, address, pki.Node, patience); err == nil {
+			if stream, err := a.Network.Dial(ctx, address, pki.Node, probeTimeout); err == nil {
 				_ = stream.Close() // nothing was sent
 				mu.Lock()
 				defer mu.Unlock()

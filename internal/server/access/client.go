@@ -5,7 +5,7 @@
 // of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
 // A slow node sends its clients away (slow.go).
 //
-// A node has one Clients, which any task may use. A Client's Admit and Replying run on its event loop.
+// A node has one Clients, which any goroutine may use. A Client's Admit and Replying run on its event loop.
 package access
 
 import (

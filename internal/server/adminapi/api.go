@@ -1,7 +1,7 @@
 // Package adminapi answers the calls of admins and operators: the cluster's status, and changes of its keys (keys.go)
 // and of its map (map.go). Callers who can be revoked are first checked against the newest map (recheck.go).
 //
-// It has no state of its own, so any task may use it.
+// It has no state of its own, so any goroutine may use it.
 package adminapi
 
 import (

@@ -15,7 +15,7 @@ import (
 func (a *API) changeMapIfRoom(change *pb.MapChange, done func(*pb.Reply)) {
 	m := a.Map()
 	shard := m.Shard(change.GetSplit())
-	if change.GetSplit() == control.Group || shard == nil || m.UnbornChild(shard.Id) != nil || change.IfVersion != nil && *change.IfVersion < m.Version {
+	if change.GetSplit() == control.Group || shard == nil || m.UninitializedChild(shard.Id) != nil || change.IfVersion != nil && *change.IfVersion < m.Version {
 		a.cluster.ChangeMap(change, done)
 		return
 	}

@@ -28,7 +28,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type disk struct {
 	slots [2]host.File
 	state *pb.AnchorState
-	// durable is the sequence number of the newest state that this process has synced. Any task may read it.
+	// durable is the sequence number of the newest state that this process has synced. Any goroutine may read it.
 	durable atomic.Uint64
 }
 
@@ -77,7 +77,7 @@ func (d *disk) openSlot(dir host.Dir, i int) error {
 	if state.Sequence > d.state.Sequence {
 		d.state = state
 	}
-	return f.Sync() // the last process may have died before it did
+	return f.Sync() // The last process may have died before it synced the file.
 }
 
 // save makes the state durable.

@@ -22,25 +22,25 @@ var errSilent = errors.New("it does not answer")
 // link is a node's connection to one anchor. The Set's lock guards it.
 type link struct {
 	*pb.AnchorInfo
-	greeting *transport.Conn // connected, and waiting for the Hello
-	conn     *transport.Conn // nil unless the boot is known
-	boot     uint64          // of conn
-	problem  string          // why conn is nil
+	greeting *transport.Conn // This connection is open, and is waiting for the Hello.
+	conn     *transport.Conn // This is nil unless the anchor's boot is known.
+	boot     uint64          // This is the boot of the anchor at the other end of conn.
+	problem  string          // This says why conn is nil.
 
-	owed  int           // answers
-	heard time.Duration // when the wait for the next one began
+	owed  int           // The anchor owes this many answers.
+	heard time.Duration // This is when the wait for the next answer began.
 	// timeouts counts the connections that were closed for silence since the anchor last stored a record promptly.
 	// Each doubles the time that it is given, since it may only be slow.
 	timeouts int
 
-	claim     *pb.AnchorReply // its answer in the current round,
-	claimBoot uint64          // and the boot that gave it
-	roster    uint64          // the last boot that answered a sufficient round
-	sent      uint64          // the highest counter sent on conn
-	stored    uint64          // the highest counter acknowledged
+	claim     *pb.AnchorReply // This is the anchor's answer in the current round.
+	claimBoot uint64          // This is the boot that gave that answer.
+	roster    uint64          // This is the last boot that answered a sufficient round.
+	sent      uint64          // This is the highest counter sent on conn.
+	stored    uint64          // This is the highest counter that the anchor has acknowledged.
 
-	written  bool               // it has acknowledged a record on conn
-	holdings *pb.AnchorHoldings // the latest that came on conn
+	written  bool               // The anchor has acknowledged a record on conn.
+	holdings *pb.AnchorHoldings // This is the latest report that came on conn.
 
 	spare  bool          // It is not of the majority that gets every record.
 	sentAt time.Duration // This is when it was last sent one.
@@ -62,7 +62,7 @@ func (l *link) disconnect(problem string) {
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {
 	for {
-		err := s.converse(ctx, l)
+		err := s.runConnection(ctx, l)
 		s.mu.Lock()
 		l.greeting = nil
 		l.disconnect(err.Error())
@@ -73,8 +73,8 @@ func (s *Set) keepConnected(ctx context.Context, l *link) {
 	}
 }
 
-// converse runs one connection until it fails.
-func (s *Set) converse(ctx context.Context, l *link) error {
+// runConnection runs one connection until it fails.
+func (s *Set) runConnection(ctx context.Context, l *link) error {
 	s.mu.Lock()
 	dialed := l.AnchorInfo
 	s.mu.Unlock()
@@ -133,7 +133,7 @@ func (s *Set) watch(ctx context.Context) {
 				l.timeouts++
 				l.conn.CloseWith(errSilent)
 			case l.conn != nil:
-				s.send(l, claimTag, nil) // a claim of no round
+				s.send(l, claimTag, nil) // This claim belongs to no round.
 			}
 		}
 		s.mu.Unlock()

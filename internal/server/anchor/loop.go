@@ -14,7 +14,7 @@ import (
 )
 
 // An anchor is one event loop. In each turn it reads all that has arrived from all its nodes, saves its state with one fsync,
-// and writes the replies. Handing that work from task to task would cost more than the work does.
+// and writes the replies. Handing that work from goroutine to goroutine would cost more than the work does.
 
 const (
 	// busyWait is how long a busy anchor waits in the poller itself, before it goes to sleep. A new connection may wait that long.
@@ -23,7 +23,7 @@ const (
 	readSize  = 16 << 10
 )
 
-// loop is the server's connections. All but arrivals belongs to the task that runs it.
+// loop is the server's connections. All but arrivals belongs to the goroutine that runs it.
 type loop struct {
 	poller   transport.Poller
 	arrivals *host.Mailbox[*caller] // The poller notifies its signal too.
@@ -48,7 +48,7 @@ type request struct {
 	*pb.AnchorRequest
 }
 
-// accept exchanges the Hellos, in the stream's own task, and hands the stream to the loop.
+// accept exchanges the Hellos, in the stream's own goroutine, and hands the stream to the loop.
 func (s *server) accept(ctx context.Context, conns *transport.Conns, stream transport.Stream) {
 	if peer := stream.Peer(); peer.Role != pki.Node {
 		transport.Refuse(ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes, and you are %s", peer))

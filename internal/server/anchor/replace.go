@@ -15,7 +15,7 @@ const replacedPrefix = "anchor-replaced/"
 // Replacement is an admin's wish to put an empty anchor in the place of one. The empty one counts against the set's budget.
 type Replacement struct {
 	Name    string
-	Address string // empty for the old one
+	Address string // If this is empty, the old address stays.
 	// OthersIntact is the admin's word that the other anchors have only restarted. The cluster may be waiting for this one.
 	OthersIntact bool
 	// ExceedBudget gives up the nodes that are down: they may never join again.
@@ -27,7 +27,7 @@ func (r Replacement) Plan(status *pb.ClusterStatus, m *pb.ClusterMap) (*pb.MapCh
 	change := &pb.MapChange{IfVersion: &m.Version}
 	i := slices.IndexFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, r.Name) })
 	if i < 0 {
-		return change, nil // no node uses its set
+		return change, nil // No node uses this anchor's set.
 	}
 	set, address := m.Nodes[i].Anchors, m.Anchor(r.Name).GetAddress()
 	working, spent := 0, []string(nil)

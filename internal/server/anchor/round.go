@@ -5,9 +5,9 @@ import "github.com/ledgerlock/ledgerlock/internal/shared/pb"
 // tally counts the replies to a round of claims.
 type tally struct {
 	replies  int
-	suspects int // have started since the node last wrote to them
-	copies   int // of the suspects: know that they run on a copy of their directory
-	empty    int // of the suspects: have no record, when the node depends on them for it
+	suspects int // These anchors have started since the node last wrote to them.
+	copies   int // These suspects know that they run on a copy of their directory.
+	empty    int // These suspects have no record, although the node depends on them for it.
 }
 
 func (t *tally) add(reply *pb.AnchorReply) {
@@ -25,7 +25,7 @@ func (t *tally) add(reply *pb.AnchorReply) {
 func (t tally) sufficient(anchors, budget int) bool {
 	forgetful := max(min(t.suspects, budget), t.copies+t.empty)
 	if t.copies > budget {
-		forgetful = t.suspects // the budget has been broken, so it says nothing about the others
+		forgetful = t.suspects // The budget has been exceeded, so it says nothing about the other suspects.
 	}
 	spare := anchors - (anchors/2 + 1)
 	return t.replies-spare > forgetful

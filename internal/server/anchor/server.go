@@ -25,9 +25,9 @@ type Config struct {
 	Listener transport.Listener
 	Dir      host.Dir
 	Logger   *slog.Logger
-	Figures  *Figures // may be nil
-	Identify Identify // of Dir's files; if it is nil, the anchor keeps no witness
-	// NewPoller drives the connections. If it is nil, it is transport.NewTaskPoller.
+	Metrics  *Metrics // This may be nil.
+	Identify Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.
+	// NewPoller drives the connections. If it is nil, it is transport.NewGoroutinePoller.
 	NewPoller transport.NewPoller
 }
 
@@ -82,16 +82,16 @@ func Serve(ctx context.Context, c Config) error {
 		}
 		defer stop()
 	}
-	c.Figures = cmp.Or(c.Figures, new(Figures))
+	c.Metrics = cmp.Or(c.Metrics, new(Metrics))
 	s := &server{Config: c, disk: d, boot: host.Random() | 1, vouched: map[voucher]bool{}}
 	s.arrivals = host.NewMailbox[*caller](c.Runtime)
 	if c.NewPoller == nil {
-		c.NewPoller = transport.NewTaskPoller
+		c.NewPoller = transport.NewGoroutinePoller
 	}
 	if s.poller, err = c.NewPoller(c.Runtime, s.arrivals.Signal); err != nil {
 		return err
 	}
-	c.Figures.Serving.Store(true)
+	c.Metrics.Serving.Store(true)
 	var conns transport.Conns
 	defer conns.Close()
 	c.Runtime.Go(func() {

@@ -23,8 +23,8 @@ type SetConfig struct {
 	Anchors []*pb.AnchorInfo
 	// Addresses say where anchors have moved with their data, until the map does. To the protocol that is like a change in the DNS.
 	Addresses pb.Addresses
-	Budget    int           // anchors that may be restored at once
-	Timeout   time.Duration // of a dial, and of an answer
+	Budget    int           // This many anchors may be restored at once.
+	Timeout   time.Duration // This limits a dial, and the wait for an answer.
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
@@ -42,17 +42,17 @@ type SetConfig struct {
 type Set struct {
 	SetConfig
 	conns   transport.Conns
-	changed host.Signal // the node has joined
+	changed host.Signal // This is notified when the node has joined.
 
 	mu                 sync.Mutex
 	links              []*link
-	moved              []*pb.AnchorInfo // of the links' anchors, those that ever have
+	moved              []*pb.AnchorInfo // These are the links' anchors that have ever moved.
 	incarnation, nonce uint64
-	round              uint64     // the tag of the current round's claims
-	record             *pb.Record // the newest; nil before the first sufficient round
-	anchored           uint64     // the highest counter that a majority has stored; 0 until the node has joined
-	hurried            bool       // the node has stopped waiting for the last anchors, which may know of a higher claim
-	unknown            bool       // every anchor has answered, and none has a record
+	round              uint64     // This is the tag of the current round's claims.
+	record             *pb.Record // This is the newest record. It is nil before the first sufficient round.
+	anchored           uint64     // This is the highest counter that a majority has stored. It is 0 until the node has joined.
+	hurried            bool       // The node has stopped waiting for the last anchors, which may know of a higher claim.
+	unknown            bool       // Every anchor has answered, and none has a record.
 	spares
 	confirmations
 }
@@ -60,8 +60,8 @@ type Set struct {
 // Claims have tags with this bit. A write's tag is its record's counter.
 const claimTag = 1 << 63
 
-// NewSet starts to claim an incarnation. Its tasks run in the group until ctx ends.
-func NewSet(ctx context.Context, tasks *host.Group, c SetConfig) *Set {
+// NewSet starts to claim an incarnation. Its goroutines run in the group until ctx ends.
+func NewSet(ctx context.Context, goroutines *host.Group, c SetConfig) *Set {
 	// Any incarnation is safe. Starting from the clock makes it unlikely that a claim left half made by
 	// an earlier start is higher, and would stop this node as a clone when that anchor returns.
 	s := &Set{
@@ -73,10 +73,10 @@ func NewSet(ctx context.Context, tasks *host.Group, c SetConfig) *Set {
 	}
 	s.spares = spares{ranked: slices.Clone(s.links), hedger: c.Runtime.NewSignal(), hedgerIdle: true}
 	for _, l := range s.links {
-		tasks.Go(func() { s.keepConnected(ctx, l) })
+		goroutines.Go(func() { s.keepConnected(ctx, l) })
 	}
-	tasks.Go(func() { s.watch(ctx) })
-	tasks.Go(func() { s.hedge(ctx) })
+	goroutines.Go(func() { s.watch(ctx) })
+	goroutines.Go(func() { s.hedge(ctx) })
 	return s
 }
 

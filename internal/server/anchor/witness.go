@@ -26,7 +26,7 @@ const (
 // Identify returns what tells a file of the anchor's directory from any copy of it. Renaming a file keeps that.
 type Identify func(name string) (string, error)
 
-// witness reads and replaces the witness file. It may do so while another task saves the state.
+// witness reads and replaces the witness file. It may do so while another goroutine saves the state.
 type witness struct {
 	dir      host.Dir
 	identify Identify
@@ -105,18 +105,18 @@ func (w witness) start(ctx context.Context, rt host.Runtime, log *slog.Logger) (
 		failing = err != nil
 	}
 	if renew(); !failing {
-		w.disk.state.Witnessed = true // the next save stores it
+		w.disk.state.Witnessed = true // The next save stores this.
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	task := host.NewGroup(rt)
-	task.Go(func() {
+	goroutines := host.NewGroup(rt)
+	goroutines.Go(func() {
 		for host.Sleep(ctx, rt, witnessEvery) {
 			renew()
 		}
 	})
 	return func() {
 		cancel()
-		task.Wait()
+		goroutines.Wait()
 		renew()
 	}, nil
 }

@@ -1,10 +1,10 @@
 // Package background gives a node's copies, scrubs, compactions and collection one share of its disk and processors.
 //
-// Such work goes in steps, and rests after each one. All jobs together get at most the time of one task, and less when
+// Such work goes in steps, and rests after each one. All jobs together get at most the time of one goroutine, and less when
 // the node's commits wait for their writes. The measure is the time that a step took, whether it computed or waited
 // for the disk, so the share needs no setting for the machine.
 //
-// A node has one Share, which any task may use. A Job holds nothing, so one that hangs or is abandoned stops no other.
+// A node has one Share, which any goroutine may use. A Job holds nothing, so one that hangs or is abandoned stops no other.
 package background
 
 import (
@@ -53,7 +53,7 @@ func NewShare(rt host.Runtime, electionTimeout time.Duration, writeTime func() t
 	return &Share{rt: rt, maxRest: electionTimeout, writeTime: writeTime}
 }
 
-// divisor is what the time of one task is divided by. The caller holds the lock.
+// divisor is what the time of one goroutine is divided by. The caller holds the lock.
 func (s *Share) divisor(priority Priority, now, write time.Duration) float64 {
 	if write >= s.slowWrite || now-s.slowWriteAt > 2*s.maxRest {
 		s.slowWrite, s.slowWriteAt = write, now
@@ -95,7 +95,7 @@ func (j *Job) Charge(priority Priority, busy time.Duration) (rest time.Duration)
 	return rest
 }
 
-// Rest is Charge, and then that rest, unless ctx ends first. Even a rest of 0 lets waiting tasks run.
+// Rest is Charge, and then that rest, unless ctx ends first. Even a rest of 0 lets waiting goroutines run.
 func (j *Job) Rest(ctx context.Context, priority Priority, busy time.Duration) {
 	host.Sleep(ctx, j.share.rt, min(j.Charge(priority, busy), j.share.maxRest))
 }

@@ -5,7 +5,7 @@
 // cluster (dating.go), and can gather a status (status.go, inquiry.go). The node that leads the control group also
 // moves replicas (reconcile.go), and records the feature level (level.go).
 //
-// A node has one Cluster, one Timekeeper and one Dating. Each has its own tasks, and any task may call their methods.
+// A node has one Cluster, one Timekeeper and one Dating. Each has its own goroutines, and any goroutine may call their methods.
 // They see the rest of the node only through Router and Local.
 package cluster
 
@@ -22,7 +22,7 @@ import (
 
 // Router is how the cluster's part of a node reaches the groups, and where it brings the maps that it hears of.
 type Router interface {
-	// AskWithin routes a request of the node's own. Done may run in any task.
+	// AskWithin routes a request of the node's own. Done may run in any goroutine.
 	AskWithin(timeout time.Duration, request *pb.Request, done func(*pb.Reply))
 	// Learn takes a committed map, which may be old or nil.
 	Learn(*pb.ClusterMap)
@@ -64,7 +64,7 @@ type member struct {
 
 	// The rest is used while this node leads the control group.
 	news         host.Signal  // This says that there is a newer map.
-	heartbeating atomic.Bool  // This is set while a task exchanges maps with the member.
+	heartbeating atomic.Bool  // This is set while a goroutine exchanges maps with the member.
 	usable       atomic.Int64 // This is when the member last said that it can anchor its writes, or 0 if it never has.
 	level        atomic.Pointer[levelReport]
 }

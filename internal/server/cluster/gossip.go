@@ -48,7 +48,7 @@ func (p *member) heartbeat() {
 	if p.heartbeating.Swap(true) {
 		return
 	}
-	c.Tasks.Go(func() {
+	c.Goroutines.Go(func() {
 		// A new leader that shook hands with hundreds of nodes at once would be too busy to stay the leader.
 		if spread := 2 * (c.heartbeatEvery() - minHeartbeatEvery*c.Election); spread > 0 {
 			c.Sleep(time.Duration(host.Random() % uint64(spread)))

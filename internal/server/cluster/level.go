@@ -60,7 +60,7 @@ func (c *Cluster) UseLevel() error {
 		return t.obstacle
 	}
 	t.running, t.obstacle = true, nil
-	c.Tasks.Go(func() {
+	c.Goroutines.Go(func() {
 		status := c.Status()
 		obstacle := status.CheckLevel(pb.Level)
 		if change := c.Map().UseLevel(pb.Level); obstacle == nil && change != nil {

@@ -105,7 +105,7 @@ func (t *Timekeeper) askClocks(sources []clockSource) int {
 	var ended, answered atomic.Int64
 	done := t.Runtime.NewSignal()
 	for _, source := range sources {
-		t.Tasks.Go(func() {
+		t.Goroutines.Go(func() {
 			if hello, err := t.askClock(source); err == nil {
 				if hello.TimeMs != 0 {
 					source.note(source.who.Name, hello.TimeMs)

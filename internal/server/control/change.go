@@ -13,7 +13,7 @@ import (
 // Limits of a map. Every node gets all of it after each change.
 const (
 	MaxShards = 4096
-	maxValues = 4 << 20 // bytes
+	maxValues = 4 << 20 // This is in bytes.
 )
 
 // Changed returns the map after a change: the same one if the change is in force already, or is refused.
@@ -42,7 +42,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 // draft is a map that is being changed.
 type draft struct {
 	*pb.ClusterMap
-	next uint64 // its version, if it does change
+	next uint64 // This will be the map's version, if it does change.
 }
 
 func checkSettings(s *pb.Settings) error {
@@ -240,11 +240,11 @@ func (d draft) touch(s *pb.ShardInfo) *pb.ShardInfo {
 	return s
 }
 
-// split plans a child for the upper half of a shard. It is born on its parent's nodes, so it has a majority whenever its parent does.
+// split plans a child for the upper half of a shard. It is made on its parent's nodes, so it has a majority whenever its parent does.
 func (d draft) split(id uint32) error {
 	parent := d.Shard(id)
 	switch {
-	case id == Group || d.UnbornChild(id) != nil:
+	case id == Group || d.UninitializedChild(id) != nil:
 		return nil
 	case parent == nil:
 		return fmt.Errorf("there is no shard %d", id)

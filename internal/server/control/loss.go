@@ -11,7 +11,7 @@ const releasePrefix = "release/"
 
 // ReleaseValue is how the map lets a shard's new epoch serve.
 func ReleaseValue(shard uint32, r *pb.Release) *pb.Value {
-	data, _ := r.MarshalVT() // it has no field that can fail
+	data, _ := r.MarshalVT() // The message has no field that can fail to encode.
 	return &pb.Value{Name: fmt.Sprint(releasePrefix, shard), Data: data}
 }
 
@@ -42,7 +42,7 @@ func LatestLoss(m *pb.ClusterMap) (epoch uint32, floorMillis int64) {
 func Redate(m *pb.ClusterMap, date *pb.Release) {
 	if latest, _ := LatestLoss(m); m.Settings.Provisional && date.GetEpoch() > latest {
 		m.Settings.FirstEpoch, m.Settings.LeastGeneration = date.Epoch, max(m.Settings.LeastGeneration, date.KeyGeneration)
-		_ = draft{ClusterMap: m}.setValues([]*pb.Value{ReleaseValue(Group, date)}) // it takes a few bytes, whatever the limit
+		_ = draft{ClusterMap: m}.setValues([]*pb.Value{ReleaseValue(Group, date)}) // The value takes only a few bytes, so the limit is ignored.
 	}
 }
 

@@ -69,7 +69,7 @@ func members(nodes []*pb.NodeInfo, start, replicas int, load map[uint32]int) (ch
 		}
 		node := left[best]
 		if inZone[node.Zone]++; len(chosen) > 0 {
-			load[node.Id]++ // every node starts as many groups as any other
+			load[node.Id]++ // The first member is not counted, since every node starts as many groups as any other.
 		}
 		chosen, left = append(chosen, &pb.Member{Replica: pb.ReplicaID(0, node.Id), Node: node.Id}), slices.Delete(left, best, best+1)
 	}

@@ -62,17 +62,17 @@ func Plan(m *pb.ClusterMap, health func(node uint32) Health) *pb.MapChange {
 }
 
 type planner struct {
-	*pb.ClusterMap // as it will be
+	*pb.ClusterMap // This is the map as it will be after the change.
 	change         *pb.MapChange
 	nodes          map[uint32]*candidate
-	targets        []*candidate    // that can take replicas
-	pinned         map[uint32]bool // groups that must stay as they are
+	targets        []*candidate    // These nodes can take replicas.
+	pinned         map[uint32]bool // These groups must stay as they are.
 }
 
 type candidate struct {
 	*pb.NodeInfo
 	health       Health
-	holds, leads float64 // shares of the hashes
+	holds, leads float64 // These are the shares of all hashes that the node holds and leads.
 	busy         int
 }
 
@@ -95,7 +95,7 @@ func (p *planner) alive(s *pb.ShardInfo) (n int) {
 	return n
 }
 
-// count adds a group to its nodes' figures, or with -1 takes it out. One that is stuck keeps nobody busy.
+// count adds a group to its nodes' metrics, or with -1 takes it out. One that is stuck keeps nobody busy.
 func (p *planner) count(s *pb.ShardInfo, sign int) {
 	busy := !s.Settled() && 2*p.alive(s) > len(s.Members)
 	for _, m := range s.Members {
@@ -159,7 +159,7 @@ func (p *planner) move(s *pb.ShardInfo, old *pb.Member, to *candidate) {
 		if leads {
 			at = 0
 		} else if old != nil {
-			s.Members = append(s.Members, old) // the last is the one that gets copied
+			s.Members = append(s.Members, old) // The last member is the one that gets copied.
 		}
 		if s.Members = slices.Insert(s.Members, at, &pb.Member{Node: to.Id, Joining: true}); old != nil {
 			old.Leaving = true
@@ -204,7 +204,7 @@ func (p *planner) balance() bool {
 			}
 			gain := 10*float64(zones) + from.holds - to.holds
 			if m == s.Members[0] {
-				gain += (from.leads - to.leads - margin*weight(s)) / 100 // among equals, what also evens out the leaders
+				gain += (from.leads - to.leads - margin*weight(s)) / 100 // Among equal moves, prefer one that also evens out the leaders.
 			}
 			if gain > most {
 				most, best = gain, func() { p.move(s, m, to) }
@@ -253,7 +253,7 @@ func (p *planner) passLeaders() bool {
 func alike(a, b float64) bool { return a < margin*b && b < margin*a }
 
 func (p *planner) passOn(led map[uint32][]*pb.ShardInfo, from *candidate, w float64) bool {
-	by := map[uint32]*pb.ShardInfo{from.Id: nil} // the shard by which the search reached each node
+	by := map[uint32]*pb.ShardInfo{from.Id: nil} // This holds the shard by which the search reached each node.
 	for queue := []uint32{from.Id}; len(queue) > 0; queue = queue[1:] {
 		if at := queue[0]; from.leads-p.nodes[at].leads > margin*w && !p.nodes[at].Leaving {
 			for s := by[at]; s != nil; s = by[at] {

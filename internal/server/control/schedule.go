@@ -18,24 +18,24 @@ import (
 // group, but nothing depends on that: all its calls are safe to repeat, from anywhere.
 type Scheduler struct {
 	Runtime host.Runtime
-	Map     *pb.ClusterMap // as init made it, for a control group that has none yet
+	Map     *pb.ClusterMap // This is the map as init made it, for a control group that has none yet.
 	Roots   seal.Roots
 	// Leading returns the applied state if this node leads the control group, and otherwise nil.
 	Leading func() *pb.ControlState
-	// Send routes a request to its group's leader. It calls done once, from any task.
+	// Send routes a request to its group's leader. It calls done once, from any goroutine.
 	Send func(request *pb.Request, done func(*pb.Reply))
 	// Wake should be notified when the state changes.
 	Wake host.Signal
 
-	seen uint64                   // the generation that due is for
-	due  time.Duration            // of the next rotation
-	sent map[uint32]time.Duration // when each shard was last sent its keys
+	seen uint64                   // This is the generation for which due was computed.
+	due  time.Duration            // The next rotation is due at this time.
+	sent map[uint32]time.Duration // This is when each shard was last sent its keys.
 	// scheduled is the last generation that this scheduler has asked for. An admin may be waiting for any other.
 	scheduled uint64
 
 	mu        sync.Mutex
-	asking    map[uint32]bool      // groups that owe an answer
-	installed map[uint32]*pb.Reply // each shard's latest answer to its keys
+	asking    map[uint32]bool      // These groups owe an answer.
+	installed map[uint32]*pb.Reply // This is each shard's latest answer to its keys.
 }
 
 const (
@@ -114,7 +114,7 @@ func (s *Scheduler) answerOf(shard *pb.ShardInfo) *pb.Reply {
 // What counts is the range that each shard had when it took them: it may have split just before.
 // A new epoch counts only once it is released. Until then the shard that it replaces may still serve.
 func (s *Scheduler) everywhere(m *pb.ClusterMap, generation, revision uint64) (all bool) {
-	var covered uint64 // every hash below this one is
+	var covered uint64 // Every hash below this one is covered.
 	for _, shard := range m.Shards[1:] {
 		installed := s.answerOf(shard)
 		has := installed.GetKeyGeneration() >= max(generation, 1) && installed.GetRevision() >= revision

@@ -63,7 +63,7 @@ func Serve(ctx context.Context, path, metrics string) error {
 			return err
 		}
 		return anchor.Serve(ctx, anchor.Config{
-			Runtime: host.Real, Listener: listener, NewPoller: transport.NewSystemPoller, Dir: records, Identify: identify, Logger: log, Figures: &watched.Anchor,
+			Runtime: host.Real, Listener: listener, NewPoller: transport.NewSystemPoller, Dir: records, Identify: identify, Logger: log, Metrics: &watched.Anchor,
 		})
 	}
 	i := slices.IndexFunc(f.Map.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })

@@ -25,9 +25,9 @@ const formatsPerLevel = 100
 
 // What a data directory holds, besides its marker.
 const (
-	LogDir     = "log"     // a node's
-	StoreDir   = "store"   // a node's
-	RecordsDir = "records" // an anchor's
+	LogDir     = "log"     // A node has this.
+	StoreDir   = "store"   // A node has this.
+	RecordsDir = "records" // An anchor has this.
 )
 
 // MarkerFile says whose a data directory is. Every format keeps its layout.
@@ -107,7 +107,7 @@ func MarkLevel(path string, owner *pki.Credentials, level uint32) error {
 		return err
 	}
 	want := Marker{DiskFormat + formatsPerLevel*int(level), owner.CA.Cluster.String(), owner.Identity.Name}
-	data, _ := host.ReadFile(dir, MarkerFile) // one that can't be read is replaced
+	data, _ := host.ReadFile(dir, MarkerFile) // A marker that can't be read is replaced.
 	if found, intact := parseMarker(data); intact && found.Format >= want.Format {
 		return nil
 	}

@@ -2,7 +2,7 @@ package frontend
 
 import "sync/atomic"
 
-// backlog counts two things that other tasks know before a connection's loop does. Any task may change it, for a call that is under way.
+// backlog counts two things that other goroutines know before a connection's loop does. Any goroutine may change it, for a call that is under way.
 type backlog struct {
 	// built is the size of the large replies that wait for their loops. A call is charged only a guess of its reply,
 	// so without a limit on these the disk's readers could build a hundred times the credit before a loop saw the first.

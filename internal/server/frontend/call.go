@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// Call is a request on its way through a node. One task at a time holds it, and the last answers it, once.
+// Call is a request on its way through a node. One goroutine at a time holds it, and the last answers it, once.
 //
 // Clients' calls are reused. So after the answer nothing may point to the call, its request or its reply.
 type Call struct {
@@ -59,7 +59,7 @@ const (
 	answered       // It needs only to be written.
 )
 
-// NewCall returns a call of the node's own. Done may run in any task, and must never wait.
+// NewCall returns a call of the node's own. Done may run in any goroutine, and must never wait.
 func (s *Server) NewCall(request *pb.Request, done func(*pb.Reply)) *Call {
 	return &Call{Request: request, Size: request.SizeVT(), done: done, loop: s.loops[0]}
 }

@@ -41,14 +41,14 @@ type Conn struct {
 // Serve hands the connection to its loop.
 func (c *Conn) Serve() { c.loop.post(message{conn: c}) }
 
-// Push sends a reply that answers no call, followed by the fields of news unless that is nil. Any task may call it.
+// Push sends a reply that answers no call, followed by the fields of news unless that is nil. Any goroutine may call it.
 // Pushes give way to calls, so telling a crowd holds up no commit.
 // A connection that is behind with its reading gets the reply without the news.
 func (c *Conn) Push(reply *pb.Reply, news *News) {
 	c.loop.post(message{conn: c, reply: reply, news: news})
 }
 
-// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any task may call it,
+// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any goroutine may call it,
 // for a call that is under way.
 func (c *Conn) Overdrawn() bool { return c != nil && (c.overdrawn.Load() || c.builtTooMuch()) }
 

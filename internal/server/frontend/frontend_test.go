@@ -37,7 +37,7 @@ var small = frontend.Limits{Conn: 64 << 10, Name: 96 << 10, Node: 256 << 10, Flo
 
 // eachDriver runs a test on both pollers.
 func eachDriver(t *testing.T, limits frontend.Limits, test func(*testing.T, *rig)) {
-	for name, poller := range map[string]transport.NewPoller{"system": transport.NewSystemPoller, "tasks": transport.NewTaskPoller} {
+	for name, poller := range map[string]transport.NewPoller{"system": transport.NewSystemPoller, "tasks": transport.NewGoroutinePoller} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, newRig(t, poller, limits))

@@ -20,7 +20,7 @@ const (
 	maxPause = 10 * time.Millisecond
 )
 
-// loop is one event loop. All but its mailboxes belong to its task.
+// loop is one event loop. All but its mailboxes belong to its goroutine.
 type loop struct {
 	*Server
 	handler  Handler

@@ -86,7 +86,7 @@ func (s answeringSocket) Write(p []byte) (int, error) {
 func TestBytesThatTLSWroteByItselfAreSentOn(t *testing.T) {
 	sent := new(atomic.Bool)
 	r := newRig(t, func(rt host.Runtime, wake host.Signal) (transport.Poller, error) {
-		return &answering{Poller: must.Get(transport.NewTaskPoller(rt, wake)), sent: sent}, nil
+		return &answering{Poller: must.Get(transport.NewGoroutinePoller(rt, wake)), sent: sent}, nil
 	}, small)
 	r.dial(pki.Client, "a")
 	r.await("they are sent", sent.Load)
@@ -102,7 +102,7 @@ func TestALargeFrameIsNotReadOnePieceInEachRound(t *testing.T) {
 	pace := host.NewPace(rt, 1)
 	pace.Count(1000, 0)
 	must.Equal(t, pace.Round() > 0, true)
-	r := newPacedRig(t, rt, pace, transport.NewTaskPoller, frontend.DefaultLimits)
+	r := newPacedRig(t, rt, pace, transport.NewGoroutinePoller, frontend.DefaultLimits)
 	r.dial(pki.Node, "peer").Send(commit(1, 1<<20))
 	r.await("it has been read", func() bool { return len(r.calls) == 1 })
 }

@@ -2,11 +2,11 @@
 //
 // A loop works in rounds. It reads every connection that is ready, and passes each request to its Handler, which hands
 // them on as one batch for each shard. Answered calls come back to the same loop, which signs all their statements
-// together and writes each connection's replies at once. An idle connection has no task and no buffer.
+// together and writes each connection's replies at once. An idle connection has no goroutine and no buffer.
 //
 // Who owns what:
-//   - A connection and its socket belong to one loop (loop.go, input.go, output.go). Other tasks use only Push and Overdrawn.
-//   - A call belongs to one task at a time. The last answers it, once, and must not touch it or its request afterwards (call.go).
+//   - A connection and its socket belong to one loop (loop.go, input.go, output.go). Other goroutines use only Push and Overdrawn.
+//   - A call belongs to one goroutine at a time. The last answers it, once, and must not touch it or its request afterwards (call.go).
 //   - Every byte that a connection makes the node hold is charged to a budget, from the read until the reply is written.
 //     A connection without credit is not read (budget.go).
 package frontend
@@ -23,7 +23,7 @@ import (
 // Config is what a Server runs on.
 type Config struct {
 	Runtime   host.Runtime
-	NewPoller transport.NewPoller // If this is nil, it is transport.NewTaskPoller.
+	NewPoller transport.NewPoller // If this is nil, it is transport.NewGoroutinePoller.
 	Loops     int
 	Limits    Limits
 	Pace      *host.Pace
@@ -61,10 +61,10 @@ type Server struct {
 	next   atomic.Uint64
 }
 
-// Start runs the loops as tasks of the group until ctx ends. They then close their connections.
-func Start(ctx context.Context, tasks *host.Group, c Config) (*Server, error) {
+// Start runs the loops as goroutines of the group until ctx ends. They then close their connections.
+func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, error) {
 	if c.NewPoller == nil {
-		c.NewPoller = transport.NewTaskPoller
+		c.NewPoller = transport.NewGoroutinePoller
 	}
 	s := &Server{Config: c, budget: budget{Limits: c.Limits}}
 	for range c.Loops {
@@ -73,7 +73,7 @@ func Start(ctx context.Context, tasks *host.Group, c Config) (*Server, error) {
 			return nil, err
 		}
 		s.loops = append(s.loops, l)
-		tasks.Go(func() { l.run(ctx) })
+		goroutines.Go(func() { l.run(ctx) })
 	}
 	return s, nil
 }

@@ -8,5 +8,5 @@
 // What follows from that is decided elsewhere: who leads (replica/slowness.go), and where clients connect (access/slow.go).
 // It changes only who does the work and when, so no safety rule depends on it. See journal/slow-machines.md.
 //
-// A node has one Judge, which any task may use.
+// A node has one Judge, which any goroutine may use.
 package health

@@ -5,6 +5,6 @@
 // (supervise.go). A replica's state comes and goes by a transfer (transfer.go), from a backup (seed.go), or by a salvage
 // (salvage.go). The disk is measured (space.go) and scrubbed (scrub.go), and holds a copy of the map (mapfile.go).
 //
-// A node has one Host. The list of replicas belongs to the task of Run, and each replica has a task that supervises it.
+// A node has one Host. The list of replicas belongs to the goroutine of Run, and each replica has a goroutine that supervises it.
 // Everyone else finds a replica through its shard.Shard.
 package hosting

@@ -67,7 +67,7 @@ type Host struct {
 	failures        failures
 	salvage
 
-	// These belong to the task of Run.
+	// These belong to the goroutine of Run.
 	replicas  []*hosted
 	undecided bool // Some store is unused, and the node's own map is too old to say why.
 }
@@ -106,7 +106,7 @@ type hosted struct {
 	shard            *shard.Shard
 	log              *wal.Record // This is what the node's log held for it at the start. It is nil once it has opened.
 	stop             context.CancelFunc
-	task             *host.Group
+	goroutines       *host.Group
 }
 
 // Run claims an incarnation, starts the replicas, and then follows the map until the node stops.
@@ -170,7 +170,7 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 	for _, rep := range h.replicas {
 		if goes(rep) {
 			rep.stop()
-			if rep.task.Wait(); rep.Replica != nil {
+			if rep.goroutines.Wait(); rep.Replica != nil {
 				rep.Discard()
 			}
 		}
@@ -204,7 +204,7 @@ func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 	var errs []error
 	for _, promise := range promises {
 		if !slices.ContainsFunc(h.replicas, func(rep *hosted) bool { return rep.first.Shard == promise.Shard }) {
-			rep := &hosted{first: promise, shard: shard.Of(h.Router.GroupFor(promise)), log: logs[promise.Shard], task: host.NewGroup(h.Runtime)}
+			rep := &hosted{first: promise, shard: shard.Of(h.Router.GroupFor(promise)), log: logs[promise.Shard], goroutines: host.NewGroup(h.Runtime)}
 			h.replicas, errs = append(h.replicas, rep), append(errs, h.openHosted(rep))
 		}
 	}
@@ -241,10 +241,10 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 func (h *Host) start(rep *hosted, opening error) {
 	ctx, stop := context.WithCancel(h.Ctx)
 	rep.stop = stop
-	rep.task.Go(func() { h.supervise(ctx, rep, opening) })
+	rep.goroutines.Go(func() { h.supervise(ctx, rep, opening) })
 	if rep.first.Shard == control.Group {
-		rep.task.Go(func() { h.Shards.ScheduleKeys(ctx) })
-		rep.task.Go(func() { h.Reconcile(ctx) })
+		rep.goroutines.Go(func() { h.Shards.ScheduleKeys(ctx) })
+		rep.goroutines.Go(func() { h.Reconcile(ctx) })
 	}
 }
 
@@ -265,7 +265,7 @@ func storeName(p *pb.Promise) string {
 // Wait returns once all replicas have stopped. Run must have returned.
 func (h *Host) Wait() {
 	for _, rep := range h.replicas {
-		rep.task.Wait()
+		rep.goroutines.Wait()
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	steadyAfter = 10
 )
 
-// diskWatcher belongs to the task that measures the disk.
+// diskWatcher belongs to the goroutine that measures the disk.
 type diskWatcher struct {
 	*Host
 	ballast     int64
@@ -31,12 +31,12 @@ type diskWatcher struct {
 	steady      int           // This many measurements have been made since the free space last fell.
 }
 
-// WatchDisk measures the disk once, so that the node can start on a full one, and then goes on in a task.
+// WatchDisk measures the disk once, so that the node can start on a full one, and then goes on in a goroutine.
 func (h *Host) WatchDisk() {
 	w := &diskWatcher{Host: h}
 	w.dropBallast() // A copy of the file has set nothing aside.
 	w.measure()
-	h.Tasks.Go(func() {
+	h.Goroutines.Go(func() {
 		for h.Sleep(min(h.Election/5, 20*time.Millisecond)) {
 			w.measure()
 		}
@@ -82,7 +82,7 @@ func (w *diskWatcher) dropBallast() {
 	w.ballast = 0
 }
 
-// DescribeSpace adds the figures of the disk to a status. Sizing the replicas is too slow for a check of health.
+// DescribeSpace adds the metrics of the disk to a status. Sizing the replicas is too slow for a check of health.
 func (h *Host) DescribeSpace(status *pb.NodeStatus) {
 	disk := h.Log.Disk()
 	status.Figures.DiskReserveBytes, status.Figures.ShortOfSpace = uint64(disk.Reserve), disk.Short

@@ -30,16 +30,16 @@ var ErrRewrap = errors.New("the request must be wrapped for the active key gener
 
 var errReplaced = errors.New("the client has keys from a later restore of this cluster, which may have decided the ID: this one must be stopped for good")
 
-// Gate is what admission needs from the node.
-type Gate struct {
+// AdmitEnv is what admission needs from the node.
+type AdmitEnv struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
-	LatestID func() int64 // see the function of that name
+	LatestID func() int64 // This returns the latest date that an ID may have. See the function LatestID.
 	// Level returns the feature level that the cluster uses. If it is nil, that is 0.
 	Level func() uint32
 }
 
-func (g *Gate) levelInUse() bool { return g.Level != nil && g.Level() > 0 }
+func (g *AdmitEnv) levelInUse() bool { return g.Level != nil && g.Level() > 0 }
 
 // ErrLevel means that a deletion must wait until the cluster uses feature level 1. Older replicas would go on listing the object.
 var ErrLevel = errors.New("the cluster does not use the feature level for deletions yet")
@@ -47,15 +47,15 @@ var ErrLevel = errors.New("the cluster does not use the feature level for deleti
 // Admit checks a request, since a client may send anything, and returns the form in which it enters
 // the log. That is nil for a request that changes nothing: it only waits for a new entry.
 // An error is never a verdict.
-func (l *Ledger) Admit(request *pb.Request, gate *Gate) (*pb.Request, error) {
-	return l.AdmitWith(new(Scratch), request, gate)
+func (l *Ledger) Admit(request *pb.Request, env *AdmitEnv) (*pb.Request, error) {
+	return l.AdmitWith(new(Scratch), request, env)
 }
 
 // AdmitWith is Admit without allocation for a commit or a read. Its result is valid until the scratch space is used again.
-func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, gate *Gate) (*pb.Request, error) {
+func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv) (*pb.Request, error) {
 	switch call := request.Call.(type) {
 	case *pb.Request_Commit:
-		return l.admitCommit(scratch, request, gate)
+		return l.admitCommit(scratch, request, env)
 	case *pb.Request_Read:
 		return nil, checkNonce(call.Read.GetNonce())
 	}
@@ -66,13 +66,13 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, gate *Gate) (*
 	switch call := request.Call.(type) {
 	case *pb.Request_Resolve:
 		if request.KeyGeneration > uint64(l.Generation())+GenerationGap {
-			return nil, errReplaced // a commit under such keys is ahead, and waits
+			return nil, errReplaced // A commit under such keys is ahead of this shard, and waits.
 		}
-		return logged, l.checkID(request.Object, call.Resolve.GetId(), gate)
+		return logged, l.checkID(request.Object, call.Resolve.GetId(), env)
 	case *pb.Request_Open:
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))
 	case *pb.Request_Evidence:
-		s, err := l.checkEvidence(call.Evidence, gate)
+		s, err := l.checkEvidence(call.Evidence, env)
 		if err == nil && s.Object != request.Object {
 			err = errors.New("the evidence is about another object")
 		}
@@ -112,15 +112,15 @@ type admission struct {
 }
 
 // admitCommit checks that the wrap for the active generation opens the contents, and keeps that wrap alone.
-func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) (*pb.Request, error) {
+func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEnv) (*pb.Request, error) {
 	object, t := request.Object, request.GetCommit()
 	if err := checkShape(t); err != nil {
 		return nil, err
 	}
-	if err := l.checkID(object, t.Id, gate); err != nil {
+	if err := l.checkID(object, t.Id, env); err != nil {
 		return nil, err
 	}
-	if seal.IsDeletion(t) && !gate.levelInUse() {
+	if seal.IsDeletion(t) && !env.levelInUse() {
 		return nil, ErrLevel
 	}
 	s, a := l.state.Load(), &scratch.admission
@@ -136,12 +136,12 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 			a.dropped[i].Generation, a.dropped[i].Hash, a.wraps[i] = w.Generation, a.hashes[i][:], &a.dropped[i]
 		}
 	}
-	a.binding = proof.Binding(gate.Cluster, object, admitted)
+	a.binding = proof.Binding(env.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
-	logAuthor(&a.request, request.Caller, gate)
+	logAuthor(&a.request, request.Caller, env)
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:
-	case seen == proof.HeadOf(t.Expected) && gate.levelInUse(): // The disk bounds the rate. See journal/shorter-commits.md.
+	case seen == proof.HeadOf(t.Expected) && env.levelInUse(): // The disk bounds the rate. See journal/shorter-commits.md.
 		a.request.SeenIsExpected, a.request.SeenEpoch = true, request.SeenEpoch
 	default:
 		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch
@@ -152,7 +152,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, gate *Gate) 
 	}
 	if retired(t, active) {
 		admitted.Ciphertext = nil
-		return &a.request, nil // it can't commit, but its ID may have a verdict
+		return &a.request, nil // The request can't commit, but its ID may have a verdict.
 	}
 	if seal.IsProvisional(t) && (t.Wraps[1].Generation == uint64(active) || t.Wraps[0].Generation == s.Keyring.GetNext()) {
 		return nil, ErrRewrap
@@ -202,13 +202,13 @@ func checkNonce(nonce []byte) error {
 }
 
 // checkID refuses a new ID from the future. One with a record is always answered, whatever the clock says.
-func (l *Ledger) checkID(object string, encoded []byte, gate *Gate) error {
+func (l *Ledger) checkID(object string, encoded []byte, env *AdmitEnv) error {
 	id, err := proof.IDOf(encoded)
-	if err != nil || id.Time().UnixMilli() <= gate.LatestID() {
+	if err != nil || id.Time().UnixMilli() <= env.LatestID() {
 		return err
 	}
 	if record, err := l.store.ByID(object, id); err != nil || record.Kind != 0 {
-		return nil // trouble with the store is for Apply to find
+		return nil // If the store has failed, Apply will find that.
 	}
 	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), maxIDLead)
 }

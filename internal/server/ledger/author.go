@@ -17,14 +17,14 @@ import (
 // leave the author in the request, which every release stores as it is. See journal/authors.md.
 
 // logAuthor gives the logged form of a commit its author.
-func logAuthor(logged *pb.Request, author string, gate *Gate) {
+func logAuthor(logged *pb.Request, author string, env *AdmitEnv) {
 	if author == "" { // A node of the first release has forwarded it.
 		return
 	}
 	if logged.AuthorSpan = uint32(proof.SpanOf(logged.Object, author)); logged.AuthorSpan == 0 {
 		logged.Caller = author
 	}
-	logged.AuthorUnrecorded = !gate.levelInUse()
+	logged.AuthorUnrecorded = !env.levelInUse()
 }
 
 // loggedAuthor is the author in the logged form of a commit, or empty.

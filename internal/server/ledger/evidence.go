@@ -12,7 +12,7 @@ import (
 type finding byte
 
 const (
-	inChain finding = iota // it is, or once was, the object's
+	inChain finding = iota // The head is, or once was, the object's.
 	notInChain
 	inDoubt
 )
@@ -60,9 +60,9 @@ func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
 	case evidence.Kind == proof.Receipt:
 		return notInChain, nil
 	case evidence.Epoch > d.shard.Epoch:
-		return inChain, nil // a read of a rehearsed restore, perhaps: that is no ground for a halt
+		return inChain, nil // This may be a read of a rehearsed restore, which is no reason to halt.
 	}
-	return inDoubt, nil // it was read after the cut, but may have been committed before
+	return inDoubt, nil // The head was read after the cut, but may have been committed before it.
 }
 
 // AlarmPrefix starts every alarm. The rest names an object, and is for admins only.
@@ -92,10 +92,10 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 
 // checkEvidence returns the statement in a client's proof. A CA that has replaced another may not list the signer of an honest
 // client's proof, and that client must still learn of a loss. So there, one of an earlier epoch is taken on trust: it can't halt the shard.
-func (l *Ledger) checkEvidence(p *pb.Proof, gate *Gate) (proof.Statement, error) {
-	s, err := gate.Verifier.VerifyExported(p)
-	if err != nil && gate.Verifier.CA().Current().Former != nil {
-		if claimed, malformed := proof.Parse(p.GetStatement(), gate.Cluster); malformed == nil && claimed.Epoch < l.state.Load().Epoch {
+func (l *Ledger) checkEvidence(p *pb.Proof, env *AdmitEnv) (proof.Statement, error) {
+	s, err := env.Verifier.VerifyExported(p)
+	if err != nil && env.Verifier.CA().Current().Former != nil {
+		if claimed, malformed := proof.Parse(p.GetStatement(), env.Cluster); malformed == nil && claimed.Epoch < l.state.Load().Epoch {
 			return claimed, nil
 		}
 	}

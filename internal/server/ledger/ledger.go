@@ -15,20 +15,20 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// Ledger is one replica's view of its shard. The replica's task calls Apply; any task may call the rest.
+// Ledger is one replica's view of its shard. The replica's goroutine calls Apply; any goroutine may call the rest.
 type Ledger struct {
-	info    *pb.ShardInfo // as it was when the replica joined
-	shard   uint32        // that statements name
+	info    *pb.ShardInfo // This is the shard as it was when the replica joined.
+	shard   uint32        // Statements name this shard.
 	store   *store.Store
 	roots   seal.Roots
 	state   atomic.Pointer[state]
-	oldKeys [256]atomic.Pointer[oldKey] // by the generation's last byte
+	oldKeys [256]atomic.Pointer[oldKey] // These are indexed by the generation's last byte.
 }
 
 // state is never changed, only replaced.
 type state struct {
 	*pb.ShardState
-	secret, active, next *seal.MasterKey // nil before the first rotation
+	secret, active, next *seal.MasterKey // These are nil before the first rotation.
 }
 
 const stateName = "shard"
@@ -62,8 +62,8 @@ func (l *Ledger) save(shard *pb.ShardState) error {
 type Position struct {
 	Index      uint64
 	TimeMillis int64
-	Place      wal.Place // on this node's disk
-	Checksum   uint32    // of the request there
+	Place      wal.Place // This is where the request lies on this node's disk.
+	Checksum   uint32    // This is the checksum of the request at that place.
 }
 
 // Result is the answer to a request.

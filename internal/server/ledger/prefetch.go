@@ -5,7 +5,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// This file foresees what Apply will read. It only decides which task applies a request, and what is in the store's
+// This file foresees what Apply will read. It only decides which goroutine applies a request, and what is in the store's
 // caches by then, so a wrong guess costs time and changes no answer.
 
 // NeedsDisk reports whether applying a request now may read the disk or use keys. A new commit on the head, and a read
@@ -45,7 +45,7 @@ func idIn(request *pb.Request) (_ proof.ID, ok bool) {
 
 // Prefetch gathers the reads of requests that are about to be applied.
 type Prefetch struct {
-	// Reads may run in any tasks, at once. They drop their errors, which Apply will meet again.
+	// Reads may run in any goroutines, at once. They drop their errors, which Apply will meet again.
 	Reads  []func()
 	ledger *Ledger
 	added  map[string]bool // These objects have had a request.

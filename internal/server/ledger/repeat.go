@@ -12,7 +12,7 @@ var ErrNotARepeat = errors.New("the commit has no answer yet")
 
 // AdmitRepeat is Admit for a commit, on a shard that takes no new ones. It admits one that will be answered
 // without a new record, and leaves out its contents and its keys, so that it can't commit whatever happens meanwhile.
-func (l *Ledger) AdmitRepeat(request *pb.Request, gate *Gate) (*pb.Request, error) {
+func (l *Ledger) AdmitRepeat(request *pb.Request, env *AdmitEnv) (*pb.Request, error) {
 	t, s := request.GetCommit(), l.state.Load()
 	id, err := proof.IDOf(t.Id)
 	if err != nil {
@@ -25,7 +25,7 @@ func (l *Ledger) AdmitRepeat(request *pb.Request, gate *Gate) (*pb.Request, erro
 	if err == nil && status == pb.Reply_OK && !record.IsVerdict() && !refusedAgain && !(decision{shard: s, Result: new(Result)}).tooOld(id) {
 		return nil, ErrNotARepeat
 	}
-	logged, err := l.Admit(request, gate)
+	logged, err := l.Admit(request, env)
 	if err != nil {
 		return nil, err
 	}

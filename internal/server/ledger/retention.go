@@ -24,7 +24,7 @@ const (
 
 // retain takes in the settings, unless the shard has newer ones, and moves the shard's clock on.
 func (l *Ledger) retain(s *state, call *pb.Retention, at Position) error {
-	if s.Heir != 0 { // the child starts from the floor of the split, and needs every record above that
+	if s.Heir != 0 { // The split child starts from the floor at the split, and needs every record above that.
 		return nil
 	}
 	shard := s.CloneVT()
@@ -35,7 +35,7 @@ func (l *Ledger) retain(s *state, call *pb.Retention, at Position) error {
 	if call.Revision >= r.Revision {
 		r.Revision, r.ContentsMs, r.HistoryMs = call.Revision, call.ContentsMs, call.HistoryMs
 	}
-	if call.FromMs == r.ClockMs && call.ClockMs > r.ClockMs { // so that no time counts twice
+	if call.FromMs == r.ClockMs && call.ClockMs > r.ClockMs { // This keeps any period from counting twice.
 		for _, m := range r.Marks {
 			m.AgeMs += call.ElapsedMs
 		}
@@ -56,7 +56,7 @@ func (l *Ledger) retain(s *state, call *pb.Retention, at Position) error {
 
 // mark adds a mark if one is due, and returns the newest that the floor has reached, or nil.
 func mark(r *pb.Retention, at Position) (reached *pb.Retention_Mark) {
-	if len(r.Marks) == maxMarks { // the shard's clock is far behind the wall clock
+	if len(r.Marks) == maxMarks { // The shard's clock is far behind the wall clock.
 		for i := range maxMarks / 2 {
 			r.Marks[i] = r.Marks[2*i]
 		}

@@ -22,7 +22,7 @@ func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
 	if from != to {
 		shard.Rewrap = &pb.Rewrap{Next: 1, Roots: append(shard.Rewrap.GetRoots(), from)}
 	}
-	shard.Keyring.Secret, err = l.roots.Current().Rewrap(0, old.Secret, to) // whatever is sent, the secret stays
+	shard.Keyring.Secret, err = l.roots.Current().Rewrap(0, old.Secret, to) // The secret stays the same, whatever the request holds.
 	return err
 }
 
@@ -58,7 +58,7 @@ func (l *Ledger) rewrap(generation proof.KeyGeneration, root string) (next uint6
 	if err != nil {
 		return 0, err
 	}
-	if wrapped == nil { // it was never active here
+	if wrapped == nil { // That generation was never active here.
 		gap, err := l.store.Value(gapName(generation))
 		end, _ := binary.Uvarint(gap)
 		return max(next, end), err

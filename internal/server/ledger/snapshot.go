@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Snapshot is a shard's keys and floor at one position of its log. With it a reply can be made later, in another task,
+// Snapshot is a shard's keys and floor at one position of its log. With it a reply can be made later, in another goroutine,
 // and still hand out no key that is newer than the request's own entry.
 type Snapshot struct {
 	Ledger *Ledger

@@ -12,8 +12,8 @@ func (l *Ledger) Range() (first, last uint64) {
 	return s.First, s.Last
 }
 
-// Heir is the child that may still need this shard's rows of its range, or 0.
-func (l *Ledger) Heir() uint32 { return l.state.Load().Heir }
+// SplitChild is the child that may still need this shard's rows of its range, or 0.
+func (l *Ledger) SplitChild() uint32 { return l.state.Load().Heir }
 
 // split gives up the hashes from one on. The shard decides nothing about them after this entry, so its rows of
 // that range are final, and the child starts from them: with the same verdicts, fences, floor, epoch and keys.
@@ -24,10 +24,10 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 			return nil
 		}
 		parent.Heir = 0
-		return cmp.Or(l.store.Spend(call.Child), l.save(parent))
+		return cmp.Or(l.store.ReleaseSplitSnapshot(call.Child), l.save(parent))
 	}
 	if s.Keyring == nil || s.Held || s.Heir != 0 || call.First <= s.First || call.First > s.Last {
-		return nil // it is too early, or has been done
+		return nil // It is too early for the split, or it has been done.
 	}
 	child := s.CloneVT()
 	child.First, parent.Last, parent.Heir = call.First, call.First-1, call.Child
@@ -35,8 +35,8 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 	if err != nil {
 		return err
 	}
-	bequest := &pb.Bequest{First: call.First, Values: []*pb.Value{{Name: stateName, Data: encoded}}}
-	return cmp.Or(l.store.Bequeath(call.Child, bequest), l.save(parent))
+	splitSnapshot := &pb.Bequest{First: call.First, Values: []*pb.Value{{Name: stateName, Data: encoded}}}
+	return cmp.Or(l.store.SaveSplitSnapshot(call.Child, splitSnapshot), l.save(parent))
 }
 
 // disowns reports whether a request is about another shard's object.

@@ -124,9 +124,9 @@ func TestAShardSplitsOnlyOnceItIsReleased(t *testing.T) {
 	opened(t, func(s *shard) {
 		s.succeed(s.index)
 		s.splitOff(false)
-		must.Equal(t, s.Heir(), 0)
+		must.Equal(t, s.SplitChild(), 0)
 		s.releaseAt(1)
 		s.splitOff(false)
-		must.Equal(t, s.Heir(), heir.Id)
+		must.Equal(t, s.SplitChild(), heir.Id)
 	})
 }

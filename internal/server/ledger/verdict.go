@@ -31,19 +31,19 @@ func (d decision) commit(t *pb.Transaction, author string, encoded []byte) (err 
 	recorded := record.Kind != 0
 	switch {
 	case record.IsVerdict(), recorded && !record.Concerns(digest, change):
-		d.Statement = record.Statement // its verdict, or the proof that the ID is reused
+		d.Statement = record.Statement // This is the ID's verdict, or the proof that the ID is reused.
 		return nil
 	case d.tooOld(id):
 		return nil
 	case recorded && t.Attempt <= record.Attempt:
-		d.Statement = record.Statement // refused again, with the highest such attempt
+		d.Statement = record.Statement // The request is refused again, with the highest attempt that was refused.
 		return nil
 	}
 
 	active := d.shard.generation()
 	keyRetired := retired(t, active)
 	if !keyRetired && len(seal.WrapFor(t, active).GetDataKey()) == 0 {
-		d.Readmit = true // nobody has checked the wrap for the generation that is active here
+		d.Readmit = true // Nobody has checked the wrap for the generation that is active here.
 		return nil
 	}
 

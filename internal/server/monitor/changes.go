@@ -13,7 +13,7 @@ import (
 // trouble is something that can be wrong with a node: its writes, an anchor or a replica.
 type trouble struct {
 	begins, ends string
-	key          string // of the attribute that says which; empty for the node itself
+	key          string // This is the key of the attribute that says which one it is. It is empty for the node itself.
 	value        any
 }
 

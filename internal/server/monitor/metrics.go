@@ -120,7 +120,7 @@ func (s scrape) store(m *pb.StoreStatus) {
 // number doesn't grow with nodes times shards.
 func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
 	for _, shard := range m.Shards {
-		if !shard.Unborn { // until then its parent serves for it
+		if !shard.Unborn { // Until a split child is initialized, its parent serves for it.
 			s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
 		}
 	}

@@ -22,12 +22,12 @@ import (
 // Machine watches a node or an anchor. It is a node.Monitor.
 type Machine struct {
 	// Anchor is for an anchor to fill in.
-	Anchor anchor.Figures
+	Anchor anchor.Metrics
 
 	credentials *pki.Credentials
 	dataDir     string
 	started     time.Time
-	node        atomic.Pointer[node.View] // nil until a node has read its log
+	node        atomic.Pointer[node.View] // This is nil until a node has read its log.
 	stopping    atomic.Bool
 }
 

@@ -13,7 +13,7 @@ import (
 
 // watchHealth brings this node's measurements to its judge, and its reports to its peers, until the node stops.
 func (n *node) watchHealth() {
-	n.Tasks.Go(n.clients.SendAwayWhileSlow)
+	n.Goroutines.Go(n.clients.SendAwayWhileSlow)
 	var known *pb.ClusterMap
 	var peers []health.Peer
 	var processor processorUse
@@ -23,7 +23,7 @@ func (n *node) watchHealth() {
 		if !n.Sleep(pause) {
 			return
 		}
-		runtime.Gosched() // A timer's task jumps the queue.
+		runtime.Gosched() // A timer's goroutine jumps the queue.
 		now, sample := n.Runtime.Elapsed(), n.log.Sample()
 		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
 			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))

@@ -35,8 +35,8 @@ import (
 // Config is what a node runs on.
 type Config struct {
 	ID                  uint32
-	Map                 *pb.ClusterMap // as it was when the node was made
-	Addresses           pb.Addresses   // of the machines that have moved since
+	Map                 *pb.ClusterMap // This is the map as it was when the node was made.
+	Addresses           pb.Addresses   // These are the addresses of the machines that have moved since.
 	Credentials, Signer *pki.Credentials
 	RootKeys            seal.Roots
 
@@ -49,15 +49,15 @@ type Config struct {
 	// ReadOnly says that the disk can't be written. The node then only offers it for a salvage.
 	ReadOnly bool
 	Logger   *slog.Logger
-	Monitor  Monitor // may be nil
+	Monitor  Monitor // This may be nil.
 	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.
 	MarkLevel func(level uint32) error
 
 	// ReplicaFailed is told of each error that the node outlives by going on without a replica. It may be nil.
 	ReplicaFailed func(error)
 
-	Sizes     replica.Sizes         // zero means the defaults
-	TuneStore func(*pebble.Options) // may be nil
+	Sizes     replica.Sizes         // Zero means the defaults.
+	TuneStore func(*pebble.Options) // This may be nil.
 
 	// These are for the event loops, as in frontend.Config. The zero values mean one loop that works anywhere.
 	NewPoller transport.NewPoller
@@ -92,7 +92,7 @@ type node struct {
 	dating   *cluster.Dating
 	admin    *adminapi.API
 
-	mapChanged  host.Signal // This is for the task that closes the connections of revoked clients.
+	mapChanged  host.Signal // This is for the goroutine that closes the connections of revoked clients.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
 }
@@ -126,7 +126,7 @@ func Run(ctx context.Context, c Config) error {
 	if c.Monitor != nil {
 		c.Monitor.Watch(View{n})
 	}
-	n.frontend, err = frontend.Start(n.Ctx, n.Tasks, frontend.Config{
+	n.frontend, err = frontend.Start(n.Ctx, n.Goroutines, frontend.Config{
 		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: c.Limits, Pace: n.rounds,
 		NewHandler: func() frontend.Handler { return &handler{node: n} },
 		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
@@ -136,23 +136,23 @@ func Run(ctx context.Context, c Config) error {
 	}
 	n.shards.StartReaders()
 	n.Start(func() error { return n.hosting.Run(logs) })
-	n.Tasks.Go(n.MeasureLoad)
-	n.Tasks.Go(n.watchHealth)
-	n.Tasks.Go(n.cluster.Gossip)
-	n.Tasks.Go(n.cluster.RecordAddresses)
-	n.Tasks.Go(n.time.Run)
-	n.Tasks.Go(n.shards.FinishSplits)
-	n.Tasks.Go(n.router.Run)
-	n.Tasks.Go(n.shards.Retain)
-	n.Tasks.Go(n.dating.Run)
-	n.Tasks.Go(n.hosting.Scrub)
-	n.Tasks.Go(n.clients.AnnounceRotations)
-	n.Tasks.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
+	n.Goroutines.Go(n.MeasureLoad)
+	n.Goroutines.Go(n.watchHealth)
+	n.Goroutines.Go(n.cluster.Gossip)
+	n.Goroutines.Go(n.cluster.RecordAddresses)
+	n.Goroutines.Go(n.time.Run)
+	n.Goroutines.Go(n.shards.FinishSplits)
+	n.Goroutines.Go(n.router.Run)
+	n.Goroutines.Go(n.shards.Retain)
+	n.Goroutines.Go(n.dating.Run)
+	n.Goroutines.Go(n.hosting.Scrub)
+	n.Goroutines.Go(n.clients.AnnounceRotations)
+	n.Goroutines.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
 	c.Listener.JudgeExpiry(n.time.Expired)
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
-	n.Tasks.Go(func() {
+	n.Goroutines.Go(func() {
 		c.Runtime.NewSignal().Wait(n.Ctx, host.Forever)
 		failed.Notify()
 	})
@@ -164,7 +164,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Stop(nil)
 	_ = c.Listener.Close()
 	n.Conns.Close()
-	n.Tasks.Wait()
+	n.Goroutines.Wait()
 	n.hosting.Wait()
 	if err := context.Cause(n.Ctx); !errors.Is(err, context.Canceled) {
 		return err
@@ -204,7 +204,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	}
 	n.router.Learn(saved)
 	n.dismissRemoved(c.Map) // The saved map may have removed this node.
-	n.anchors = anchor.NewSet(n.Ctx, n.Tasks, anchor.SetConfig{
+	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
 		Anchored: n.log.Anchored, Superseded: n.Stop,
@@ -237,7 +237,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 }
 
 // beside is the log's directory, for files that can be fetched again. Only the log syncs it: a failed sync may lose
-// every new name in it, and reports that once. If another task got that error, the log would go on in a lost segment.
+// every new name in it, and reports that once. If another goroutine got that error, the log would go on in a lost segment.
 type beside struct{ host.Dir }
 
 func (beside) SyncDir() error { return nil }

@@ -1,6 +1,6 @@
 // Package nodeenv holds what all the parts of one running node share: its ID, its clocks, its lifetime and its time-outs.
 //
-// It knows none of those parts. Package node makes the Env and stops it, and any task may use it.
+// It knows none of those parts. Package node makes the Env and stops it, and any goroutine may use it.
 package nodeenv
 
 import (
@@ -17,7 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Env is one run of a node. Its fields are set before the first task starts, and never change.
+// Env is one run of a node. Its fields are set before the first goroutine starts, and never change.
 type Env struct {
 	ID      uint32
 	Runtime host.Runtime
@@ -34,13 +34,13 @@ type Env struct {
 	// Health knows how quick the node and its peers are.
 	Health *health.Judge
 
-	// Ctx ends when Stop is called. The node then closes Conns, and waits for Tasks.
-	Ctx   context.Context
-	Stop  context.CancelCauseFunc
-	Tasks *host.Group
-	Conns transport.Conns
+	// Ctx ends when Stop is called. The node then closes Conns, and waits for Goroutines.
+	Ctx        context.Context
+	Stop       context.CancelCauseFunc
+	Goroutines *host.Group
+	Conns      transport.Conns
 	// Dialer is the network. It allows more time for a dial after slow ones.
-	Dialer *transport.Patient
+	Dialer *transport.AdaptiveDialer
 
 	stretch atomic.Int64 // This is how much longer than usual the node waits. Only MeasureLoad writes it.
 }
@@ -51,17 +51,17 @@ func New(id uint32, first *pb.ClusterMap, rt host.Runtime, network transport.Net
 		ID: id, Runtime: rt, Clock: clock.New(rt), Logger: logger, Map: func() *pb.ClusterMap { return first },
 		LongestTurn: func() time.Duration { return 0 },
 		Election:    time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
-		Tasks:       host.NewGroup(rt), Dialer: transport.NewPatient(rt, network),
+		Goroutines:  host.NewGroup(rt), Dialer: transport.NewAdaptiveDialer(rt, network),
 	}
 	e.Health = health.New(e.Election)
 	e.Ctx, e.Stop = context.WithCancelCause(context.Background())
 	return e
 }
 
-// Start runs a task whose failure stops the node.
-func (e *Env) Start(task func() error) {
-	e.Tasks.Go(func() {
-		if err := task(); err != nil {
+// Start runs a goroutine whose failure stops the node.
+func (e *Env) Start(fn func() error) {
+	e.Goroutines.Go(func() {
+		if err := fn(); err != nil {
 			e.Stop(err)
 		}
 	})

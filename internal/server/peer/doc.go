@@ -2,6 +2,6 @@
 // the calls that it forwards (forward.go). It dials, pings and gives up a silent peer, but leaves it to its Handler
 // what a reply or a lost call means.
 //
-// Any task may use a Peer. Each of its links has a task that dials and then reads, and that calls the Handler.
+// Any goroutine may use a Peer. Each of its links has a goroutine that dials and then reads, and that calls the Handler.
 // A forwarded call belongs to the Peer until the Handler gets it, or CheckSilence returns it.
 package peer

@@ -16,7 +16,7 @@ import (
 type raftFrame struct {
 	group   uint32
 	message *raftpb.Message // This is set in a frame that was received.
-	parts   [][]byte        // of a frame to send; the entries' data is shared with the log
+	parts   [][]byte        // These make up a frame to send. The entries' data is shared with the log.
 }
 
 // newRaftFrame takes over a message.

@@ -3,7 +3,7 @@
 // A leader checks both before the log, so a refusal is never a verdict and replicas apply entries as ever. Live bytes
 // follow from the store's heads. Growth is an allowance in the leader's memory that refills steadily. So neither runs out with age.
 //
-// A node has one Limits, and a Meter for each shard. Any task may use them.
+// A node has one Limits, and a Meter for each shard. Any goroutine may use them.
 package quota
 
 import (

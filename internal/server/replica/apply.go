@@ -15,10 +15,10 @@ import (
 )
 
 // The member applies entries itself for as long as that needs only memory, as it does for new commits. At the first
-// request that may read the disk, another task takes over the rest of that entry, and later entries wait for it.
+// request that may read the disk, another goroutine takes over the rest of that entry, and later entries wait for it.
 // The member meanwhile goes on writing, acknowledging and voting, so a cold store holds up no quorum.
 //
-// When a read turns out slow, that task makes the reads of all waiting requests at once, before it applies any more.
+// When a read turns out slow, that goroutine makes the reads of all waiting requests at once, before it applies any more.
 // Requests are still applied one at a time and in the log's order, so no answer depends on any of this.
 
 // ErrNeedsDisk is how a Machine stops partway through an entry, after Entry.MayRead has said no.
@@ -52,12 +52,12 @@ type applier struct {
 	runs      []committedRun  // This is how Raft handed them over.
 	// midEntry is set while the store holds only a part of an entry, and then no checkpoint may begin. It stays set after a failure.
 	midEntry bool
-	reading  bool // A task is applying the rest of that entry. It owns the machine, the entry and the reader.
+	reading  bool // A goroutine is applying the rest of that entry. It owns the machine, the entry and the reader.
 	// interrupted is set from then until the member has gone on with later entries.
 	interrupted bool
 	overfull    bool // So much waits behind it that the member takes no more entries.
 	reader      reader
-	movedAt     time.Duration   // This is about when that task last made progress.
+	movedAt     time.Duration   // This is about when that goroutine last made progress.
 	lagging     map[uint64]bool // This is what each follower has last said of itself.
 }
 
@@ -137,7 +137,7 @@ func (m *member) finished(err error) error {
 	return err
 }
 
-// reader is what the tasks that finish entries know of the disk.
+// reader is what the goroutines that finish entries know of the disk.
 type reader struct {
 	moved atomic.Bool   // A read has ended since the member's last tick.
 	began time.Duration // The current request began then.
@@ -164,16 +164,16 @@ func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
 		}
 	}
 	reads := m.machine.Prefetch(&m.entry, later)
-	tasks := host.NewGroup(m.Runtime)
+	goroutines := host.NewGroup(m.Runtime)
 	for first := range min(parallelReads, len(reads)) {
-		tasks.Go(func() {
+		goroutines.Go(func() {
 			for i := first; i < len(reads) && ctx.Err() == nil; i += parallelReads {
 				reads[i]()
 				r.moved.Store(true)
 			}
 		})
 	}
-	tasks.Wait()
+	goroutines.Wait()
 }
 
 // readWaiting is how long the member's entries have stood still for the disk.

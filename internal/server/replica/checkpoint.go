@@ -22,17 +22,17 @@ const collectEvery = 3
 const maxKeeps, outrunFor, usualRounds = 4, 100, 3
 
 type checkpointer struct {
-	unstored      int           // the weight of the entries applied since the last checkpoint began
-	limit         int           // the weight at which the next begins,
-	deadline      time.Duration // or the time
-	taken         int64         // what the log had taken of the disk when the first of those entries was applied
-	overdue       bool          // the next begins as soon as there is anything to write
-	compacted     int           // unstored, when the log was last compacted
-	checkpointing bool          // or collecting, which takes turns with it
-	nextCollect   time.Duration // when the next step of collection is due
-	contents      time.Duration // the contents retention, as last seen
-	outrun        int           // how often a follower has lately been found behind the log's start,
-	outrunAt      time.Duration // and when last
+	unstored      int           // This is the weight of the entries applied since the last checkpoint began.
+	limit         int           // The next checkpoint begins when unstored reaches this weight.
+	deadline      time.Duration // The next checkpoint begins at this time, if the limit is not reached first.
+	taken         int64         // This is the log's disk usage when the first unstored entry was applied.
+	overdue       bool          // The next checkpoint begins as soon as there is anything to write.
+	compacted     int           // This was the value of unstored when the log was last compacted.
+	checkpointing bool          // A checkpoint or a collection step is running. The two take turns.
+	nextCollect   time.Duration // The next collection step is due at this time.
+	contents      time.Duration // This is the retention of contents, as last seen.
+	outrun        int           // This counts how often a follower has lately been found behind the log's start.
+	outrunAt      time.Duration // This is when that last happened.
 }
 
 // checkpoint is the outcome of one, or of a step of collection.

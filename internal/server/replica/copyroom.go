@@ -30,7 +30,7 @@ const (
 
 var errNoRoom = errors.New("this node has no disk space for its copy")
 
-// copyRoom is what a replica knows of its unfinished copy. It belongs to the replica's task, and a finished copy resets it.
+// copyRoom is what a replica knows of its unfinished copy. It belongs to the replica's goroutine, and a finished copy resets it.
 type copyRoom struct {
 	// leastSwept is the least that any source of the copy had swept. It is 0 until the copy has started again,
 	// since the disk may hold rows from before the node's start.

@@ -16,11 +16,11 @@ import (
 const damagePatience = 200
 
 type damage struct {
-	holding    bool          // all segments are pinned, since they may hold what the store lacks
-	opens      bool          // the store that is aside is worth putting back
-	pastDamage bool          // no source can send all contents, so the repair takes placeholders for the rest
-	unreadable string        // why the store of a replica that is being salvaged does not open
-	quietUntil time.Duration // readers' reports are ignored until then
+	holding    bool          // All segments are pinned, since they may hold what the store lacks.
+	opens      bool          // The store that was set aside is worth putting back.
+	pastDamage bool          // No source can send all contents, so the repair accepts placeholders for the rest.
+	unreadable string        // This says why the store of a replica that is being salvaged does not open.
+	quietUntil time.Duration // Readers' reports of damage are ignored until this time.
 }
 
 // Damaged reports damage that a reader found in the store. Checksums have kept it out of every answer.

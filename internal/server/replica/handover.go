@@ -16,12 +16,12 @@ const (
 // over the nodes, or away from a replica that is leaving, stopping or slow. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
 	retiring  bool
-	keptUp    int    // ticks for which a successor has been fit; negative after a failed handover
-	successor uint64 // set while a handover is under way
-	ticksLeft int    // until it is given up
+	keptUp    int    // This counts the ticks for which a successor has been fit to lead. It is negative after a failed handover.
+	successor uint64 // This is set while a handover is under way.
+	ticksLeft int    // The handover is given up after this many ticks.
 	asked     bool   // Raft has been told
-	urgent    bool   // the leader is slow, so it doesn't wait for its own answers; those calls are proposed again
-	rest      int    // ticks until the next urgent one may begin
+	urgent    bool   // The leader is slow, so it doesn't wait for its own answers. Those calls are proposed again.
+	rest      int    // The next urgent handover may begin after this many ticks.
 }
 
 // balance runs on each tick.

@@ -40,19 +40,19 @@ type Log struct {
 	Syncs, Durable meter.Histogram
 
 	mu          sync.Mutex
-	outstanding []*write // in order
-	anchored    uint64   // the counter of the newest record that a majority holds
+	outstanding []*write // These are in the order in which they were submitted.
+	anchored    uint64   // This is the counter of the newest record that a majority of the anchors holds.
 	timings
 }
 
 type write struct {
 	wal.Record
-	roster    *pb.Record // if set, there is nothing to write, and the node's replicas change
+	roster    *pb.Record // If this is set, there is nothing to write, and the node's set of replicas changes.
 	done      func(*write)
-	responses []*raftpb.Message // what Raft may say once it is durable; the replica's own
+	responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
 	submitted time.Duration
 	syncBegan time.Duration
-	counter   uint64 // of the record that holds its promise; 0 before the fsync
+	counter   uint64 // This is the counter of the record that holds the write's promise. It is 0 before the fsync.
 }
 
 // NewLog wraps a write-ahead log.

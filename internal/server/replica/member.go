@@ -30,14 +30,14 @@ type event struct {
 	message      *raftpb.Message
 	anchored     *write
 	checkpointed *checkpoint
-	finished     *error // the outcome of applying the rest of an entry in the background
+	finished     *error // This is the outcome of applying the rest of an entry in the background.
 	promisedTerm uint64
 	damaged      error
 	retire       bool
-	flush        bool // a peer waits for a checkpoint
+	flush        bool // A peer is waiting for a checkpoint.
 }
 
-// member is a replica while it takes part in Raft. All of it belongs to the replica's task.
+// member is a replica while it takes part in Raft. All of it belongs to the replica's goroutine.
 type member struct {
 	*Replica
 	raft    *raft.RawNode
@@ -45,15 +45,15 @@ type member struct {
 	state   *store.Store
 	Sizes   Sizes
 
-	writes []*write          // submitted, and not yet anchored
-	held   []*raftpb.Message // made in a term, or after a vote, that is not yet anchored
+	writes []*write          // These have been submitted, and are not yet anchored.
+	held   []*raftpb.Message // These were made in a term, or after a vote, that is not yet anchored.
 	// stalled is set while one of the node's writes is long overdue. The member then names no leader.
 	stalled     bool
-	votedAt     time.Duration // when its term or vote was last anchored
-	probing     bool          // an append without entries may be needed to find where a follower's log ends
+	votedAt     time.Duration // This is when the member's term or vote was last anchored.
+	probing     bool          // An append without entries may be needed to find where a follower's log ends.
 	appliedTerm uint64
-	heard       map[uint64]time.Duration // from each peer, last
-	behind      behindError              // set when the member must leave to catch up
+	heard       map[uint64]time.Duration // This is when each peer was last heard from.
+	behind      behindError              // This is set when the member must leave its group to catch up.
 
 	// These are its part in the node's background work.
 	collection, recovery *background.Job
@@ -93,7 +93,7 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 	m.overdue = r.Store.Log.StartsHeld() > maxStartsHeld
 	r.setProblem("")
 	if m.preferred() == r.id && m.votes(r.id) {
-		_ = m.raft.Campaign() // only a pre-vote, which can't disturb a leader
+		_ = m.raft.Campaign() // This starts only a pre-vote, which can't disturb a leader.
 	}
 	return m.leave(ctx, m.run(ctx))
 }
@@ -145,7 +145,7 @@ func (m *member) leave(ctx context.Context, cause error) error {
 			cause = cmp.Or(cause, m.handle(e))
 		}
 		m.dropCalls()
-		if m.checkpointing || m.reading { // even if ctx has ended, since the replica's files may be deleted next
+		if m.checkpointing || m.reading { // Wait even if ctx has ended, since the replica's files may be deleted next.
 			m.inbox.Wait(context.Background(), host.Forever)
 		} else if len(m.writes) > 0 && ctx.Err() == nil {
 			m.inbox.Wait(ctx, host.Forever)
@@ -195,7 +195,7 @@ func (m *member) step(message *raftpb.Message) {
 	m.hearSpace(message)
 	m.hearLag(message)
 	if len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
-		return // the leader will send them again
+		return // The leader will send the entries again.
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		// Raft must never restore one, since it has no data. It only answers one that the log has passed.
@@ -213,7 +213,7 @@ func (m *member) step(message *raftpb.Message) {
 			message.Commit = nil
 		}
 	}
-	_ = m.raft.Step(message) // it refuses only messages that no peer should send
+	_ = m.raft.Step(message) // Raft refuses only messages that no peer should send.
 }
 
 func (m *member) tick() {
@@ -278,7 +278,7 @@ func (m *member) persist(message *raftpb.Message) {
 	case len(m.writes) > 0:
 		last := m.writes[len(m.writes)-1]
 		last.responses = append(last.responses, message.Responses...)
-		if len(last.responses) > maxHeld { // a long stall; the leader will ask again
+		if len(last.responses) > maxHeld { // The write has stalled for a long time. The leader will ask again.
 			last.responses = slices.DeleteFunc(last.responses, func(r *raftpb.Message) bool { return r.GetTo() != m.id })
 		}
 	default:
@@ -301,7 +301,7 @@ func (m *member) release() {
 	if len(m.held) == 0 {
 		return
 	}
-	sent := max(len(m.held)-maxHeld, 0) // or dropped, which Raft allows for
+	sent := max(len(m.held)-maxHeld, 0) // This many are sent or dropped. Raft tolerates dropped messages.
 	if m.voteAnchored() {
 		for _, message := range m.held {
 			m.send(message)
@@ -325,7 +325,7 @@ func (m *member) send(message *raftpb.Message) {
 	m.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
 		m.noteOutrun()
-		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // ask again when the follower is back
+		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // Raft then asks again when the follower is back.
 	}
 }
 
@@ -335,7 +335,7 @@ func (m *member) noteLeader() {
 	leads := status.RaftState == raft.StateLeader
 	switch {
 	case !leads && !m.votes(m.id) && m.Runtime.Elapsed()-m.heard[status.Lead] > m.Timeout():
-		m.setLeader(0) // it never campaigns, so Raft would name the last leader for ever
+		m.setLeader(0) // A member without a vote never campaigns, so Raft would name the last leader for ever.
 	case !leads && !m.stalled:
 		m.setLeader(pb.NodeOf(status.Lead))
 	case m.stalled, m.appliedTerm != status.GetTerm():

@@ -16,7 +16,7 @@ import (
 const (
 	// unhurriedRate bounds a copy that no group is short of, in bytes a second. It leaves room on a slow network too.
 	unhurriedRate = 96 << 20
-	// frameRate stands for the work on a frame that other tasks do, such as encrypting it, in bytes a second.
+	// frameRate stands for the work on a frame that other goroutines do, such as encrypting it, in bytes a second.
 	frameRate = 1 << 30
 	// A copy does not rest while it has read less than this many times what its shard has gained since the cut.
 	// So each round is well shorter than the one before.
@@ -64,10 +64,10 @@ func (p *copyPacer) rest(ctx context.Context, urgency pb.Transfer_Urgency, size 
 // sourcePacer is the end that sends.
 type sourcePacer struct {
 	copyPacer
-	request *pb.TransferRequest
-	bequest bool  // The parent has given up the range that is being copied.
-	grownAt int64 // This is what the replica had applied at the start.
-	read    int64 // This is about how much of the store and the log has been read.
+	request       *pb.TransferRequest
+	splitSnapshot bool  // The parent has given up the range that is being copied.
+	grownAt       int64 // This is what the replica had applied at the start.
+	read          int64 // This is about how much of the store and the log has been read.
 }
 
 func (r *Replica) newSourcePacer(request *pb.TransferRequest) *sourcePacer {
@@ -77,12 +77,12 @@ func (r *Replica) newSourcePacer(request *pb.TransferRequest) *sourcePacer {
 // mark gives a frame its urgency.
 func (p *sourcePacer) mark(frame *pb.Transfer) {
 	r, request := p.replica, p.request
-	p.bequest = p.bequest || frame.Offer.GetBequest()
+	p.splitSnapshot = p.splitSnapshot || frame.Offer.GetBequest()
 	p.read += transferFrame
 	// For one time-out the group may only be electing a leader.
 	leaderless := r.Leader() == 0 && r.Tenure() > r.Timeout() && !r.recovering.Load()
 	switch {
-	case p.bequest, leaderless && !request.Unhurried && request.Heir == nil:
+	case p.splitSnapshot, leaderless && !request.Unhurried && request.Heir == nil:
 		frame.Urgency = pb.Transfer_AWAITED
 	case request.Promise.GetReplica() == 0: // A backup has nothing to catch up with.
 	case p.read < minLead*(r.grown.Load()-p.grownAt):

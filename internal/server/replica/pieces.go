@@ -21,7 +21,7 @@ import (
 // splice starts at the promised entry, and steps back only to an entry that is known to be the one before.
 
 const (
-	spliceAgainAfter = 4 // election time-outs
+	spliceAgainAfter = 4 // This is in election time-outs.
 	// spliceRest is how many times as long as an attempt took the replica waits for the next, besides.
 	spliceRest = 10
 )
@@ -171,7 +171,7 @@ func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest,
 // storeSource is a peer's store, or one that it may have put aside.
 type storeSource struct {
 	node, aside uint32
-	index       uint64 // beyond which it holds nothing
+	index       uint64 // The store holds nothing beyond this index.
 }
 
 // copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.

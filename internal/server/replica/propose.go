@@ -20,7 +20,7 @@ type Call interface {
 
 // Machine is the replicated state machine.
 type Machine interface {
-	// Apply applies a committed entry. After ErrNeedsDisk it is called again, by another task, for the rest.
+	// Apply applies a committed entry. After ErrNeedsDisk it is called again, by another goroutine, for the rest.
 	Apply(*Entry) error
 	// Prefetch returns the reads that would warm the store for the rest of an entry, and for later requests.
 	Prefetch(e *Entry, later []store.Request) []func()
@@ -36,7 +36,7 @@ type Entry struct {
 	// are in the order of Requests. Apply must answer each, or drop it if it fails.
 	Calls []Call
 
-	beforeRead func() // This is set while a task that may wait applies the rest.
+	beforeRead func() // This is set while a goroutine that may wait applies the rest.
 }
 
 const (
@@ -53,14 +53,14 @@ const (
 )
 
 type proposer struct {
-	term      uint64 // in which this member serves as leader, or 0
+	term      uint64 // This is the term in which this member serves as leader, or 0.
 	queue     []Call
-	proposals []proposal // not yet applied, oldest first
+	proposals []proposal // These are not yet applied. The oldest is first.
 	serial    uint64
 	nextRound time.Duration // This is when the next entry may be proposed, unless it is full.
 	restUntil time.Duration // Only this time keeps the member from going on with its calls, unless it is 0.
-	entry     Entry         // reused
-	encoded   []byte        // reused, since Raft copies what is proposed
+	entry     Entry         // This is reused for each entry.
+	encoded   []byte        // This buffer is reused, since Raft copies what is proposed.
 }
 
 // A proposal is known by its term and serial number: a term has one leader, which lives in one process.
@@ -105,7 +105,7 @@ func (m *member) propose() {
 		}
 		m.hungry.Store(false)
 		if m.noteLeader(); m.term == 0 {
-			continue // that has dropped them
+			continue // noteLeader has dropped the calls.
 		}
 		if m.onlyReadsWait() {
 			if !m.startReads() {
@@ -241,7 +241,7 @@ func (m *member) apply(e *raftpb.Entry) error {
 	m.grown.Add(int64(weight(e)))
 	place := m.places[e.GetIndex()]
 	delete(m.places, e.GetIndex())
-	if len(e.Data) > 0 { // a new leader's first entry is empty
+	if len(e.Data) > 0 { // A new leader's first entry is empty.
 		serial, err := m.entry.decode(e.GetIndex(), e.Data, place)
 		if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 // A replica that rejoins deletes its damaged store, and the segments that only that one needed. If its source has
 // sent a placeholder, those may hold the last copy of the contents, so they are searched first.
 
-// ownDisk is what one transfer has opened and read for that. It belongs to the replica's task.
+// ownDisk is what one transfer has opened and read for that. It belongs to the replica's goroutine.
 type ownDisk struct {
 	searching bool
 	asides    []*store.Store

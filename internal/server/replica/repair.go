@@ -89,7 +89,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			missing = append(missing, fmt.Sprintf("node %d: %v", node, err))
 		}
 		if r.importing.Progress() != before {
-			continue // a peer that broke off may have what follows
+			continue // A peer that broke off may have what follows.
 		}
 		if r.pastDamage = metDamage && !r.pastDamage; r.pastDamage {
 			continue // Contents that no source has must not keep it from all the rest.
@@ -126,7 +126,7 @@ func (r *Replica) sources(leader uint32) (nodes []uint32) {
 	if leader != 0 {
 		nodes = append(nodes, leader)
 	}
-	for _, m := range slices.Backward(r.Shard().Members) { // the preferred leader has enough to do
+	for _, m := range slices.Backward(r.Shard().Members) { // The preferred leader is the busiest, so it comes last.
 		if m.Node != self && m.Node != leader {
 			nodes = append(nodes, m.Node)
 		}
@@ -134,7 +134,7 @@ func (r *Replica) sources(leader uint32) (nodes []uint32) {
 	switch {
 	case r.newcomer(), r.unborn():
 		return nodes
-	case leader != 0: // its own log keeps its promise, but leaves it as far behind
+	case leader != 0: // The replica's own log keeps its promise, but would leave it as far behind as before.
 		return append(nodes, self)
 	}
 	return append([]uint32{self}, nodes...)

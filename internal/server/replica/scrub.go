@@ -14,12 +14,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Damage that no caller is waiting on is dealt with here, in a task of the node's. Contents are
+// Damage that no caller is waiting on is dealt with here, in a goroutine of the node's. Contents are
 // mended in place, with those of any peer that has them. Other damage takes a new store (damage.go), but that
 // waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
 
 const (
-	maxUnmended = 1 << 15 // chunks; the next scrub finds the rest
+	maxUnmended = 1 << 15 // This counts chunks. The next scrub finds the rest.
 	// mendStep is the most chunks that a replica mends in one election time-out.
 	mendStep = 128
 	// These are in election time-outs.
@@ -32,11 +32,11 @@ const (
 type scrubber struct {
 	scrubbing     sync.Mutex
 	unmended      []unmended
-	found         error         // damage that takes a new store,
-	foundIn       *store.Store  // in this one
-	notBefore     time.Duration // when to act on that
-	nextScrub     time.Duration // 0 at first
-	nextComplaint time.Duration // when a failed read is next logged
+	found         error         // This is damage that only a new store can repair.
+	foundIn       *store.Store  // This is the store in which that damage was found.
+	notBefore     time.Duration // The replica does not act on that damage before this time.
+	nextScrub     time.Duration // This is 0 at first.
+	nextComplaint time.Duration // No failed read is logged before this time.
 	counts        struct{ scrubs, mended uint64 }
 }
 
@@ -44,7 +44,7 @@ type unmended struct {
 	chunk    store.Chunk
 	count    int
 	retry    time.Duration
-	imported bool // it came as a placeholder
+	imported bool // The chunk arrived as a placeholder.
 }
 
 func (r *Replica) elections(n int) time.Duration {
@@ -132,7 +132,7 @@ func (r *Replica) Scrub() bool {
 	defer r.scrubbing.Unlock()
 	if step.Finished {
 		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
-		if r.found != nil { // in case this store is put back
+		if r.found != nil { // The damaged store may be put back, and must then be scrubbed again.
 			r.nextScrub = r.elections(damagePatience)
 		}
 	}
@@ -218,7 +218,7 @@ func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store
 	return sendLast(conn, &pb.Transfer{Rows: rows})
 }
 
-// DescribeStore adds the scrub's figures.
+// DescribeStore adds the scrub's metrics.
 func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()

@@ -20,7 +20,7 @@ var errForeignSeed = errors.New("it is from another cluster or shard")
 
 // repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
 func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
-	if r.opens { // the store that is aside comes back only to an empty place
+	if r.opens { // A store that was set aside can be put back only if its place is empty.
 		return false, nil
 	}
 	file, part, err := backup.OpenPart(r.Seeds, backup.SeedName(r.shard))
@@ -31,7 +31,7 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 		r.planting = true
 		err = r.plant(ctx, file, part)
 		r.planting = false
-		_ = file.Close() // it was only read
+		_ = file.Close() // The file was only read.
 	} else {
 		err = sourceError{err}
 	}
@@ -61,7 +61,7 @@ func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part)
 		return unfit(log)
 	}
 	for i, e := range entries {
-		if inherited && e.GetType() != raftpb.EntryNormal { // the old shard's members are not this one's
+		if inherited && e.GetType() != raftpb.EntryNormal { // The old shard's members are not this shard's.
 			entries[i] = &raftpb.Entry{Index: e.Index, Term: e.Term}
 		}
 	}

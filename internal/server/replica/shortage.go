@@ -16,17 +16,17 @@ import (
 
 const noRoomHint = 1
 
-// shortage is what a replica keeps for a time of too little space. Other tasks read only lacking.
+// shortage is what a replica keeps for a time of too little space. Other goroutines read only lacking.
 type shortage struct {
-	lacking  atomic.Uint32 // a node for whose sake this leader refuses commits, or 0
-	ready    bool          // it is a split's child, and has told its parent that it may give up the range
-	planting bool          // it is copying from a seed
+	lacking  atomic.Uint32 // This leader refuses commits because this node is short of space. It is 0 if there is no such node.
+	ready    bool          // The replica is a split child, and has told its parent that it may give up the range.
+	planting bool          // The replica is copying from a seed.
 	copyRoom
 }
 
 // peerSpace is what a member has heard of its peers' disks.
 type peerSpace struct {
-	short         map[uint64]bool // by follower, since this member began to lead
+	short         map[uint64]bool // This says which followers are short of space, as heard since this member began to lead.
 	leaderRefuses bool
 }
 
@@ -83,7 +83,7 @@ func (m *member) noteShortage() {
 		}
 	}
 	if m.lacking.Swap(lacking) == 0 && lacking != 0 {
-		m.dropCalls() // they are admitted again, which turns away the commits among them
+		m.dropCalls() // The calls are admitted again, which turns away the commits among them.
 	}
 }
 
@@ -102,7 +102,7 @@ func (m *member) maxProposals() int {
 // With its disk exhausted it follows only a leader that takes no new commits, and only if it has little to catch up.
 func (m *member) declines(message *raftpb.Message) bool {
 	disk := m.Log.Disk()
-	if !disk.exhausted() || m.shard == 0 { // the control group writes next to nothing
+	if !disk.exhausted() || m.shard == 0 { // The control group writes next to nothing.
 		return false
 	}
 	_, last := m.tail.end()

@@ -24,10 +24,10 @@ func ReserveOf(size int64) int64 { return min(size/4, maxReserve) }
 
 // Disk is a measurement of a node's disk, in bytes.
 type Disk struct {
-	Size    int64 // 0 if it is not known
-	Reserve int64 // 0 if the disk's size is not known
+	Size    int64 // This is 0 if it is not known.
+	Reserve int64 // This is 0 if the disk's size is not known.
 	Free    int64
-	Ballast int64 // the part of the reserve that the node holds in a file, and that is not free
+	Ballast int64 // The node holds this part of the reserve in a file, so it is not free.
 	Short   bool
 }
 

@@ -13,13 +13,13 @@ import (
 
 // tail is the end of a replica's log, in memory. It is Raft's Storage, so Raft never reads the disk.
 // In a replica that has joined, it starts at or before the store's last checkpoint.
-// The replica's task changes it; a transfer may read it at any time.
+// The replica's goroutine changes it; a transfer may read it at any time.
 type tail struct {
 	mu      sync.Mutex
 	state   hardState
-	members *raftpb.ConfState // as of the store's entry when the replica joined
-	base    store.Point       // the entry before the first
-	entries []*raftpb.Entry   // an element is never overwritten, so slices of it can be handed out
+	members *raftpb.ConfState // These are the members as of the store's entry when the replica joined.
+	base    store.Point       // This is the entry before the first of entries.
+	entries []*raftpb.Entry   // An element is never overwritten, so slices of this can be handed out.
 }
 
 type hardState struct{ term, vote, commit uint64 }
@@ -34,7 +34,7 @@ func (t *tail) load(disk *wal.Record, stored store.Point) {
 	case len(entries) == 0:
 	case entries[0].GetIndex() == stored.Index+1:
 		base = stored
-	default: // the term of the entry before the first is not known
+	default: // The term of the entry before the first is not known.
 		base, entries = pointOf(entries[0]), entries[1:]
 	}
 	t.reset(hardState{p.Term, p.Vote, p.Commit}, base, entries)
@@ -76,7 +76,7 @@ func (t *tail) compact(through uint64, keep int) {
 func weight(e *raftpb.Entry) int { return len(e.Data) + 256 }
 
 // outweighs reports whether the entries after one index, through another, weigh more than a limit, or have left the log.
-// It is for the replica's task.
+// It is for the replica's goroutine.
 func (t *tail) outweighs(after, through uint64, limit int) bool {
 	if after < t.base.Index {
 		return true
@@ -122,7 +122,7 @@ func (t *tail) end() (hardState, store.Point) {
 	return t.state, lastOf(t.base, t.entries)
 }
 
-// The rest is raft.Storage. Only the replica's task calls it, so it reads without the lock.
+// The rest is raft.Storage. Only the replica's goroutine calls it, so it reads without the lock.
 
 func (t *tail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(t.state.term), Vote: new(t.state.vote), Commit: new(t.state.commit)}, t.members, nil

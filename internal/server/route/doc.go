@@ -4,6 +4,6 @@
 // this node's own replica, or is forwarded, or is parked until a leader is known (router.go, forward.go).
 // All of that is policy: package peer has the connections, and the replicas are behind Local and Batch.
 //
-// A node has one Router, which any task may use. Routing takes no lock: a layout is replaced whole, and each hint
-// is an atomic whose wrong value only costs time. Parked calls belong to the task of Run.
+// A node has one Router, which any goroutine may use. Routing takes no lock: a layout is replaced whole, and each hint
+// is an atomic whose wrong value only costs time. Parked calls belong to the goroutine of Run.
 package route

@@ -55,7 +55,7 @@ func (r forwarding) Lost(p *peer.Peer, c *frontend.Call) { r.reroute(p, c, 0) }
 func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 	g := r.groupOf(c)
 	if reply.Status == pb.Reply_NOT_LEADER {
-		if c.Request.Object != "" { // Otherwise the call named the shard, born or not.
+		if c.Request.Object != "" { // Otherwise the call named the shard, initialized or not.
 			r.noteBorn(reply.Route.GetShard())
 		}
 		g.named.Store(reply.Route.GetNode())

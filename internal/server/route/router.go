@@ -26,7 +26,7 @@ type Replicas interface {
 	NewBatch() Batch
 }
 
-// Batch gathers the calls that one task passes to this node's replicas.
+// Batch gathers the calls that one goroutine passes to this node's replicas.
 type Batch interface {
 	// Submit takes over a call for a group that this node leads.
 	Submit(*Group, *frontend.Call)
@@ -71,7 +71,7 @@ func (r *Router) Attach(first *pb.ClusterMap, replicas Replicas) {
 // Wake has the parked calls routed again at once, since they may find their leader now.
 func (r *Router) Wake() { r.moved.Notify() }
 
-// Ask routes a request of this node's own. Done may run in any task, and must never wait.
+// Ask routes a request of this node's own. Done may run in any goroutine, and must never wait.
 func (r *Router) Ask(request *pb.Request, done func(*pb.Reply)) {
 	r.AskWithin(r.RouteTimeout(), request, done)
 }

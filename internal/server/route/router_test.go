@@ -27,7 +27,7 @@ func (*replicas) Submit(g *Group, c *frontend.Call) {
 func start(r *envtest.Rig) (*Router, *replicas) {
 	router, local := New(r.Env, frontend.DefaultLimits.Node, nil, r.Loops.NewCall), new(replicas)
 	router.Attach(r.Map(), local)
-	r.Tasks.Go(router.Run)
+	r.Goroutines.Go(router.Run)
 	return router, local
 }
 

@@ -30,7 +30,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
 	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load()):
 		c.Unavailable(cluster.EpochPending)
-	case concernsDeletion(c.Request) && g.set.gate.Level() == 0:
+	case concernsDeletion(c.Request) && g.set.admitEnv.Level() == 0:
 		g.set.awaitLevel(c)
 	case c.Request.GetPrepare() != nil:
 		g.prepare(c)
@@ -89,7 +89,7 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Re
 		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
 			return g.admitWithoutRoom(request, lacking, b)
 		}
-		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.gate)
+		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.admitEnv)
 	}
 	if control.Changes(request.GetControl()) {
 		return &pb.Request{Call: request.Call}, nil
@@ -150,7 +150,7 @@ func (g *Shard) prepare(c *frontend.Call) {
 	}
 }
 
-// ReadFailed handles an error of the store outside the replica's task.
+// ReadFailed handles an error of the store outside the replica's goroutine.
 func (g *Shard) ReadFailed(c *frontend.Call, err error) {
 	if errors.Is(err, store.ErrCorrupt) {
 		if r := g.replica.Load(); r != nil {

@@ -7,14 +7,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
 )
 
-// Batch gathers the calls that one task admits, so that each replica gets them together, and is woken once.
+// Batch gathers the calls that one goroutine admits, so that each replica gets them together, and is woken once.
 // The zero value is ready.
 type Batch struct {
 	scratch  ledger.Scratch
 	shards   []shardBatch // Those past the length are kept for reuse.
 	weight   int
 	latestID int64 // This saves reading the clock for each call. It is 0 after a flush.
-	mayRead  bool  // Its task is one of the disk's readers.
+	mayRead  bool  // Its goroutine is one of the disk's readers.
 }
 
 type shardBatch struct {

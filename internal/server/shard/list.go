@@ -16,7 +16,7 @@ func (g *Shard) list(c *frontend.Call) {
 		return
 	}
 	g.Confirm(func(confirmed *pb.Reply) {
-		s.Tasks.Go(func() {
+		s.Goroutines.Go(func() {
 			defer s.reads.lists.Add(-1)
 			switch {
 			case confirmed.Status == pb.Reply_NOT_LEADER:

@@ -55,5 +55,5 @@ func (g *Shard) admitRepeat(request *pb.Request, b *Batch) (*pb.Request, error) 
 	if !b.mayRead && l.NeedsDisk(request) {
 		return nil, errNeedsReader
 	}
-	return l.AdmitRepeat(request, &g.set.gate)
+	return l.AdmitRepeat(request, &g.set.admitEnv)
 }

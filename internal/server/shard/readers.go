@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-const readerTasks = 8
+const readerGoroutines = 8
 
 // maxReads bounds the number of calls that wait for the disk.
 func (s *Set) maxReads() int64 { return int64(max(s.Budget/8192, 1)) }
@@ -15,21 +15,21 @@ func (s *Set) maxReads() int64 { return int64(max(s.Budget/8192, 1)) }
 // readers do the work of calls that need the disk, so that no replica or event loop waits for that.
 type readers struct {
 	set     *Set
-	queues  [readerTasks]*host.Mailbox[func()]
+	queues  [readerGoroutines]*host.Mailbox[func()]
 	next    atomic.Uint64
 	waiting atomic.Int64
 	recent  recentHeads
-	lists   atomic.Int64 // This many are under way, each in a task of its own.
+	lists   atomic.Int64 // This many are under way, each in a goroutine of its own.
 }
 
-// StartReaders starts the tasks that read the disk. It must come before the first call.
+// StartReaders starts the goroutines that read the disk. It must come before the first call.
 func (s *Set) StartReaders() {
 	r := &s.reads
 	r.set = s
 	for i := range r.queues {
 		queue := host.NewMailbox[func()](s.Runtime)
 		r.queues[i] = queue
-		s.Tasks.Go(func() {
+		s.Goroutines.Go(func() {
 			for queue.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
 				for _, read := range queue.Take() {
 					read()
@@ -47,7 +47,7 @@ func (r *readers) add(c *frontend.Call, read func()) {
 		return
 	}
 	r.waiting.Add(1)
-	r.queues[r.next.Add(1)%readerTasks].Put(read)
+	r.queues[r.next.Add(1)%readerGoroutines].Put(read)
 }
 
 // addHistory is for a read that has its fresh statement, and still needs history up to that head.

@@ -45,7 +45,7 @@ func (m *machine) noteRoots(index uint64) error {
 // noteRevision tells the scheduler how far a shard is with its keyring. It asks again at once, unless told to wait.
 func noteRevision(l *ledger.Ledger, reply *pb.Reply) {
 	installed := l.Installed()
-	if reply.Revision = installed.GetRevision(); installed == nil && l.Heir() != 0 {
+	if reply.Revision = installed.GetRevision(); installed == nil && l.SplitChild() != 0 {
 		reply.Status, reply.Detail = pb.Reply_BUSY, "the change of the root key waits for a split"
 	}
 }

@@ -1,15 +1,15 @@
 // Package shard takes a call through the shard that this node leads, in four steps:
 //
-//  1. It is admitted, by the task that routed it (admit.go), within its client's quota (quota.go).
+//  1. It is admitted, by the goroutine that routed it (admit.go), within its client's quota (quota.go).
 //     A write to a busy object first waits for its turn (turns.go).
-//  2. It is proposed, together with the others of that task's round (batch.go).
-//  3. It is decided once its entry is committed, by the replica's task (machine.go).
+//  2. It is proposed, together with the others of that goroutine's round (batch.go).
+//  3. It is decided once its entry is committed, by the replica's goroutine (machine.go).
 //  4. Its reply is made on its event loop (reply.go), or by a reader if that needs the disk (readers.go, recent.go, list.go).
 //
 // A leader also makes calls of its own, for retention (retain.go) and splits (split.go). The control group is
 // a Shard too, with another state machine.
 //
-// A node has one Set, and one Shard for each group that it has heard of. A Batch belongs to one task, and a machine
+// A node has one Set, and one Shard for each group that it has heard of. A Batch belongs to one goroutine, and a machine
 // to its replica's. What others read of a machine, it publishes in the Shard's atomics.
 package shard
 
@@ -63,7 +63,7 @@ type Config struct {
 // Set is what all the shards of a node share. It implements route.Replicas.
 type Set struct {
 	Config
-	gate      ledger.Gate
+	admitEnv  ledger.AdmitEnv
 	scheduler control.Scheduler
 	reads     readers
 	metrics   metrics
@@ -71,14 +71,14 @@ type Set struct {
 
 	quotas      quota.Limits
 	turns       *turns.Table
-	resubmitted Batch // This belongs to the task of the turns.
+	resubmitted Batch // This belongs to the goroutine of the turns.
 }
 
 // NewSet returns the shards of a node that was made with a map. They come into being as the router learns of them.
 func NewSet(c Config, first *pb.ClusterMap) *Set {
 	s := &Set{Config: c}
-	s.gate = ledger.Gate{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
-	s.gate.Level = func() uint32 { return s.Map().LevelInUse() }
+	s.admitEnv = ledger.AdmitEnv{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
+	s.admitEnv.Level = func() uint32 { return s.Map().LevelInUse() }
 	s.turns = turns.New(c.Env, c.Budget, s)
 	s.scheduler = control.Scheduler{
 		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
@@ -160,7 +160,7 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
-	c.LevelInUse = g.set.gate.Level
+	c.LevelInUse = g.set.admitEnv.Level
 	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
 	c.Drop = func(call replica.Call) { router.Park(call.(*frontend.Call)) }
 	return c
@@ -186,7 +186,7 @@ func (g *Shard) Leader() uint32 {
 // SplitChild implements route.Local.
 func (g *Shard) SplitChild() uint32 {
 	if l := g.ledger.Load(); l != nil {
-		return l.Heir()
+		return l.SplitChild()
 	}
 	return 0
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A split takes these steps, and the range is out of service only between the third and the fourth:
-//  1. The map gets an unborn child, on its parent's nodes (internal/server/control).
+//  1. The map gets an uninitialized child, on its parent's nodes (internal/server/control).
 //  2. The child's replicas copy their range from the parent's stores, and say when they have nearly all (internal/server/replica).
 //  3. The parent's log gives the range up (internal/server/ledger).
 //  4. The child's replicas copy the rest, elect a leader and serve. Calls follow without waiting for the map.
@@ -75,11 +75,11 @@ func (s *Set) FinishSplits() {
 	for s.Sleep(2 * s.Election) {
 		for g := range s.All() {
 			l := g.ledger.Load()
-			if l == nil || l.Heir() == 0 || !g.Leads() {
+			if l == nil || l.SplitChild() == 0 || !g.Leads() {
 				continue
 			}
-			if m := s.Map(); l.Heir() < control.NextShard(m) && !m.Shard(l.Heir()).GetUnborn() {
-				s.Router.Ask(&pb.Request{Shard: g.Id, Call: &pb.Request_Split{Split: &pb.Split{Child: l.Heir(), Done: true}}}, func(*pb.Reply) {})
+			if m := s.Map(); l.SplitChild() < control.NextShard(m) && !m.Shard(l.SplitChild()).GetUnborn() {
+				s.Router.Ask(&pb.Request{Shard: g.Id, Call: &pb.Request_Split{Split: &pb.Split{Child: l.SplitChild(), Done: true}}}, func(*pb.Reply) {})
 			}
 		}
 	}

@@ -15,7 +15,7 @@ type metrics struct {
 	refusals, repeats atomic.Uint64
 }
 
-// DescribeMetrics adds those counts to a node's figures.
+// DescribeMetrics adds those counts to a node's metrics.
 func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
 	s.turns.DescribeMetrics(m)
 	m.Refusals, m.Repeats = s.metrics.refusals.Load(), s.metrics.repeats.Load()
@@ -24,7 +24,7 @@ func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
 	}
 }
 
-// shardMetrics are the frequent counts, which only the replica's task adds to.
+// shardMetrics are the frequent counts, which only the replica's goroutine adds to.
 type shardMetrics struct{ commits, reads atomic.Uint64 }
 
 // decided counts the result of a call at an index of the log.

@@ -31,7 +31,7 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 type bufferedFile struct {
 	vfs.File
-	buffer *bufio.Writer // nil once the file is closed
+	buffer *bufio.Writer // This is nil once the file is closed.
 }
 
 func (f *bufferedFile) Write(b []byte) (int, error) { return f.buffer.Write(b) }

@@ -21,7 +21,7 @@ type cache struct {
 	pages [][]cached // Pointers to arrays would each cost a read, to check for nil.
 	count int
 	names names
-	last  strings.Builder // holds the last page's names
+	last  strings.Builder // This holds the last page's names.
 }
 
 const pageObjects = 128
@@ -31,7 +31,7 @@ type ref uint32
 
 type cacheSlot struct {
 	hash uint32
-	ref  ref // 0 if the slot is free
+	ref  ref // This is 0 if the slot is free.
 }
 
 // cached is an object in memory. It takes two cache lines.

@@ -13,9 +13,9 @@ import (
 // Census is what the rows of a whole store hold.
 type Census struct {
 	Objects, Receipts, Closures int
-	Lost                        int               // versions whose contents could not be read
-	NewestMillis                int64             // the date of the last record
-	Values                      map[string][]byte // the state machine's
+	Lost                        int               // This counts the versions whose contents could not be read.
+	NewestMillis                int64             // This is the date of the last record.
+	Values                      map[string][]byte // These are the state machine's values.
 }
 
 // Rows returns the rows of a Snapshot since 0, one at a time, and then io.EOF.
@@ -69,11 +69,11 @@ func NoteValue(values map[string][]byte, row *pb.Transfer_Row) {
 type checker struct {
 	Census
 	ends     map[string]*chainEnd
-	lastGap  position // of the last receipt that lacks the one before it
+	lastGap  position // This is the position of the last receipt that lacks the one before it.
 	again    Rows
-	contents *pb.Transfer_Row // the next of those; all others follow them
+	contents *pb.Transfer_Row // This is the next row of contents. All other rows follow those.
 	chunk    position
-	requests map[position][]byte // of that chunk
+	requests map[position][]byte // These are the requests of that chunk.
 	matches  func(*proof.Statement, []byte) bool
 	err      error
 }

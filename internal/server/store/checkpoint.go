@@ -9,7 +9,7 @@ import (
 )
 
 // Checkpoint sets aside the changes so far, between two entries. The result writes them, and may run
-// in another task while more entries are applied. It must succeed before the next Checkpoint.
+// in another goroutine while more entries are applied. It must succeed before the next Checkpoint.
 func (s *Store) Checkpoint() (write func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -28,7 +28,7 @@ type Retention struct {
 	Contents time.Duration
 	// Floor is at most the shard's, so no ID below it can commit, with or without its record.
 	Floor   proof.ID
-	Horizon uint64 // an index
+	Horizon uint64 // This is an index in the log.
 }
 
 const (
@@ -50,13 +50,13 @@ type Advice struct {
 }
 
 type collection struct {
-	retention  Retention
-	advice     Advice
-	collecting atomic.Bool
-	littered   bool                   // dropped rows wait for reclaim; guarded by tidying
-	superseded []supersession         // oldest first
-	tidying    sync.Mutex             // held by whoever drops or mends rows; taken before the store's
-	scrubbed   atomic.Pointer[[]byte] // the key at which the scrub goes on; nil until it has begun
+	retention    Retention
+	advice       Advice
+	collecting   atomic.Bool
+	needsReclaim bool                   // Dropped rows are waiting for reclaim. dropMu guards this.
+	superseded   []supersession         // The oldest is first.
+	dropMu       sync.Mutex             // Whoever drops or mends rows holds this. It is taken before the store's lock.
+	scrubbed     atomic.Pointer[[]byte] // The scrub goes on at this key. It is nil until the scrub has begun.
 }
 
 type supersession struct{ refusal, by position }
@@ -109,7 +109,7 @@ func (s *Store) Supersede(refusal *Found) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // as most are, so they are never written
+	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // Most superseded refusals are still in memory, so they are never written.
 		t.holes = append(t.holes, refusal.position)
 	} else {
 		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
@@ -129,8 +129,8 @@ func (s *Store) Collecting() bool { return s.collecting.Load() }
 // Collect takes one bounded step in dropping what the store, as of its last checkpoint, no longer needs.
 // Each checkpoint ends with one. It must not run while a checkpoint is being written.
 func (s *Store) Collect() error {
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
+	s.dropMu.Lock()
+	defer s.dropMu.Unlock()
 	s.mu.Lock()
 	advice := s.advice
 	s.mu.Unlock()
@@ -157,11 +157,11 @@ func (s *Store) Collect() error {
 			dropped = !b.Empty()
 			return err
 		})
-		s.littered = s.littered || dropped && advice.Urgent
+		s.needsReclaim = s.needsReclaim || dropped && advice.Urgent
 	}
 	s.collecting.Store(err == nil && (swept || dropped))
-	if err == nil && s.littered && (advice.Urgent || !swept && !dropped) {
-		s.littered = false
+	if err == nil && s.needsReclaim && (advice.Urgent || !swept && !dropped) {
+		s.needsReclaim = false
 		err = s.db.use(func(p *pebble.DB) error { return s.reclaim(p, r) })
 	}
 	return err
@@ -275,7 +275,7 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 	}
 	stays, last, old, fresh := map[position]bool{}, map[string]receipt{}, 0, 0
 	err = scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
-		if fresh >= max(recordsPerStep, old) { // so that reading the old ones again is at most half of the work
+		if fresh >= max(recordsPerStep, old) { // This keeps reading the old records again to at most half of the work.
 			to = positionIn(key)
 			return errStop
 		}

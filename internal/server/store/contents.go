@@ -18,8 +18,8 @@ import (
 // Request is a request as it stands in the log.
 type Request struct {
 	Data     []byte
-	Place    wal.Place // zero if not known
-	Checksum uint32    // of Data, if Place is known
+	Place    wal.Place // This is zero if it is not known.
+	Checksum uint32    // This is the checksum of Data, if Place is known.
 }
 
 // Checksum is what a request's bytes are checked against when they are read back from the log.

@@ -51,20 +51,20 @@ type Config struct {
 	Dir     string
 	Cache   *pebble.Cache
 	Files   *pebble.FileCache
-	Tune    func(*pebble.Options) // may be nil
+	Tune    func(*pebble.Options) // This may be nil.
 	Logger  *slog.Logger
 	Log     *wal.Pins
-	Bulk    int                  // bytes of records above which a checkpoint gives them a file of their own
-	Objects int                  // the most that stay in memory; 0 means the default
-	Elapsed func() time.Duration // the monotonic clock
+	Bulk    int                  // Above this many bytes, a checkpoint gives the records a file of their own.
+	Objects int                  // At most this many objects stay in memory. 0 means the default.
+	Elapsed func() time.Duration // This reads the monotonic clock.
 	// Rest holds a compaction back after a step of some length. It may be nil.
 	Rest func(busy time.Duration)
 }
 
 // db is Pebble without a log of its own: what is written is durable once flush returns.
 type db struct {
-	mu     sync.RWMutex // held for reading by every use of pebble
-	pebble *pebble.DB   // nil once closed
+	mu     sync.RWMutex // Every use of pebble holds this for reading.
+	pebble *pebble.DB   // This is nil once the database is closed.
 	// following is held for reading by every use but a look-up, since it may follow a pointer into the log. It is taken before mu.
 	following   sync.RWMutex
 	compactions compactions
@@ -72,17 +72,17 @@ type db struct {
 	options *pebble.Options
 	dir     string
 
-	snapshots sync.Map // the open ones, as keys
+	snapshots sync.Map // The keys are the open snapshots.
 
-	unreadable []byte // the key after which the scrub's last step met an I/O error, or nil
+	unreadable []byte // The scrub's last step met an I/O error after this key. Otherwise it is nil.
 
 	// These belong to whoever writes:
-	unflushed int             // bytes written since the last flush began
-	flushing  <-chan struct{} // closed when that one is done; nil before the first
+	unflushed int             // This many bytes were written since the last flush began.
+	flushing  <-chan struct{} // This is closed when that flush is done. It is nil before the first.
 
 	failOnce sync.Once
-	failed   chan struct{} // closed after a flush or a compaction has failed,
-	failure  error         // for this reason
+	failed   chan struct{} // This is closed after a flush or a compaction has failed.
+	failure  error         // This says why it failed.
 }
 
 func openDB(c Config) (*db, error) {
@@ -92,7 +92,7 @@ func openDB(c Config) (*db, error) {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
-			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // whoever was reading gets the error
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
 		},
 		// Pebble must never make a write wait: on a full disk it would wait for ever. write does the waiting.
 		L0StopWritesThreshold: math.MaxInt32, MemTableStopWritesThreshold: 1 << 20,
@@ -127,7 +127,7 @@ func openDB(c Config) (*db, error) {
 // checkSequence finds a manifest that has lost its last record, which Pebble takes for a torn write.
 // It then keeps its tables but numbers new rows from the start, and the old ones would come back over them.
 func checkSequence(p *pebble.DB) error {
-	probe := p.NewBatch() // it has no rows, and only learns the next number
+	probe := p.NewBatch() // This batch has no rows. It only learns the next sequence number.
 	defer probe.Close()
 	if err := errors.Join(probe.LogData(nil, nil), probe.Commit(pebble.NoSync)); err != nil {
 		return err

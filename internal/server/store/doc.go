@@ -2,7 +2,7 @@
 //
 // Changes gather in memory, in a table, and reach Pebble in bulk at a checkpoint. The log holds
 // what has not reached it yet, so the store always reopens exactly as of one entry.
-// The replica's task makes all changes. Any task may read.
+// The replica's goroutine makes all changes. Any goroutine may read.
 //
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
 //	compaction.go                        pacing Pebble's compactions

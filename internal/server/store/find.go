@@ -14,8 +14,8 @@ import (
 type Found struct {
 	proof.Statement
 	position position
-	previous position // of a receipt: where the one before it is, or 0
-	request  []byte   // if it is still in memory
+	previous position // For a receipt, this is the position of the one before it, or 0.
+	request  []byte   // This is set if the request is still in memory.
 }
 
 // ByID returns the newest record of an ID.
@@ -32,7 +32,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 		candidates = appendMatches(candidates, t.list(slot), fingerprint)
 	}
 	if o.headAt != 0 && id.Compare(s.retention.Floor) < 0 {
-		candidates = append(candidates, o.headAt) // which stays, though the index may no longer lead to it
+		candidates = append(candidates, o.headAt) // The head's receipt stays, though the index may no longer lead to it.
 	}
 	end := firstOf(s.stored.Index + 1)
 	s.mu.Unlock()
@@ -74,7 +74,7 @@ func (s *Store) Receipts(object string, first, last proof.Version) (receipts []F
 		}
 		if version > first {
 			at := receipt.position
-			if receipt, err = s.read(receipt.previous); at < s.horizon() { // after the read, since it may move meanwhile
+			if receipt, err = s.read(receipt.previous); at < s.horizon() { // The horizon is checked after the read, since it may move meanwhile.
 				break
 			}
 		}

@@ -19,15 +19,15 @@ var ErrBadRow = errors.New("malformed row")
 // wait for a checkpoint. Until Finish returns, the store is still exactly as of its old entry.
 type Import struct {
 	store   *Store
-	pending []*pb.Transfer_Row // the rows that change, which go in together at the end
-	marks   []uint64           // an entry for each frame of records, so that a retention sweeps them in steps
+	pending []*pb.Transfer_Row // These are the rows that change. They are written together at the end.
+	marks   []uint64           // There is one for each frame of records, so that a retention sweeps them in steps.
 	// gathered are rows of contents, in order, that wait for a file of their own.
 	gathered     []*pb.Transfer_Row
 	gatheredSize int
 	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
 	progress *pb.Progress
 	newest   uint64
-	swept    []position // by each source
+	swept    []position // This says how far each source has swept.
 }
 
 // Import starts an import.
@@ -67,7 +67,7 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 			im.pending = append(im.pending, row)
 		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
 			return ErrBadRow
-		case positionIn(row.Key).index() <= stored: // as from a backup, which has all
+		case positionIn(row.Key).index() <= stored: // The store has this row already. A backup, for one, sends all rows.
 		case row.Key[0] == contentsRow:
 			contents = append(contents, row)
 		default:

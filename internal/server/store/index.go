@@ -50,7 +50,7 @@ type idEntry struct {
 // as a varint, less that of the one before.
 type idLists struct {
 	bySlot map[slot]*idList
-	filed  int // entries so far
+	filed  int // This many entries have been filed so far.
 }
 
 type idList struct {

@@ -35,22 +35,22 @@ import (
 const Format = 1
 
 const (
-	appliedRow    = 'a'
-	collectedRow  = 'b'
-	contentsRow   = 'c'
-	sweptRow      = 'd'
-	ageRow        = 'e'
-	seedRow       = 'f'
-	pinRow        = 'g'
-	markRow       = 'm'
-	pointersRow   = 'p'
-	objectRow     = 'h'
-	idRow         = 'i'
-	recordsRow    = 'r'
-	valueRow      = 's'
-	bequeathedRow = 't'
-	scrubRow      = 'u'
-	versionRow    = 'v'
+	appliedRow   = 'a'
+	collectedRow = 'b'
+	contentsRow  = 'c'
+	sweptRow     = 'd'
+	ageRow       = 'e'
+	seedRow      = 'f'
+	pinRow       = 'g'
+	markRow      = 'm'
+	pointersRow  = 'p'
+	objectRow    = 'h'
+	idRow        = 'i'
+	recordsRow   = 'r'
+	valueRow     = 's'
+	splitOffRow  = 't'
+	scrubRow     = 'u'
+	versionRow   = 'v'
 )
 
 // MaxRecords is the most records that one entry can make.
@@ -94,7 +94,7 @@ func (p Point) encode() []byte {
 type Object struct {
 	Head   proof.Head
 	Fence  proof.Writer
-	headAt position // of the head's receipt
+	headAt position // This is the position of the head's receipt.
 	// highestID has a record, and no higher ID does. Most new IDs are above it, and need no look-up.
 	highestID proof.ID
 	locator   uint64

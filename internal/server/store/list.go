@@ -46,7 +46,7 @@ func (s *Store) listChanged(prefix, after string, limit int) []Named {
 	s.mu.Unlock()
 
 	var first []head
-	bound := "" // once the page is full, no name from here on can be in it
+	bound := "" // Once the page is full, no name from this one on can be in it.
 	trim := func() {
 		sortHeads(first)
 		if first = slices.Compact(first); len(first) > limit {
@@ -73,7 +73,7 @@ func (s *Store) listChanged(prefix, after string, limit int) []Named {
 }
 
 func (s *Store) listStored(prefix, after string, limit int) (page []Named, err error) {
-	start, end := max(prefix, after+"\x00"), prefix+"\xff" // no name has that byte
+	start, end := max(prefix, after+"\x00"), prefix+"\xff" // No name contains the byte 0xff.
 	if start >= end {
 		return nil, nil
 	}

@@ -80,7 +80,7 @@ func (s *Store) replaceHead(o *Object, receipt *proof.Statement, size int) {
 }
 
 // CountLive starts to keep the live bytes of the objects in a range of hashes, unless the store does so already.
-// It is for the replica's task. Rows that can't be read count for nothing, and whoever needs them finds the damage.
+// It is for the replica's goroutine. Rows that can't be read count for nothing, and whoever needs them finds the damage.
 func (s *Store) CountLive(first, last uint64) {
 	s.mu.Lock()
 	if s.live != nil && s.live.first == first && s.live.last == last {

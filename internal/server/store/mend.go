@@ -40,7 +40,7 @@ func (e *ContentsError) Unwrap() error { return ErrCorrupt }
 type chunkContents struct {
 	pointers
 	intact  frame
-	damaged []pointer // from its pointers, and from its placeholders
+	damaged []pointer // These come from the chunk's pointers, and from its placeholders.
 }
 
 func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err error) {
@@ -84,8 +84,8 @@ func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
 // Mend puts a peer's rows in place of a chunk's damaged contents, if they have the checksums that those should have.
 // It counts the contents that it has mended, and those that are still damaged. SyncMended or the next checkpoint makes it durable.
 func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, err error) {
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
+	s.dropMu.Lock()
+	defer s.dropMu.Unlock()
 	err = s.db.use(func(p *pebble.DB) error {
 		c, err := s.contentsOf(p, position(chunk))
 		if err != nil {

@@ -102,7 +102,7 @@ func TestAChildThatCopiesItsParentLateKeepsItsHeads(t *testing.T) {
 	parent, child := newPointingRig(t), newPointingRig(t)
 	parent.keepContentsFor(time.Minute)
 	parent.writeVersions("a", 1, 10)
-	parent.entry(func() { must.Do(parent.Bequeath(2, new(pb.Bequest))) })
+	parent.entry(func() { must.Do(parent.SaveSplitSnapshot(2, new(pb.Bequest))) })
 	parent.writeVersions("other", 10, 10)
 	parent.checkpoint()
 	parent.wait(2 * time.Minute)

@@ -14,19 +14,19 @@ const pageRecords = 1024
 
 // records are a table's, in log order.
 type records struct {
-	pages       []page // none is empty; those past the length are kept for reuse
+	pages       []page // No page is empty. Those past the slice's length are kept for reuse.
 	count, size int
 }
 
 // page holds whole rows.
 type page struct {
 	list    []record
-	encoded []byte // as their rows hold them
+	encoded []byte // These are the records as their rows hold them.
 }
 
 type record struct {
 	position
-	start   int // in encoded
+	start   int // This is an offset in the page's encoded bytes.
 	request Request
 }
 
@@ -34,7 +34,7 @@ func (rs *records) add(at, back position, body []byte, request Request) {
 	n := len(rs.pages)
 	if n == 0 || at == at.chunk() && len(rs.pages[n-1].list) > pageRecords-chunkRecords {
 		rs.pages = slices.Grow(rs.pages, 1)[:n+1]
-		if p := &rs.pages[n]; n > 0 && p.list == nil { // a quiet shard's only page stays small
+		if p := &rs.pages[n]; n > 0 && p.list == nil { // A quiet shard's only page stays small.
 			p.list, p.encoded = make([]record, 0, pageRecords), make([]byte, 0, len(rs.pages[n-1].encoded)*9/8)
 		}
 	}

@@ -17,11 +17,11 @@ import (
 type Scrubbed struct {
 	Bytes    int
 	Damaged  []Chunk
-	Finished bool // the next step starts again
+	Finished bool // The scrub has reached the end, and its next step starts again.
 }
 
 // Scrub reads about size bytes, from where it left off. After damage in Pebble it goes on with the next kind of row.
-// After any other error it keeps its place, so the next step tries the same row again. Only one task may call it.
+// After any other error it keeps its place, so the next step tries the same row again. Only one goroutine may call it.
 func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 	err = s.db.use(func(p *pebble.DB) error {
 		at, err := s.scrubPlace(p)

@@ -7,7 +7,7 @@ import (
 // Size estimates what the store takes on disk, with its part of the log, in bytes.
 func (s *Store) Size() int64 {
 	var tables uint64
-	_ = s.db.use(func(p *pebble.DB) (err error) { // a store that can't say counts as empty
+	_ = s.db.use(func(p *pebble.DB) (err error) { // A store whose size can't be read counts as empty.
 		tables, err = p.EstimateDiskUsage([]byte{0}, []byte{0xff})
 		return err
 	})

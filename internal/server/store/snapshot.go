@@ -19,7 +19,7 @@ type Snapshot struct {
 	snapshot *pebble.Snapshot
 	log      *wal.Scanner
 	since    uint64
-	spans    []span // still to be read
+	spans    []span // These are still to be read.
 	// The rows with a position have been read up to these.
 	contents, records position
 	swept             position

@@ -16,48 +16,48 @@ import (
 // A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
 // the split. Those rows don't change after that entry, so any later state of any of the parent's stores gives the
 // same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends,
-// and a retention drops their contents (bequeathed.go).
+// and a retention drops their contents (splitoff.go).
 
-const bequestPrefix = "heir/"
+const splitSnapshotPrefix = "heir/"
 
-func bequestName(child uint32) string { return fmt.Sprint(bequestPrefix, child) }
+func splitSnapshotName(child uint32) string { return fmt.Sprint(splitSnapshotPrefix, child) }
 
-// Bequeath notes that the current entry gives a range to a child.
-func (s *Store) Bequeath(child uint32, b *pb.Bequest) error {
+// SaveSplitSnapshot notes that the current entry gives a range to a child.
+func (s *Store) SaveSplitSnapshot(child uint32, b *pb.Bequest) error {
 	s.mu.Lock()
 	b.Index, b.Term = s.active.through.Index, s.active.through.Term
 	s.mu.Unlock()
-	return s.setBequest(child, b)
+	return s.setSplitSnapshot(child, b)
 }
 
-// Spend notes that a child needs its bequest no more.
-func (s *Store) Spend(child uint32) error {
-	data, err := s.Value(bequestName(child))
+// ReleaseSplitSnapshot notes that a child needs its split snapshot no more.
+func (s *Store) ReleaseSplitSnapshot(child uint32) error {
+	data, err := s.Value(splitSnapshotName(child))
 	b := new(pb.Bequest)
-	if err = errors.Join(err, parseBequest(data, b)); err != nil {
+	if err = errors.Join(err, parseSplitSnapshot(data, b)); err != nil {
 		return err
 	}
-	return s.setBequest(child, &pb.Bequest{First: b.First, Spent: true})
+	return s.setSplitSnapshot(child, &pb.Bequest{First: b.First, Spent: true})
 }
 
-func (s *Store) setBequest(child uint32, b *pb.Bequest) error {
+func (s *Store) setSplitSnapshot(child uint32, b *pb.Bequest) error {
 	data, err := b.MarshalVT()
-	s.SetValue(bequestName(child), data)
+	s.SetValue(splitSnapshotName(child), data)
 	return err
 }
 
-func parseBequest(data []byte, b *pb.Bequest) error {
+func parseSplitSnapshot(data []byte, b *pb.Bequest) error {
 	if b.UnmarshalVT(data) != nil {
 		return corrupt("a bequest is malformed")
 	}
 	return nil
 }
 
-// eachBequest passes on the stored bequests, with their names and the entries that last changed them.
-func eachBequest(r pebble.Reader, visit func(name string, modified uint64, b *pb.Bequest)) error {
-	return scan(r, namedKey(valueRow, bequestPrefix), namedKey(valueRow, bequestPrefix+"\xff"), func(key, row []byte) error {
+// eachSplitSnapshot passes on the stored split snapshots, with their names and the entries that last changed them.
+func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64, b *pb.Bequest)) error {
+	return scan(r, namedKey(valueRow, splitSnapshotPrefix), namedKey(valueRow, splitSnapshotPrefix+"\xff"), func(key, row []byte) error {
 		b := new(pb.Bequest)
-		err := parseBequest(namedValue(row), b)
+		err := parseSplitSnapshot(namedValue(row), b)
 		if err == nil {
 			visit(string(key[1:]), modifiedIn(row), b)
 		}
@@ -65,9 +65,9 @@ func eachBequest(r pebble.Reader, visit func(name string, modified uint64, b *pb
 	})
 }
 
-// HasBequest reports whether the split that makes a child has been applied.
-func (s *Store) HasBequest(child uint32) bool {
-	data, _ := s.Value(bequestName(child)) // whoever reads it for a transfer finds any error
+// HasSplitSnapshot reports whether the split that makes a child has been applied.
+func (s *Store) HasSplitSnapshot(child uint32) bool {
+	data, _ := s.Value(splitSnapshotName(child)) // Whoever reads the value for a transfer finds any error.
 	return data != nil
 }
 
@@ -80,20 +80,20 @@ type Cut struct {
 	// Bequest is set if the cut is where a child's log starts.
 	Bequest     *pb.Bequest
 	first, last uint64
-	forHeir     bool
+	forChild    bool
 	decoder     pb.RequestDecoder
 }
 
 // Cut prepares the rows after the entry at an index: those of a child's range, or if that is nil, the shard's own.
-func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
+func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 	snapshot, err := s.Snapshot(since)
 	if err != nil {
 		return nil, err
 	}
-	c := &Cut{Snapshot: snapshot, last: math.MaxUint64, forHeir: heir != nil}
+	c := &Cut{Snapshot: snapshot, last: math.MaxUint64, forChild: child != nil}
 	err = s.db.use(func(*pebble.DB) error {
-		return eachBequest(snapshot.snapshot, func(name string, _ uint64, b *pb.Bequest) {
-			if heir != nil && name == bequestName(heir.Id) {
+		return eachSplitSnapshot(snapshot.snapshot, func(name string, _ uint64, b *pb.Bequest) {
+			if child != nil && name == splitSnapshotName(child.Id) {
 				c.Bequest = b
 			} else if b.Spent {
 				c.last = min(c.last, b.First-1)
@@ -107,8 +107,8 @@ func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
 		snapshot.Close()
 		return nil, err
 	}
-	if heir != nil {
-		c.first, c.last = heir.First, heir.Last
+	if child != nil {
+		c.first, c.last = child.First, child.Last
 	}
 	if c.Bequest != nil {
 		c.Point = Point{c.Bequest.Index, c.Bequest.Term}
@@ -119,13 +119,13 @@ func (s *Store) Cut(since uint64, heir *pb.ShardInfo) (*Cut, error) {
 // Next is Snapshot.Next, for the range.
 func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) {
 	rows, failure := c.Snapshot.Next(size)
-	if !c.forHeir && c.last == math.MaxUint64 {
+	if !c.forChild && c.last == math.MaxUint64 {
 		return rows, failure
 	}
 	kept := rows[:0]
 	for _, row := range rows {
 		if keep, err := c.narrow(row); err != nil {
-			c.contents, c.records = 0, 0 // what it has read counts for nothing
+			c.contents, c.records = 0, 0 // The rows that were read don't count as progress.
 			return nil, classify(err)
 		} else if keep {
 			kept = append(kept, row)
@@ -168,12 +168,12 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 		row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
 		return left > 0, err
 	case valueRow:
-		return !c.forHeir || c.inherits(row), nil
+		return !c.forChild || c.inherits(row), nil
 	}
 	return true, nil
 }
 
-// inherits reports whether a child gets one of its parent's values. While it has an heir, a parent overwrites none that the heir needs.
+// inherits reports whether a child gets one of its parent's values. While it has a split child, a parent overwrites none that the child needs.
 func (c *Cut) inherits(row *pb.Transfer_Row) bool {
-	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), bequestPrefix)
+	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), splitSnapshotPrefix)
 }

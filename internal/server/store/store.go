@@ -21,23 +21,23 @@ type Store struct {
 	log        *wal.Pins
 	seed       seed
 	elapsed    func() time.Duration
-	ageAtZero  time.Duration // the store's age when elapsed was 0
+	ageAtZero  time.Duration // This was the store's age when elapsed returned 0.
 
 	largestLive atomic.Int64 // This is live.largest, for those without the lock.
 
 	// These belong to whoever writes a checkpoint:
-	pins     []pin // oldest first
-	released []pin // by a sweep, while a snapshot may still need them
+	pins     []pin // The oldest is first.
+	released []pin // A sweep has released these, but a snapshot may still need them.
 
 	mu      sync.Mutex
-	stored  Point    // the last entry that is durable in Pebble
-	next    position // of the next record
+	stored  Point    // This is the last entry that is durable in Pebble.
+	next    position // This is the position of the next record.
 	objects *cache
-	live    *liveSums // nil until CountLive
-	touched uint64    // keeps the compiler from leaving out what Warm reads
+	live    *liveSums // This is nil until CountLive is called.
+	touched uint64    // This keeps the compiler from leaving out what Warm reads.
 	active  *table
-	frozen  *table // being written by a checkpoint, or nil
-	spare   *table // an empty one to reuse, or nil
+	frozen  *table // A checkpoint is writing this table, unless it is nil.
+	spare   *table // This is an empty table to reuse, or nil.
 	collection
 }
 
@@ -157,6 +157,6 @@ func (s *Store) tables() []*table {
 
 // Discard closes a store whose files are about to be deleted, and frees its memory, even if somebody still refers to it.
 func (s *Store) Discard() {
-	_ = s.Close() // nothing that it could still write is wanted
-	_ = s.load()  // which fails once it has forgotten everything
+	_ = s.Close() // Nothing that the store could still write is wanted.
+	_ = s.load()  // This forgets everything, and then fails because the store is closed.
 }

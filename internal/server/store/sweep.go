@@ -20,7 +20,7 @@ import (
 // A sweep copies each object's last contents in its range, and the next sweep drops most of them again.
 // So the wider its range, the less is copied for each commit.
 const (
-	maxGather    = 30 * time.Second // how long a mark that is due may wait for those behind it
+	maxGather    = 30 * time.Second // A mark that is due may wait this long for those behind it.
 	maxCopyBatch = 4 << 20
 	// These bound the work of one sweep, since the next checkpoint waits for it.
 	marksPerSweep, segmentsPerSweep, recordBytesPerSweep = 128, 16, 32 << 20
@@ -39,7 +39,7 @@ func (s *Store) writeMark(b *pebble.Batch, index uint64) {
 // sweepRange is the work of one sweep. It is empty if nothing is due.
 type sweepRange struct {
 	from, to position
-	late     bool // it is part of a backlog
+	late     bool // The range is part of a backlog.
 }
 
 // due returns the range for the next sweep. Contents go with their history, so a mark is also due once it is behind the horizon.
@@ -113,9 +113,9 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	if err != nil {
 		return false, err
 	} else if from >= to {
-		return s.dropBequeathed(from)
+		return s.dropSplitOff(from)
 	}
-	s.littered = s.littered || due.late || advice.Urgent
+	s.needsReclaim = s.needsReclaim || due.late || advice.Urgent
 	done := 0
 	for done < len(s.pins) && s.pins[done].last < to {
 		done++

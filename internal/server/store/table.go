@@ -11,17 +11,17 @@ import (
 
 // table holds the changes made by a run of entries.
 type table struct {
-	after   uint64 // the run starts after this index
-	through Point  // its last entry; zero if it has none
+	after   uint64 // The run starts after this index.
+	through Point  // This is the run's last entry, or zero if it has none.
 
 	records records
-	holes   []position // records that later ones here have superseded
+	holes   []position // Later records in this table have superseded these.
 	*index
 	changed []ref
 	// These are the changed objects, as they stood when the table was frozen.
 	states  []cached
 	names   names
-	heads   []head // scratch space for sorting them
+	heads   []head // This is scratch space for sorting the changed objects.
 	values  map[string]value
 	scratch []byte
 }
@@ -49,7 +49,7 @@ func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
 		found.previous = at - back
 	}
 	found.position = at
-	if body := in.Sized(); len(body) > 0 || !in.OK() { // otherwise it is a hole, where a record was dropped
+	if body := in.Sized(); len(body) > 0 || !in.OK() { // Otherwise this is a hole, where a record was dropped.
 		found.Statement, err = ParseRecord(body)
 	}
 	return found, err

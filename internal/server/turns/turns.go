@@ -9,7 +9,7 @@
 // Turns only delay requests on their way to the log, where the verdict table decides as ever. So they live in
 // the leader's memory alone, and losing them costs a writer an attempt at most.
 //
-// A node has one Table, which any task may use. line.go has the rules for one object.
+// A node has one Table, which any goroutine may use. line.go has the rules for one object.
 package turns
 
 import (
@@ -125,7 +125,7 @@ func (t *Table) HasLine(object string) bool {
 	return t.byObject[object] != nil
 }
 
-// DescribeMetrics adds the counts of turns to a node's figures.
+// DescribeMetrics adds the counts of turns to a node's metrics.
 func (t *Table) DescribeMetrics(m *pb.NodeFigures) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -172,7 +172,7 @@ func (t *Table) startLine(c *frontend.Call) *line {
 	l := &line{object: strings.Clone(c.Request.Object), holder: t.newWriter(c.Request), turn: turn{began: now}}
 	t.byObject[l.object], t.lines = l, append(t.lines, l)
 	if t.given++; t.given == 1 {
-		t.Tasks.Go(t.run)
+		t.Goroutines.Go(t.run)
 	}
 	if !t.busy.Swap(true) {
 		t.released.Notify()

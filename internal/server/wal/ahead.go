@@ -6,10 +6,10 @@ import "bytes"
 // the page cache, so reading each alone would wait for the disk each time.
 const ahead = 1 << 20
 
-// Scanner is for one task that reads, in order, much of what a shard had written when it began.
+// Scanner is for one goroutine that reads, in order, much of what a shard had written when it began.
 type Scanner struct {
 	pins   *Pins
-	start  Place // of the window
+	start  Place // The window starts here.
 	window []byte
 }
 
@@ -21,7 +21,7 @@ func (s *Scanner) Read(at Place, size int) ([]byte, error) {
 	if !s.holds(at, size) && size < ahead {
 		s.fill(at)
 	}
-	if !s.holds(at, size) { // perhaps for a bad block that is none of this read's business
+	if !s.holds(at, size) { // The fill may have failed on a bad block that this read does not need.
 		return s.pins.Read(at, size)
 	}
 	return bytes.Clone(s.window[at.Offset-s.start.Offset:][:size]), nil

@@ -43,7 +43,7 @@ const (
 // Record is one write by one replica.
 type Record struct {
 	Kind    Kind
-	Promise *pb.Promise // as it stands after the entries
+	Promise *pb.Promise // This is the promise as it stands after the entries.
 	Entries []*raftpb.Entry
 	// Places says where each entry's data lies. Write and Open fill it in.
 	Places []Place

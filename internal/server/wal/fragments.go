@@ -11,8 +11,8 @@ import (
 
 // fragmentFinder cuts the records of a replay into fragments.
 type fragmentFinder struct {
-	fragments map[uint32][]*Record // by shard, oldest first
-	open      map[uint32]bool      // the shards whose last fragment no gap has ended
+	fragments map[uint32][]*Record // These are keyed by shard. The oldest is first.
+	open      map[uint32]bool      // No gap has ended the last fragment of these shards.
 }
 
 func newFragmentFinder() *fragmentFinder {

@@ -16,14 +16,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Log is an open log. One task writes; the other methods are safe from any.
+// Log is an open log. One goroutine writes; the other methods are safe from any.
 type Log struct {
 	dir         host.Dir
 	segmentSize int
 	growth      growth
 
 	// The writer's:
-	promises map[uint32]*pb.Promise // the last of each shard
+	promises map[uint32]*pb.Promise // This is the last promise of each shard.
 	file     host.File
 	next     Place
 	room     int
@@ -31,18 +31,18 @@ type Log struct {
 	buffer   []byte
 
 	mu       sync.Mutex
-	segments []*segment        // oldest first; the last is never removed
-	stored   map[uint32]uint64 // for each shard, the index up to which its store is durable
+	segments []*segment        // The oldest is first. The last is never removed.
+	stored   map[uint32]uint64 // Each shard's store is durable up to this index.
 	// fragments are what Open found of each shard's log, until its replica has joined.
 	fragments map[uint32][]*Record
 }
 
 type segment struct {
-	size          atomic.Int64 // of its file, once sizeOf has looked
+	size          atomic.Int64 // This is the size of the file, once sizeOf has looked it up.
 	id            SegmentID
-	highest       map[uint32]uint64 // for each shard with entries here, their highest index
-	pinnedBy      []uint32          // shards
-	used, payload int               // bytes of batches, and of entries in them, that this process wrote
+	highest       map[uint32]uint64 // This is the highest index of each shard that has entries here.
+	pinnedBy      []uint32          // These shards have pinned the segment.
+	used, payload int               // This process wrote this many bytes of batches, and of entries in them.
 }
 
 func newLog(dir host.Dir, segmentSize int) *Log {

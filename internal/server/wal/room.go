@@ -17,9 +17,9 @@ const firstSegment = 512 << 10
 
 // growth is how a log takes space.
 type growth struct {
-	last    int          // the size of the last segment that this process made; the writer's
-	limit   atomic.Int64 // on the size of new segments, or 0
-	written atomic.Int64 // bytes of segments that this process has made
+	last    int          // This is the size of the last segment that this process made. It belongs to the writer.
+	limit   atomic.Int64 // This limits the size of new segments, unless it is 0.
+	written atomic.Int64 // This process has made this many bytes of segments.
 }
 
 // LimitSegments keeps new segments within a size, unless one write needs more.
@@ -89,7 +89,7 @@ func (l *Log) sizeOf(s *segment) int64 {
 		if f, err := l.dir.Open(s.id.String()); err == nil {
 			size, _ := f.Size()
 			s.size.Store(size)
-			_ = f.Close() // it was not written
+			_ = f.Close() // The file was not written.
 		}
 	}
 	return s.size.Load()

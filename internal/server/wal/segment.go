@@ -58,7 +58,7 @@ func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) 
 		case failure == nil:
 			more = visit(b, afterGap)
 			at, afterGap = at.Plus(wholeBlocks(length)), false
-		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // which is a bad sector
+		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // EIO means a bad sector.
 			at, err = skipDamage(f, size, at)
 			afterGap = true
 		default:

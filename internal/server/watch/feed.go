@@ -23,7 +23,7 @@ const (
 	followPause = frontend.RetryAfter
 )
 
-// feed follows one shard for this node's groups. It has a task for as long as it has any.
+// feed follows one shard for this node's groups. It has a goroutine for as long as it has any.
 // If the shard's leader stops confirming that it still commits, the feed ends, and tells its watchers.
 type feed struct {
 	hub    *Hub
@@ -43,7 +43,7 @@ type feed struct {
 	asked     list.List     // This holds the start of each call under way, oldest first.
 	confirmed time.Duration // This is when the leader last confirmed that it commits.
 	trouble   *pb.Reply     // This is the last failure since then, or nil.
-	outbox    []func()      // The task does these once it has released the lock.
+	outbox    []func()      // The goroutine does these once it has released the lock.
 }
 
 // subscription is what one leader has been told. After any failure a new one takes its place.
@@ -63,7 +63,7 @@ func (h *Hub) follow(g *group) {
 	if f == nil {
 		f = &feed{hub: h, shard: shard, wake: h.Runtime.NewSignal(), groups: map[uint64]*group{}, subscription: new(subscription)}
 		h.feeds[shard] = f
-		h.Tasks.Go(f.run)
+		h.Goroutines.Go(f.run)
 	}
 	if len(f.groups) == 0 { // Nobody has relied on it until now.
 		f.confirmed, f.trouble = h.Runtime.Elapsed(), nil
@@ -229,7 +229,7 @@ func (f *feed) fetch(g *group) {
 	})
 }
 
-// tell answers watchers. A crowd gets a task of its own, so that it holds up no other object.
+// tell answers watchers. A crowd gets a goroutine of its own, so that it holds up no other object.
 func (f *feed) tell(watchers []*watcher, news *pb.Reply) {
 	const crowd = 64
 	if len(watchers) >= crowd && news.Status == pb.Reply_OK {
@@ -239,7 +239,7 @@ func (f *feed) tell(watchers []*watcher, news *pb.Reply) {
 	if do := func() { tell(watchers, news) }; len(watchers) < crowd {
 		f.outbox = append(f.outbox, do)
 	} else {
-		f.hub.Tasks.Go(do)
+		f.hub.Goroutines.Go(do)
 	}
 }
 

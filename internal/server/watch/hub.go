@@ -18,7 +18,7 @@ import (
 type Router interface {
 	// ShardAt returns the shard that owns a hash, as far as this node knows.
 	ShardAt(hash uint64) uint32
-	// Ask routes a request of the node's own. Done may run in any task.
+	// Ask routes a request of the node's own. Done may run in any goroutine.
 	Ask(request *pb.Request, done func(*pb.Reply))
 }
 
@@ -56,7 +56,7 @@ type Hub struct {
 
 	mu     sync.Mutex
 	groups map[key]*group
-	feeds  map[uint32]*feed // These are keyed by shard. Invariant: each has a task that runs.
+	feeds  map[uint32]*feed // These are keyed by shard. Invariant: each has a goroutine that runs.
 	count  int              // Invariant: this is the number of watchers in all groups.
 	lastID uint64
 }

@@ -31,14 +31,14 @@ type Shard interface {
 const maxReports = 1 << 16
 
 // Registry is where a shard's leader keeps the other nodes' interests, and its own. It lives in memory, and a
-// new leader starts with none. While it has subscribers it also has a task, which now and then commits an
+// new leader starts with none. While it has subscribers it also has a goroutine, which now and then commits an
 // entry: a leader that was deposed unawares can't, so its silence is not taken for "nothing has changed".
 type Registry struct {
 	*nodeenv.Env
 	shard Shard
 
 	mu          sync.Mutex
-	ledger      atomic.Pointer[ledger.Ledger] // The registry has seen its every commit. It is nil unless the task runs.
+	ledger      atomic.Pointer[ledger.Ledger] // The registry has seen its every commit. It is nil unless the goroutine runs.
 	subscribers []*subscriber
 	objects     map[string][]*interest // Invariant: these are exactly the subscribers' interests.
 }
@@ -65,7 +65,7 @@ type interest struct {
 // confirmEvery is how often a shard that is watched commits an entry for that alone.
 func confirmEvery(env *nodeenv.Env) time.Duration { return 6 * env.Election }
 
-// Committed reports the interests in an object whose head has just moved. The replica's task calls it for every commit.
+// Committed reports the interests in an object whose head has just moved. The replica's goroutine calls it for every commit.
 func (r *Registry) Committed(object string) {
 	if r.ledger.Load() == nil {
 		return
@@ -111,7 +111,7 @@ func (r *Registry) Serve(c *frontend.Call, follow *pb.Follow) {
 		for _, id := range follow.Remove {
 			r.remove(s.interests[id])
 		}
-		r.Tasks.Go(func() { r.addInterests(c, s, follow.Add) })
+		r.Goroutines.Go(func() { r.addInterests(c, s, follow.Add) })
 	case follow.Taken-s.taken > uint64(len(s.reports)): // This is a late copy.
 		c.Answer(&pb.Reply{Followed: &pb.Followed{Token: s.token}})
 	default:
@@ -129,7 +129,7 @@ func (r *Registry) subscriber(token uint64) *subscriber {
 		r.ledger.Store(l)
 		r.objects = map[string][]*interest{}
 		first, last := l.Range()
-		r.Tasks.Go(func() { r.run(l, first, last) })
+		r.Goroutines.Go(func() { r.run(l, first, last) })
 	}
 	if token == 0 {
 		token = host.Random() | 1
@@ -204,7 +204,7 @@ func (r *Registry) clear() {
 	r.objects = nil
 }
 
-// run is the registry's task. It clears the registry once this node no longer leads those very hashes.
+// run is the registry's goroutine. It clears the registry once this node no longer leads those very hashes.
 func (r *Registry) run(l *ledger.Ledger, first, last uint64) {
 	current := func() bool {
 		nowFirst, nowLast := l.Range()

@@ -28,16 +28,16 @@ type Basis int
 
 // From the weakest to the strongest:
 const (
-	OwnClock Basis = iota // too few others have been heard to tell whether it is right
-	Anchors               // their clocks had to decide
-	Nodes                 // most of the nodes that were heard agree, or there are enough for a median
+	OwnClock Basis = iota // Too few other machines have been heard to tell whether this one's clock is right.
+	Anchors               // The anchors' clocks had to decide.
+	Nodes                 // Most of the nodes that were heard agree, or there are enough for a median.
 )
 
 // Clock is a Runtime whose Now is the cluster's time. It is safe for concurrent use.
 type Clock struct {
-	host.Runtime // the machine's own
+	host.Runtime // This is the machine's own Runtime.
 
-	mu    sync.Mutex // orders the changes of heard
+	mu    sync.Mutex // This orders the changes of heard.
 	heard atomic.Pointer[readings]
 }
 
@@ -46,8 +46,8 @@ type readings struct{ nodes, anchors []reading }
 
 type reading struct {
 	machine string
-	millis  int64         // what its clock said,
-	at      time.Duration // at this monotonic time
+	millis  int64         // This is what the machine's clock said.
+	at      time.Duration // This is the monotonic time at which it said so.
 }
 
 // New returns a clock that has heard of no other.

@@ -1,8 +1,8 @@
-// Package host is everything that the protocol needs from the machine under it: time, tasks and files.
-// The network is transport.Network. The simulator supplies its own of each, and runs one task at a time.
+// Package host is everything that the protocol needs from the machine under it: time, goroutines and files.
+// The network is transport.Network. The simulator supplies its own of each, and runs one goroutine at a time.
 //
 // Code that runs on a Runtime keeps three rules, so that a seed replays a run exactly:
-//   - It starts tasks and waits only through the Runtime: no go statements, channels or timers of its own.
+//   - It starts goroutines and waits only through the Runtime: no go statements, channels or timers of its own.
 //   - It holds no mutex while it waits. Waiting is Signal.Wait, stream I/O, dialing, Sync and SyncDir.
 //   - It takes randomness from crypto/rand, and never acts in the order of a map.
 package host
@@ -23,12 +23,12 @@ type Runtime interface {
 	Now() time.Time
 	// Elapsed is the monotonic time since some fixed moment.
 	Elapsed() time.Duration
-	// Go starts a task.
-	Go(task func())
+	// Go starts a goroutine.
+	Go(fn func())
 	NewSignal() Signal
 }
 
-// Signal wakes one waiting task. A notification with no waiter is kept for the next one;
+// Signal wakes one waiting goroutine. A notification with no waiter is kept for the next one;
 // several count as one.
 type Signal interface {
 	Notify()
@@ -118,7 +118,7 @@ func Replace(dir Dir, name, temporary string, fill func(File) error) error {
 		err = dir.Rename(temporary, name)
 	}
 	if err != nil {
-		_ = dir.Remove(temporary) // the first error is the one that matters
+		_ = dir.Remove(temporary) // The first error is the one that matters.
 		return err
 	}
 	return dir.SyncDir()

@@ -13,7 +13,7 @@ type realRuntime struct{ start time.Time }
 
 func (realRuntime) Now() time.Time           { return time.Now() }
 func (r realRuntime) Elapsed() time.Duration { return time.Since(r.start) }
-func (realRuntime) Go(task func())           { go task() }
+func (realRuntime) Go(fn func())             { go fn() }
 func (realRuntime) NewSignal() Signal        { return make(realSignal, 1) }
 
 var timers = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}

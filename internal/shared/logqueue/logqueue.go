@@ -26,8 +26,8 @@ type Writer struct {
 
 	mu       sync.Mutex
 	queue    [][]byte
-	queued   int // the bytes in the queue, and in the write that is under way
-	dropped  int // the bytes that onDropped has not been told of
+	queued   int // This counts the bytes in the queue, and in the write that is under way.
+	dropped  int // This counts the dropped bytes that onDropped has not been told of.
 	draining bool
 	stalled  bool // Sync has timed out since the queue was last empty
 }

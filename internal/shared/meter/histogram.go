@@ -17,10 +17,10 @@ var bounds = [...]time.Duration{
 	15 * ms, 25 * ms, 35 * ms, 50 * ms, 75 * ms, 100 * ms, 250 * ms, 500 * ms, 1000 * ms, 2500 * ms, 5000 * ms,
 }
 
-// Histogram counts durations. The zero value is ready, and any task may use it.
+// Histogram counts durations. The zero value is ready, and any goroutine may use it.
 type Histogram struct {
 	counts [len(bounds) + 1]atomic.Uint64
-	sum    atomic.Int64 // in microseconds: at full load, nanoseconds would overflow within a month
+	sum    atomic.Int64 // This is in microseconds. At full load, nanoseconds would overflow within a month.
 }
 
 // Observe counts one duration.

@@ -23,7 +23,7 @@ func (r AnchorReview) OK() bool { return r.Reported && r.Problem == "" && len(r.
 func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview) {
 	users := slices.DeleteFunc(slices.Clone(m.GetNodes()), func(n *NodeInfo) bool { return !slices.Contains(n.Anchors, name) })
 	var holdings []*AnchorHoldings
-	var others []string // the nodes that do not say themselves that it stores their writes
+	var others []string // These nodes do not say themselves that the anchor stores their writes.
 	for _, node := range users {
 		report := first(ByID(s.GetNodes(), node.Id).GetAnchors(), func(a *AnchorStatus) bool { return a.Name == name })
 		if report != nil && report.Moves != nil && *report.Moves != m.Anchor(name).GetMoves() {

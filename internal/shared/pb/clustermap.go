@@ -74,8 +74,8 @@ func (m *ClusterMap) AnchorsOf(node *NodeInfo) []*AnchorInfo {
 // Shard returns the group with an ID, or nil.
 func (m *ClusterMap) Shard(id uint32) *ShardInfo { return ByID(m.GetShards(), id) }
 
-// UnbornChild returns the shard that is being split from one, or nil.
-func (m *ClusterMap) UnbornChild(parent uint32) *ShardInfo {
+// UninitializedChild returns the shard that is being split from one, or nil.
+func (m *ClusterMap) UninitializedChild(parent uint32) *ShardInfo {
 	return first(m.GetShards(), func(s *ShardInfo) bool { return s.Unborn && s.Parent == parent })
 }
 

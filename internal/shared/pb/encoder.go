@@ -2,7 +2,7 @@ package pb
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-const commitField = 8 // of a Request
+const commitField = 8 // This is the field's number in a Request.
 
 // WithCommit is a request that has no call, and an encoded transaction that is to be its commit.
 type WithCommit struct {

@@ -70,7 +70,7 @@ func (ca *CA) check(cert *x509.Certificate) (Identity, error) {
 type Credentials struct {
 	CA          *CA
 	Certificate *x509.Certificate
-	Key         ed25519.PrivateKey // nil if only the holder has it
+	Key         ed25519.PrivateKey // This is nil if only the holder has the key.
 	Identity    Identity
 	// Renewed returns what has replaced these credentials since they were loaded, or nil. It may be nil itself.
 	Renewed func() *Credentials

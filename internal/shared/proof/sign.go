@@ -37,7 +37,7 @@ type Attester struct {
 	level  []tlog.Hash
 	paths  []byte
 	signer *pki.Credentials
-	id     uint64 // of signer
+	id     uint64 // This is the signer's ID.
 }
 
 // Reset reuses the memory of the proofs' paths so far.

@@ -67,7 +67,7 @@ func (r Reason) String() string {
 // Statement is one fact about an object, as of a position in its shard's log.
 type Statement struct {
 	Kind    Kind
-	Reason  Reason // of a closure or a refusal
+	Reason  Reason // This is set for a closure or a refusal.
 	Object  string
 	ID      ID
 	Attempt uint32
@@ -77,11 +77,11 @@ type Statement struct {
 	// Head and Fence are the object's, once the transaction has been decided.
 	Head          Head
 	Fence         Writer
-	Previous      Hash          // of a receipt: the hash of the version before
-	KeyGeneration KeyGeneration // the shard's active one
+	Previous      Hash          // For a receipt, this is the hash of the version before.
+	KeyGeneration KeyGeneration // This is the shard's active generation.
 	Shard, Epoch  uint32
-	Index         uint64 // the position in the log
-	TimeMillis    int64  // by the leader's clock
+	Index         uint64 // This is the position in the log.
+	TimeMillis    int64  // This was read from the leader's clock.
 	// Author is the enrolled name that committed a receipt, where that is known. Only an Authorship encodes it.
 	Author string
 }

@@ -19,7 +19,7 @@ import (
 // Verifier checks the proofs of one cluster. It reads no clock, and is safe for concurrent use.
 type Verifier struct {
 	ca      *pki.CA
-	signers sync.Map // by SignerID; only what Learn was given
+	signers sync.Map // These are keyed by SignerID, and hold only what Learn was given.
 	// visitors remembers the last few certificates that came inside exported proofs. Anyone can make
 	// those, and can spell one good certificate in endless ways, so they never join the signers.
 	visitors [16]atomic.Pointer[signer]
@@ -136,7 +136,7 @@ func (v *Verifier) check(s signature) bool {
 // Export returns a verified proof in the form that stands alone. The salt may be nil.
 func (v *Verifier) Export(p *pb.Proof, salt []byte) *pb.Proof {
 	exported := p.CloneVT()
-	if learned := v.Certificate(p.Signer); learned != nil { // otherwise it was verified by its own
+	if learned := v.Certificate(p.Signer); learned != nil { // Otherwise the proof was verified by its own certificate.
 		exported.Certificate = learned
 	}
 	exported.Salt, exported.Format = salt, Format

@@ -62,7 +62,7 @@ func writePage(page int, entries []pki.Identity) *pb.Value {
 		terms := &pb.Enrolment{
 			Role: string(id.Role), Read: patterns(id.Read, id.Name), Write: patterns(id.Write, id.Name), Enrolled: id.Enrolled, Expires: id.Expires.Unix(),
 		}
-		key, _ := terms.MarshalVT() // it never fails
+		key, _ := terms.MarshalVT() // The message has no field that can fail to encode.
 		if byTerms[string(key)] == nil {
 			byTerms[string(key)], message.Enrolments = terms, append(message.Enrolments, terms)
 		}
@@ -100,7 +100,7 @@ func prefixes(patterns []*pb.Enrolment_Prefix, name string) (all []string) {
 // Pack encodes a message, and compresses it with a checksum.
 func Pack(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	var packed bytes.Buffer
-	data, _ := message.MarshalVT() // none of these fail in memory
+	data, _ := message.MarshalVT() // None of these steps can fail in memory.
 	w := gzip.NewWriter(&packed)
 	_, _ = w.Write(data)
 	_ = w.Close()

@@ -23,7 +23,7 @@ func NewRootKey() (r RootKey) {
 	return r
 }
 
-const rootIDSize = 12 // hexadecimal digits
+const rootIDSize = 12 // This counts hexadecimal digits.
 
 // ID names the key, and tells nothing about it.
 func (r RootKey) ID() string {

@@ -186,7 +186,7 @@ func decrypt(dst []byte, k key, ciphertext, label []byte) ([]byte, error) {
 func aead(k key) cipher.AEAD {
 	c, err := chacha20poly1305.New(k[:])
 	if err != nil {
-		panic(err) // only the key's length can be wrong
+		panic(err) // Only the key's length can be wrong.
 	}
 	return c
 }

@@ -51,28 +51,28 @@ type Outgoing interface {
 // so whoever keeps one for long should copy it.
 type Incoming interface{ UnmarshalVTUnsafe([]byte) error }
 
-// Conn sends and receives frames. Any task may send; one at a time may receive.
+// Conn sends and receives frames. Any goroutine may send; one at a time may receive.
 // Frames that are sent while a write is under way go out together in the next one.
 type Conn struct {
-	rt      host.Runtime
-	stream  Stream
-	length  [FrameHeader]byte
-	patient bool          // it carries requests, which can wait a moment; every commit waits for the others
-	wroteAt time.Duration // flush's own
+	rt       host.Runtime
+	stream   Stream
+	length   [FrameHeader]byte
+	canDelay bool          // The connection carries requests, which can wait a moment. Every commit waits for the other kinds.
+	wroteAt  time.Duration // Only flush uses this.
 
 	mu       sync.Mutex
-	queued   *[]byte       // nil if nothing waits
-	splices  splices       // of queued
-	inFlight int           // bytes in the write that is under way
-	gap      time.Duration // that the last message allows
-	writing  bool          // a task is running flush
-	drained  host.Signal   // nil until somebody waits
-	err      error         // why the connection was closed
+	queued   *[]byte       // This is nil if nothing waits.
+	splices  splices       // These are the splices of queued.
+	inFlight int           // This counts the bytes in the write that is under way.
+	gap      time.Duration // This is the gap that the last message allows.
+	writing  bool          // A goroutine is running flush.
+	drained  host.Signal   // This is nil until somebody waits.
+	err      error         // This says why the connection was closed.
 }
 
 // NewConn takes over a stream, and sends the Hello.
 func NewConn(rt host.Runtime, stream Stream, hello *pb.Hello) *Conn {
-	c := &Conn{rt: rt, stream: stream, patient: hello.Purpose == pb.Hello_REQUESTS}
+	c := &Conn{rt: rt, stream: stream, canDelay: hello.Purpose == pb.Hello_REQUESTS}
 	hello.WireFormat, hello.Level = Format, pb.Level
 	c.Send(hello)
 	return c
@@ -116,15 +116,15 @@ func (c *Conn) startFrame(gap time.Duration) bool {
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *Conn) buffers() *sync.Pool {
-	if c.patient {
+	if c.canDelay {
 		return &requestBuffers
 	}
 	return &buffers
 }
 
 func (c *Conn) flush() {
-	if c.patient {
-		runtime.Gosched() // on a busy machine, lets the tasks that are ready add their frames
+	if c.canDelay {
+		runtime.Gosched() // On a busy machine, this lets the goroutines that are ready add their frames.
 	}
 	c.gather()
 	for batch, spliced := c.nextBatch(); batch != nil; batch, spliced = c.nextBatch() {
@@ -174,7 +174,7 @@ func (c *Conn) Backlog() int {
 	return c.inFlight + len(*c.queued) + c.splices.size
 }
 
-// Drain waits until the backlog is at most limit. One task at a time may call it.
+// Drain waits until the backlog is at most limit. One goroutine at a time may call it.
 func (c *Conn) Drain(ctx context.Context, limit int) error {
 	for c.Backlog() > limit && c.Err() == nil && ctx.Err() == nil {
 		c.mu.Lock()

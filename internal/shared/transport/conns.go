@@ -15,7 +15,7 @@ import (
 // Conns is a process's open connections, so that it can close them when it stops. The zero value is ready.
 type Conns struct {
 	mu     sync.Mutex
-	open   list.List // of member
+	open   list.List // The elements are of type member.
 	closed bool
 }
 

@@ -20,7 +20,7 @@ func errExpired(id pki.Identity) error {
 // expiryLog warns of expired peers. They dial again and again, so it writes at most a line a minute for each kind of peer.
 type expiryLog struct {
 	log               *slog.Logger
-	machines, clients atomic.Int64 // when the last line was written, in Unix minutes
+	machines, clients atomic.Int64 // These say when the last line was written, in Unix minutes.
 }
 
 // refuse returns the error for a peer that has expired.

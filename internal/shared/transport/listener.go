@@ -58,7 +58,7 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			return nil, errors.New("the client has stopped waiting")
 		}
 	}
-	return nil, nil // keeps the listener's configuration
+	return nil, nil // This keeps the listener's configuration.
 }
 
 // overloadedGap is the time between the handshakes of one slot on an overloaded node. They then take a few percent of a core.
@@ -105,7 +105,7 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
-		if err != nil { // out of file descriptors, most likely
+		if err != nil { // Most likely the process is out of file descriptors.
 			l.log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
@@ -125,7 +125,7 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 				_ = socket.Close()
 				return
 			}
-			go handle(s) // on a new stack: the handshake has grown this one
+			go handle(s) // A new goroutine gets a small stack. The handshake has grown this one's.
 		}()
 	}
 }

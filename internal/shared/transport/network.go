@@ -30,7 +30,7 @@ type Network interface {
 
 // Listener accepts streams.
 type Listener interface {
-	// Serve calls handle, in a task of its own, for each stream. It returns once the listener is closed.
+	// Serve calls handle, in a goroutine of its own, for each stream. It returns once the listener is closed.
 	Serve(handle func(Stream)) error
 	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
 	JudgeExpiry(expired func(notAfter time.Time) bool)

@@ -9,7 +9,7 @@ import (
 // A Poller lets one event loop serve many streams without ever waiting for one of them. It is a driver, and holds no policy.
 // Only that loop may call a Poller or its Sockets.
 type Poller interface {
-	// Add takes over the reading and writing of a stream. Closing the stream still ends the socket, from any task.
+	// Add takes over the reading and writing of a stream. Closing the stream still ends the socket, from any goroutine.
 	// The new socket may have bytes to read that no event announces.
 	Add(stream Stream, token uint32) (Socket, error)
 	// Poll appends events, up to the slice's capacity. A socket has one if it can be read and is not paused,

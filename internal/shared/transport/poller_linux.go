@@ -79,7 +79,7 @@ func (p *epoller) Arm() {
 
 func (p *epoller) Poll(events []Event) []Event { return p.Await(events, 0) }
 
-// Go's monitor thread takes the processor from a task that has not yielded for 10 ms, even in a system call, and then polls
+// Go's monitor thread takes the processor from a goroutine that has not yielded for 10 ms, even in a system call, and then polls
 // every 20 µs for a while. That would be a quarter of an anchor's processor time.
 const yieldEvery = 4 * time.Millisecond
 
@@ -139,7 +139,7 @@ type epollSocket struct {
 	paused   bool
 	unsent   []byte // These bytes are encrypted, and the kernel has had no room for them.
 	accepted *socket
-	closing  sync.Mutex // This keeps another task's shutdown from reaching a descriptor that has been reused.
+	closing  sync.Mutex // This keeps another goroutine's shutdown from reaching a descriptor that has been reused.
 }
 
 // maxUnsent bounds what TLS may write by itself, in answer to key updates, for a peer that reads nothing.
@@ -236,7 +236,7 @@ func (s *epollSocket) register() {
 	}
 }
 
-// shutdown is what closing the stream does, in any task. The loop then gets an event, and closes the socket.
+// shutdown is what closing the stream does, in any goroutine. The loop then gets an event, and closes the socket.
 func (s *epollSocket) shutdown() {
 	s.closing.Lock()
 	defer s.closing.Unlock()

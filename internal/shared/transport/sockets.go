@@ -12,26 +12,26 @@ import (
 )
 
 // sockets keeps accepted connections from using up the file descriptors that the disk needs,
-// and keeps clients and strangers from shutting out peers and admins.
+// and keeps clients and unauthenticated connections from shutting out peers and admins.
 type sockets struct {
 	limit int // of them all. Clients may have seven eighths.
 
-	mu        sync.Mutex
-	open      int
-	clients   int
-	strangers list.List // of *socket: those still in their handshake, oldest first
-	admitted  list.List // of *socket: the others
-	warned    time.Time
+	mu              sync.Mutex
+	open            int
+	clients         int
+	unauthenticated list.List // These sockets are still in their handshake. The oldest is first.
+	admitted        list.List // These are the other sockets.
+	warned          time.Time
 }
 
 type socket struct {
 	net.Conn
-	owner    *sockets
-	stranger *list.Element
-	member   *list.Element
-	client   bool
-	closed   bool
-	shutdown func() // This ends the connection in place of Conn, once a poller has it.
+	owner                *sockets
+	unauthenticatedEntry *list.Element
+	member               *list.Element
+	client               bool
+	closed               bool
+	shutdown             func() // This ends the connection in place of Conn, once a poller has it.
 
 	// These are set when it is admitted. The issuer is the key of the CA by which its peer counts.
 	role   pki.Role
@@ -52,9 +52,9 @@ func (s *sockets) clientSlots() int { return s.limit / 8 * 7 }
 func (s *sockets) add(conn net.Conn) *socket {
 	c := &socket{Conn: conn, owner: s}
 	s.mu.Lock()
-	c.stranger = s.strangers.PushBack(c)
+	c.unauthenticatedEntry = s.unauthenticated.PushBack(c)
 	s.open++
-	oldest, full := s.strangers.Front().Value.(*socket), s.open > s.limit
+	oldest, full := s.unauthenticated.Front().Value.(*socket), s.open > s.limit
 	s.mu.Unlock()
 	if full {
 		_ = oldest.Close()
@@ -77,7 +77,7 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, log *slog.Lo
 		}
 		return false
 	}
-	s.strangers.Remove(c.stranger)
+	s.unauthenticated.Remove(c.unauthenticatedEntry)
 	c.member, c.role, c.name, c.issuer = s.admitted.PushBack(c), role, peer.Name, issuer
 	if c.client = role == pki.Client; c.client {
 		s.clients++
@@ -90,7 +90,7 @@ func (c *socket) Close() error {
 	s.mu.Lock()
 	if !c.closed {
 		c.closed = true
-		s.strangers.Remove(c.stranger)
+		s.unauthenticated.Remove(c.unauthenticatedEntry)
 		if c.member != nil {
 			s.admitted.Remove(c.member)
 		}

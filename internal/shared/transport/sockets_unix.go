@@ -17,7 +17,7 @@ func fileLimit() (uint64, error) {
 func (c *socket) hungUp() (closed bool) {
 	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // the socket never blocks
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // The socket never blocks.
 			closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
 		})
 	}

@@ -29,7 +29,7 @@ func (f DialFunc) Dial(ctx context.Context, address string) (net.Conn, error) {
 // TLS is the real network: mutual TLS 1.3 over TCP.
 type TLS struct {
 	Credentials *pki.Credentials
-	DialFunc    DialFunc // nil dials TCP
+	DialFunc    DialFunc // If this is nil, TCP is dialed.
 }
 
 // urgentName is the server name that nodes and admins ask for.
@@ -103,7 +103,7 @@ type tlsStream struct {
 	*tls.Conn
 	raw     *corked
 	peer    pki.Identity
-	own     *pki.Credentials // nil unless this end has dialed
+	own     *pki.Credentials // This is nil unless this end has dialed.
 	distant bool
 	// A machine gives up a stream that it has dialed once its CA is no longer this one.
 	dialedUnder *pki.CA

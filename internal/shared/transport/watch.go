@@ -11,11 +11,11 @@ import (
 
 var errStuck = errors.New("it makes no progress")
 
-// Watch closes a connection once ctx ends, or unless progress is called again within the patience that it last gave.
-// It looks once in each period, which is also the patience at first.
-func Watch(ctx context.Context, rt host.Runtime, conn *Conn, period time.Duration) (progress func(patience time.Duration), stop func()) {
+// Watch closes a connection once ctx ends, or unless progress is called again within the time-out that it last gave.
+// It looks once in each period, which is also the time-out at first.
+func Watch(ctx context.Context, rt host.Runtime, conn *Conn, period time.Duration) (progress func(timeout time.Duration), stop func()) {
 	var deadline atomic.Int64
-	progress = func(patience time.Duration) { deadline.Store(int64(rt.Elapsed() + patience)) }
+	progress = func(timeout time.Duration) { deadline.Store(int64(rt.Elapsed() + timeout)) }
 	progress(period)
 	stopped := rt.NewSignal()
 	rt.Go(func() {

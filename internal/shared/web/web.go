@@ -31,7 +31,7 @@ func Serve(address string, handler http.Handler) (*Server, error) {
 		Handler: handler, MaxHeaderBytes: 32 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 30 * time.Second,
 	}}
-	go func() { _ = s.Serve(netutil.LimitListener(listener, maxConnections)) }() // it outlasts every error but Close
+	go func() { _ = s.Serve(netutil.LimitListener(listener, maxConnections)) }() // Serve outlasts every error but Close.
 	return s, nil
 }
 

@@ -28,7 +28,7 @@ type idleHandler struct{ frontend.Handler }
 
 func (idleHandler) Flush() {}
 
-// Run runs body as a task of the machine, and then stops the node.
+// Run runs body as a goroutine of the machine, and then stops the node.
 func Run(t *testing.T, body func(*Rig)) {
 	t.Helper()
 	m := &pb.ClusterMap{Version: 1, Settings: control.DefaultSettings()}
@@ -40,7 +40,7 @@ func Run(t *testing.T, body func(*Rig)) {
 	ended := world.NewMachine("a").Do(pki.Identity{Role: pki.Node, Name: "a"}, time.Hour, func(p *machine.Process) {
 		env := nodeenv.New(1, m, p, p, slog.New(slog.DiscardHandler))
 		defer env.Stop(nil)
-		body(&Rig{Env: env, Dir: p.Dir(world.NewDisk("log")), Loops: must.Get(frontend.Start(env.Ctx, env.Tasks, frontend.Config{
+		body(&Rig{Env: env, Dir: p.Dir(world.NewDisk("log")), Loops: must.Get(frontend.Start(env.Ctx, env.Goroutines, frontend.Config{
 			Runtime: p, Loops: 1, Limits: frontend.DefaultLimits, Pace: host.NewPace(p, 0),
 			NewHandler: func() frontend.Handler { return idleHandler{} },
 		}))})

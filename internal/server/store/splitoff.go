@@ -21,7 +21,7 @@ const objectsPerStep = 1 << 13
 // spentBefore returns the latest entry before a position that has ended a split, or 0, and the last hash that was kept then.
 func spentBefore(p *pebble.DB, swept position) (index, lastOwned uint64, err error) {
 	lastOwned = math.MaxUint64
-	err = eachBequest(p, func(_ string, modified uint64, b *pb.Bequest) {
+	err = eachSplitSnapshot(p, func(_ string, modified uint64, b *pb.Bequest) {
 		if b.Spent && firstOf(modified+1) <= swept {
 			index, lastOwned = max(index, modified), min(lastOwned, b.First-1)
 		}
@@ -29,16 +29,16 @@ func spentBefore(p *pebble.DB, swept position) (index, lastOwned uint64, err err
 	return index, lastOwned, err
 }
 
-// dropBequeathed takes one step through the objects, and reports whether one was due.
+// dropSplitOff takes one step through the objects, and reports whether one was due.
 // It need not be durable, since its progress is in the same batch.
-func (s *Store) dropBequeathed(swept position) (due bool, err error) {
+func (s *Store) dropSplitOff(swept position) (due bool, err error) {
 	var index, lastOwned uint64
 	from := []byte{objectRow}
 	err = s.db.use(func(p *pebble.DB) (err error) {
 		if index, lastOwned, err = spentBefore(p, swept); index == 0 || err != nil {
 			return err
 		}
-		row, err := get(p, []byte{bequeathedRow})
+		row, err := get(p, []byte{splitOffRow})
 		if progress := wal.NewCursor(row); progress.Number() == index {
 			from = progress.Rest()
 		}
@@ -47,7 +47,7 @@ func (s *Store) dropBequeathed(swept position) (due bool, err error) {
 	if err != nil || index == 0 || len(from) == 0 {
 		return false, err
 	}
-	s.littered = true
+	s.needsReclaim = true
 	err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 		var next []byte
 		seen := 0
@@ -62,7 +62,7 @@ func (s *Store) dropBequeathed(swept position) (due bool, err error) {
 			}
 			return err
 		})
-		_ = b.Set([]byte{bequeathedRow}, append(binary.AppendUvarint(nil, index), next...), nil)
+		_ = b.Set([]byte{splitOffRow}, append(binary.AppendUvarint(nil, index), next...), nil)
 		return err
 	})
 	return err == nil, err

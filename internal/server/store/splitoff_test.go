@@ -39,12 +39,12 @@ func TestARetentionDropsAChildsContentsFromItsParentOnceTheSplitIsOver(t *testin
 	}
 	owned := uint64(math.MaxUint64)
 	for child := range uint32(2) {
-		r.entry(func() { must.Do(r.Bequeath(child, &pb.Bequest{First: owned/2 + 1})) })
+		r.entry(func() { must.Do(r.SaveSplitSnapshot(child, &pb.Bequest{First: owned/2 + 1})) })
 		r.checkpoint()
 		r.clock += 2 * retention
 		keepsUpTo(owned)
 
-		r.entry(func() { must.Do(r.Spend(child)) })
+		r.entry(func() { must.Do(r.ReleaseSplitSnapshot(child)) })
 		keepsUpTo(owned) // A read that was decided before the split may still be under way.
 		r.clock += 2 * retention
 		owned /= 2

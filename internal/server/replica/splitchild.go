@@ -15,8 +15,8 @@ import (
 )
 
 // A replica of a shard that was split from another has no log before the entry of the split. Until its store has
-// reached that entry it is unborn: it is in no group and is no source, whatever it has promised. It gets there as
-// a stale replica repairs itself, from a peer that is born, or from the parent, whose offer is the log of that one entry.
+// reached that entry it is uninitialized: it is in no group and is no source, whatever it has promised. It gets there as
+// a stale replica repairs itself, from a peer that is initialized, or from the parent, whose offer is the log of that one entry.
 
 // birthRounds is how often a replica asks one of its parent's before it looks at the other sources again.
 const birthRounds = 16
@@ -25,7 +25,7 @@ var errUnborn = errors.New("the split has not happened yet")
 
 func (r *Replica) unborn() bool { return !r.born.Load() }
 
-// noteBirth looks whether a store that has just been opened, or has taken rows, is born.
+// noteBirth records whether a store that has just been opened, or has taken rows, is initialized.
 func (r *Replica) noteBirth() error {
 	if r.promise.Parent == 0 {
 		r.born.Store(true)
@@ -43,10 +43,10 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 	if shard.Version == 0 {
 		return sourceError{errors.New("this node's map lacks the shard")}
 	}
-	heir := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
+	child := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
 	ready := false
 	for range birthRounds {
-		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: heir, Ready: ready, Unhurried: !ready}); err != nil || !r.unborn() {
+		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.unborn() {
 			return err
 		}
 		if ready = r.copied < smallRound; ready {
@@ -94,7 +94,7 @@ func (r *Replica) parents() (nodes []uint32) {
 	return nodes
 }
 
-// finish completes an import. With a bequest come the child's founders, which is what makes a store born.
+// finish completes an import. With a split snapshot come the child's founders, which is what makes a store initialized.
 func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
 	at := store.Point{Index: log.StoreIndex, Term: log.StoreTerm}
 	if log.Bequest {
@@ -114,11 +114,11 @@ func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) erro
 	if r.unborn() {
 		return errUnborn
 	}
-	if heir := request.Heir; heir == nil {
+	if child := request.Heir; child == nil {
 		// A group in an older term would never make a log that the asker may adopt.
 		r.put(event{promisedTerm: request.Promise.GetTerm()})
 	} else if request.Ready {
-		r.poll(ctx, func() bool { return r.store.Load().HasBequest(heir.Id) })
+		r.poll(ctx, func() bool { return r.store.Load().HasSplitSnapshot(child.Id) })
 	}
 	if request.Unhurried || request.Heir != nil || request.Progress != nil || r.unstoredAfter(request.Applied) >= smallRound {
 		r.flush(ctx)
@@ -143,6 +143,6 @@ func (m *member) hasten() {
 	m.age++
 	if m.newborn = status.Lead == 0 && m.age < electionTicks; m.newborn && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
 		m.age > 2*slices.Index(m.members.Voters, m.id) {
-		_ = m.raft.Campaign() // only a pre-vote
+		_ = m.raft.Campaign() // This starts only a pre-vote.
 	}
 }

@@ -14,40 +14,40 @@ import (
 // MaxDial is the longest that a name lookup, a connection and a handshake may take together.
 const MaxDial = time.Minute
 
-// Patient is a Network whose time-outs grow to fit a slow name lookup or handshake.
+// AdaptiveDialer is a Network whose time-outs grow to fit a slow name lookup or handshake.
 //
 // They grow only on evidence. Doubling after each failure would make a dead machine cost every caller a long wait,
 // and leave a healed partition to TCP's own back-off. Instead, one dial to an address runs on after its caller
 // has given up, to find out how long the answer takes. Later dials are allowed twice that.
-type Patient struct {
+type AdaptiveDialer struct {
 	rt      host.Runtime
 	network Network
 
 	mu        sync.Mutex
 	byAddress map[string]*dialHistory
-	latest    time.Duration // that any address took to answer; it is the guess for one that never has
+	latest    time.Duration // This is the latest time that any address took to answer. It is the guess for one that never has.
 }
 
 type dialHistory struct {
-	took    time.Duration // until the last answer, which may have been a refusal; 0 after a time-out
+	took    time.Duration // The last answer, which may have been a refusal, took this long. It is 0 after a time-out.
 	answers int
-	probing bool // a dial with the longest time-out is under way
+	probing bool // A dial with the longest time-out is under way.
 }
 
-// NewPatient wraps a network. It remembers every address that it is asked to dial.
-func NewPatient(rt host.Runtime, network Network) *Patient {
-	return &Patient{rt: rt, network: network, byAddress: map[string]*dialHistory{}}
+// NewAdaptiveDialer wraps a network. It remembers every address that it is asked to dial.
+func NewAdaptiveDialer(rt host.Runtime, network Network) *AdaptiveDialer {
+	return &AdaptiveDialer{rt: rt, network: network, byAddress: map[string]*dialHistory{}}
 }
 
 // Allowance is about how long a dial may take by now, whatever time-out its caller asks for.
-func (p *Patient) Allowance() time.Duration {
+func (p *AdaptiveDialer) Allowance() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return 2 * p.latest
 }
 
 // Dial implements Network. The time-out is the least that it waits. The dial may run on until ctx ends.
-func (p *Patient) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error) {
+func (p *AdaptiveDialer) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error) {
 	p.mu.Lock()
 	h := p.byAddress[address]
 	if h == nil {
@@ -68,7 +68,7 @@ func (p *Patient) Dial(ctx context.Context, address string, role pki.Role, timeo
 }
 
 // measure dials, and records how long the answer took.
-func (p *Patient) measure(ctx context.Context, h *dialHistory, address string, role pki.Role, timeout time.Duration) (Stream, error) {
+func (p *AdaptiveDialer) measure(ctx context.Context, h *dialHistory, address string, role pki.Role, timeout time.Duration) (Stream, error) {
 	p.mu.Lock()
 	start, answers := p.rt.Elapsed(), h.answers
 	p.mu.Unlock()
@@ -76,7 +76,7 @@ func (p *Patient) measure(ctx context.Context, h *dialHistory, address string, r
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch took := p.rt.Elapsed() - start; {
-	case ctx.Err() != nil, h.answers != answers: // it was given up, or another dial has brought fresher news
+	case ctx.Err() != nil, h.answers != answers: // The dial was given up, or another has brought fresher news.
 	case err != nil && took >= timeout:
 		h.took = 0
 	default:
@@ -86,8 +86,8 @@ func (p *Patient) measure(ctx context.Context, h *dialHistory, address string, r
 }
 
 // probe waits only for the time-out, but lets the dial run on. A stream that comes too late is closed.
-func (p *Patient) probe(ctx context.Context, h *dialHistory, address string, role pki.Role, timeout time.Duration) (Stream, error) {
-	var result struct { // guarded by p.mu
+func (p *AdaptiveDialer) probe(ctx context.Context, h *dialHistory, address string, role pki.Role, timeout time.Duration) (Stream, error) {
+	var result struct { // p.mu guards this.
 		stream          Stream
 		err             error
 		ended, unwanted bool
@@ -98,12 +98,12 @@ func (p *Patient) probe(ctx context.Context, h *dialHistory, address string, rol
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if result.unwanted && err == nil {
-			_ = stream.Close() // nothing was sent
+			_ = stream.Close() // Nothing was sent.
 		}
 		result.stream, result.err, result.ended, h.probing = stream, err, true, false
 		ended.Notify()
 	})
-	ended.Wait(context.Background(), timeout) // the end of ctx ends the dial
+	ended.Wait(context.Background(), timeout) // The end of ctx ends the dial.
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if result.ended {

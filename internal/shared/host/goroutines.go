@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Group starts tasks, and lets one task wait for them all.
+// Group starts goroutines, and lets one goroutine wait for them all.
 type Group struct {
 	rt      Runtime
 	running atomic.Int64
@@ -17,25 +17,25 @@ type Group struct {
 // NewGroup returns an empty group.
 func NewGroup(rt Runtime) *Group { return &Group{rt: rt, idle: rt.NewSignal()} }
 
-// Go starts a task in the group.
-func (g *Group) Go(task func()) {
+// Go starts a goroutine in the group.
+func (g *Group) Go(fn func()) {
 	g.running.Add(1)
 	g.rt.Go(func() {
-		task()
+		fn()
 		if g.running.Add(-1) == 0 {
 			g.idle.Notify()
 		}
 	})
 }
 
-// Wait returns once no task of the group runs.
+// Wait returns once no goroutine of the group runs.
 func (g *Group) Wait() {
 	for g.running.Load() > 0 {
 		g.idle.Wait(context.Background(), Forever)
 	}
 }
 
-// Mailbox carries values from many tasks to one, which takes all that are waiting at once.
+// Mailbox carries values from many goroutines to one, which takes all that are waiting at once.
 // Its senders bound it.
 type Mailbox[T any] struct {
 	Signal

@@ -9,27 +9,27 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// NewTaskPoller returns a Poller that works on any Stream and any Runtime, at the cost of a reading task for each socket.
+// NewGoroutinePoller returns a Poller that works on any Stream and any Runtime, at the cost of a reading goroutine for each socket.
 // The simulator uses it, and so do systems without epoll.
-func NewTaskPoller(rt host.Runtime, wake host.Signal) (Poller, error) {
-	return &taskPoller{rt: rt, wake: wake}, nil
+func NewGoroutinePoller(rt host.Runtime, wake host.Signal) (Poller, error) {
+	return &goroutinePoller{rt: rt, wake: wake}, nil
 }
 
-type taskPoller struct {
+type goroutinePoller struct {
 	rt   host.Runtime
 	wake host.Signal
 
-	mu    sync.Mutex    // This guards the sockets' fields too.
-	ready []*taskSocket // These have an event to report, oldest first.
+	mu    sync.Mutex         // This guards the sockets' fields too.
+	ready []*goroutineSocket // These have an event to report, oldest first.
 }
 
-type taskSocket struct {
-	poller *taskPoller
+type goroutineSocket struct {
+	poller *goroutinePoller
 	stream Stream
 	token  uint32
 	taken  host.Signal // The loop has taken what had arrived, or has closed the socket.
 
-	arrived           []byte // This points into the reading task's buffer.
+	arrived           []byte // This points into the reading goroutine's buffer.
 	queued            []byte // These bytes wait for the write that is under way.
 	writing           int    // This is the size of that write, or 0.
 	readErr, writeErr error
@@ -37,13 +37,13 @@ type taskSocket struct {
 	listed            bool // It is in the poller's ready list.
 }
 
-func (p *taskPoller) Add(stream Stream, token uint32) (Socket, error) {
-	s := &taskSocket{poller: p, stream: stream, token: token, taken: p.rt.NewSignal()}
+func (p *goroutinePoller) Add(stream Stream, token uint32) (Socket, error) {
+	s := &goroutineSocket{poller: p, stream: stream, token: token, taken: p.rt.NewSignal()}
 	p.rt.Go(s.receive)
 	return s, nil
 }
 
-func (p *taskPoller) Poll(events []Event) []Event {
+func (p *goroutinePoller) Poll(events []Event) []Event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n := min(len(p.ready), cap(events)-len(events))
@@ -56,9 +56,9 @@ func (p *taskPoller) Poll(events []Event) []Event {
 	return events
 }
 
-func (p *taskPoller) Await(events []Event, _ time.Duration) []Event { return p.Poll(events) }
+func (p *goroutinePoller) Await(events []Event, _ time.Duration) []Event { return p.Poll(events) }
 
-func (p *taskPoller) Arm() {
+func (p *goroutinePoller) Arm() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.ready) > 0 {
@@ -66,18 +66,18 @@ func (p *taskPoller) Arm() {
 	}
 }
 
-func (*taskPoller) Close() {}
+func (*goroutinePoller) Close() {}
 
 // announce lists the socket for the next Poll. The caller holds the lock.
-func (s *taskSocket) announce() {
+func (s *goroutineSocket) announce() {
 	if p := s.poller; !s.listed && !s.closed {
 		s.listed, p.ready = true, append(p.ready, s)
 		p.wake.Notify()
 	}
 }
 
-// receive is the reading task. It stays one read ahead of the loop.
-func (s *taskSocket) receive() {
+// receive is the reading goroutine. It stays one read ahead of the loop.
+func (s *goroutineSocket) receive() {
 	for buffer, more := make([]byte, 2<<10), true; more; {
 		n, err := s.stream.Read(buffer)
 		s.poller.mu.Lock()
@@ -97,7 +97,7 @@ func (s *taskSocket) receive() {
 	}
 }
 
-func (s *taskSocket) Read(p []byte) (int, error) {
+func (s *goroutineSocket) Read(p []byte) (int, error) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()
 	n := copy(p, s.arrived)
@@ -107,7 +107,7 @@ func (s *taskSocket) Read(p []byte) (int, error) {
 	return n, s.readErr
 }
 
-func (s *taskSocket) Write(p []byte) (int, error) {
+func (s *goroutineSocket) Write(p []byte) (int, error) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()
 	if s.writing > 0 || len(p) == 0 {
@@ -120,8 +120,8 @@ func (s *taskSocket) Write(p []byte) (int, error) {
 	return s.writing + len(s.queued), s.writeErr
 }
 
-// send is the writing task, which runs only while there are bytes to send.
-func (s *taskSocket) send(batch []byte) {
+// send is the writing goroutine, which runs only while there are bytes to send.
+func (s *goroutineSocket) send(batch []byte) {
 	for len(batch) > 0 {
 		_, err := s.stream.Write(batch)
 		s.poller.mu.Lock()
@@ -134,7 +134,7 @@ func (s *taskSocket) send(batch []byte) {
 	}
 }
 
-func (s *taskSocket) Pause(paused bool) {
+func (s *goroutineSocket) Pause(paused bool) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()
 	if s.paused = paused; !paused && (len(s.arrived) > 0 || s.readErr != nil) {
@@ -142,7 +142,7 @@ func (s *taskSocket) Pause(paused bool) {
 	}
 }
 
-func (s *taskSocket) Close() {
+func (s *goroutineSocket) Close() {
 	s.poller.mu.Lock()
 	s.closed = true
 	s.poller.mu.Unlock()

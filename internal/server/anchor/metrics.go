@@ -6,8 +6,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
 )
 
-// Figures are what an anchor measures. Any task may read them.
-type Figures struct {
+// Metrics are what an anchor measures. Any goroutine may read them.
+type Metrics struct {
 	// Syncs times the writes of its records, each with its fsync.
 	Syncs meter.Histogram
 	// Serving is set while the anchor has its records, and answers nodes.
@@ -18,6 +18,6 @@ type Figures struct {
 func (s *server) timedSave() error {
 	started := s.Runtime.Elapsed()
 	err := s.disk.save()
-	s.Figures.Syncs.Observe(s.Runtime.Elapsed() - started)
+	s.Metrics.Syncs.Observe(s.Runtime.Elapsed() - started)
 	return err
 }
