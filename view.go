@@ -12,7 +12,7 @@ import (
 // view is what a client has last been told of an object. The head and fence are hints:
 // a wrong one costs an attempt, and nothing else.
 type view struct {
-	keys   seal.Keys // Active is 0 if there are none
+	keys   seal.Keys // Active is 0 if there are none.
 	period time.Duration
 	head   Head
 	fence  proof.Writer

@@ -18,10 +18,10 @@ type Holder struct {
 	Role    string    `json:"role,omitempty"`
 	Read    []string  `json:"read,omitempty"`
 	Write   []string  `json:"write,omitempty"`
-	Expires time.Time `json:"expires_at,omitzero"` // of its latest certificate
+	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
 	// Revoked means that the name has been revoked, and not readmitted since.
 	Revoked   bool      `json:"revoked"`
-	RevokedAt time.Time `json:"revoked_at,omitzero"` // the last time, even if it has been readmitted
+	RevokedAt time.Time `json:"revoked_at,omitzero"` // RevokedAt is when the name was last revoked, even if it has been readmitted.
 }
 
 // Clients lists the enrolled and the revoked names that start with a prefix, in order.

@@ -57,7 +57,7 @@ func (c *Client) Halts(ctx context.Context) ([]Halt, error) {
 					continue
 				}
 				if halt.Alarm = link.Printable(r.Store.GetAlarm()); halt.Alarm == "" {
-					halt.Alarm = link.Printable(shard.Problem) // the node is of the first release
+					halt.Alarm = link.Printable(shard.Problem) // The node runs the first release.
 				}
 				halt.Evidence = c.evidenceIn(r.Store)
 			}

@@ -12,7 +12,7 @@ import (
 // KeyStatus is the rotation's progress. Active is 0 if the control group doesn't answer.
 type KeyStatus struct {
 	Active       KeyGeneration `json:"key_generation"`
-	RetiredBelow KeyGeneration `json:"retired_below"` // every shard has moved past the generations below this one
+	RetiredBelow KeyGeneration `json:"retired_below"` // Every shard has moved past the generations below RetiredBelow.
 	RotatedAt    time.Time     `json:"rotated_at,omitzero"`
 	RotateEvery  time.Duration `json:"rotate_every_ns"`
 }

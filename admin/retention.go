@@ -90,7 +90,7 @@ func retentionIn(s *pb.Settings) Retention {
 func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (status *RetentionStatus, err error) {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	var settings *pb.Settings
-	for err == nil && !m.Settings.EqualVT(settings) { // or else another change of the map got in first
+	for err == nil && !m.Settings.EqualVT(settings) { // If they differ, another change of the map got in first.
 		r := retentionIn(m.Settings)
 		change(&r)
 		for _, d := range [...]time.Duration{r.Contents, r.History} {

@@ -82,7 +82,7 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 		if after, err = c.pool.ChangeMap(ctx, change); err == nil {
 			names = names[len(change.Values):]
 		} else if after, _ = c.pool.ChangeMap(ctx, new(pb.MapChange)); after.GetVersion() > m.Version {
-			err = nil // another change got in first, or the first copy of this one
+			err = nil // Another change got in first, or the first copy of this one did.
 		}
 		m = after
 	}

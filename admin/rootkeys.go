@@ -23,7 +23,7 @@ type RootKeyStatus struct {
 type NodeRootKeys struct {
 	Name    string   `json:"name"`
 	Keys    []string `json:"keys"`
-	Problem string   `json:"problem,omitempty"` // why it is not settled
+	Problem string   `json:"problem,omitempty"` // Problem says why the node's keys are not settled.
 }
 
 // RootKeys describes the root keys.
@@ -41,7 +41,7 @@ func (c *Client) RootKeys(ctx context.Context) (status *RootKeyStatus, err error
 func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 	status := &RootKeyStatus{InUse: s.Keyring.GetRoot(), Settled: s.Keyring.GetInstalledRevision() >= s.Keyring.GetRootRevision()}
 	if s.Map.GetSettings().GetFirstEpoch() != 0 && s.Keyring.GetRootRevision() == 0 {
-		status.Settled = false // a restored cluster has yet to put the backup's keys under its own root key
+		status.Settled = false // A restored cluster has yet to put the backup's keys under its own root key.
 	}
 	other := func(id string) bool { return id != status.InUse }
 	for _, info := range s.Map.GetNodes() {

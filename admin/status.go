@@ -18,7 +18,7 @@ type Status struct {
 	Cluster string         `json:"cluster"`
 	Nodes   []NodeStatus   `json:"nodes"`
 	Anchors []AnchorStatus `json:"anchors"`
-	Shards  []ShardStatus  `json:"shards"` // the first, with ID 0, is the control group
+	Shards  []ShardStatus  `json:"shards"` // The first, with ID 0, is the control group.
 	Keys    KeyStatus      `json:"keys"`
 }
 
@@ -27,11 +27,11 @@ type NodeStatus struct {
 	Name        string        `json:"name"`
 	Address     string        `json:"address"`
 	Zone        string        `json:"zone,omitempty"`
-	Leaving     bool          `json:"leaving,omitempty"` // it is being removed
+	Leaving     bool          `json:"leaving,omitempty"` // Leaving is set while the node is being removed.
 	Problem     string        `json:"problem,omitempty"`
 	Incarnation uint64        `json:"incarnation"`
 	Connections int           `json:"connections"`
-	CPU         time.Duration `json:"cpu_ns"` // used by its process so far
+	CPU         time.Duration `json:"cpu_ns"` // CPU is the processor time that the node's process has used so far.
 	MemoryBytes uint64        `json:"memory_bytes"`
 	// ClockSkew is how far its clock is ahead of the cluster's time. It is 0 while they are within 30 seconds.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
@@ -40,9 +40,9 @@ type NodeStatus struct {
 
 	Release       string          `json:"release,omitempty"`
 	Uptime        time.Duration   `json:"uptime_ns"`
-	DiskBytes     uint64          `json:"disk_bytes"` // of the file system that holds its data directory
+	DiskBytes     uint64          `json:"disk_bytes"` // DiskBytes is the size of the file system that holds the data directory.
 	DiskFreeBytes uint64          `json:"disk_free_bytes"`
-	Latency       []LatencyBucket `json:"latency,omitempty"` // of its clients' commits, since it started
+	Latency       []LatencyBucket `json:"latency,omitempty"` // Latency covers the commits of the node's clients since it started.
 
 	// DiskReserveBytes is the space that commits and copies leave free. ShortOfSpace is set while the node has less.
 	DiskReserveBytes uint64 `json:"disk_reserve_bytes"`
@@ -55,7 +55,7 @@ type NodeStatus struct {
 
 // LatencyBucket counts the commits that took longer than the bucket before allows, and at most UpTo.
 type LatencyBucket struct {
-	UpTo  time.Duration `json:"up_to_ns"` // 0 in the last, which has no bound
+	UpTo  time.Duration `json:"up_to_ns"` // UpTo is 0 in the last bucket, which has no bound.
 	Count uint64        `json:"count"`
 }
 
@@ -84,12 +84,12 @@ type ShardStatus struct {
 type ReplicaStatus struct {
 	Node    string `json:"node"`
 	Joined  bool   `json:"joined"`
-	New     bool   `json:"new,omitempty"` // a move or a split is still making it
+	New     bool   `json:"new,omitempty"` // New is set while a move or a split is still making the replica.
 	Problem string `json:"problem,omitempty"`
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
 	Last    uint64 `json:"last"`
-	Commits uint64 `json:"commits"` // that it has answered as leader, since its node started
+	Commits uint64 `json:"commits"` // Commits counts those that it has answered as leader since its node started.
 	// CopiedBytes is set while it copies from a peer or a backup, and says how far it is.
 	CopiedBytes *uint64 `json:"copied_bytes,omitempty"`
 }

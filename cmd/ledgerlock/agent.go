@@ -53,7 +53,7 @@ pass it by.`,
 			return err
 		}
 		queueOutput(cmd)
-		config.HookOutput = queueTo(os.Stderr) // its own, so that a talkative hook can't crowd out what the agent says
+		config.HookOutput = queueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.follow(cmd, func(c *invocation) error {
 			config.Object, config.Heartbeat = args[0], f.heartbeat
 			return c.runAgent(config)

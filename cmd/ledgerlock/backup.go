@@ -51,7 +51,7 @@ type backupReport struct {
 type partReport struct {
 	Shard   uint32 `json:"shard"`
 	Index   uint64 `json:"index"`
-	Current bool   `json:"current"` // it holds every verdict that was given before the backup began
+	Current bool   `json:"current"` // The part holds every verdict that was given before the backup began.
 	Bytes   int64  `json:"bytes"`
 	// These leave out the entries after the source's last checkpoint,
 	Objects  int `json:"objects"`

@@ -153,7 +153,7 @@ func benchMergeCommand() *cobra.Command {
 	return cmd
 }
 
-// printReport returns an error if the metrics are void.
+// printReport returns an error if the measurements are void.
 func printReport(cmd *cobra.Command, report *load.Report, asJSON bool) (err error) {
 	if asJSON {
 		err = printJSON(cmd, report)

@@ -65,7 +65,7 @@ type invocation struct {
 	*ledgerlock.Client
 	*clientFlags
 	cmd       *cobra.Command
-	ctx       context.Context // ends with the time-out, or a signal
+	ctx       context.Context // This ends with the time-out, or a signal.
 	timer     *time.Timer
 	directory *intent.Directory
 }
@@ -93,7 +93,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 		return err
 	}
 	defer func() {
-		if err := client.Close(); err != nil { // it changes no verdict, so it must not change the exit code
+		if err := client.Close(); err != nil { // The error changes no verdict, so it must not change the exit code.
 			note(cmd, "%v", err)
 		}
 	}()

@@ -64,8 +64,8 @@ type change struct {
 	object   string
 	contents []byte
 	deletion bool                // It has no contents.
-	id       ledgerlock.ID       // zero if the library is to mint one
-	expect   *ledgerlock.Version // nil if any head will do
+	id       ledgerlock.ID       // This is zero if the library is to mint the ID.
+	expect   *ledgerlock.Version // This is nil if any head will do.
 }
 
 // change makes a change, and prints its verdict.

@@ -46,7 +46,7 @@ func (p *period) Duration() time.Duration { return time.Duration(p.lifetime) }
 
 func (p *period) String() string {
 	if p.lifetime == 0 {
-		return "0" // which help leaves out
+		return "0" // The help leaves out a default of 0.
 	}
 	return p.lifetime.String()
 }

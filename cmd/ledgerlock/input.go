@@ -66,7 +66,7 @@ func withInput(cmd *cobra.Command, path string, use func(name string, input io.R
 		return use(inputName(path), input)
 	}
 	done := make(chan error, 1)
-	go func() { done <- read() }() // a signal doesn't end a read
+	go func() { done <- read() }() // A signal doesn't end a read.
 	select {
 	case err := <-done:
 		return err

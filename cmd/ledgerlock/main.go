@@ -36,7 +36,7 @@ func usageErrorf(format string, args ...any) error { return usageError{fmt.Error
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal kills
+	context.AfterFunc(ctx, stop) // A second signal kills the process.
 	code := run(ctx)
 	logqueue.Flush()
 	os.Exit(int(code))
@@ -44,7 +44,7 @@ func main() {
 
 func run(ctx context.Context) exitCode {
 	root := rootCommand()
-	parsed := false // any error before that is about the command line
+	parsed := false // Any error before this is set is about the command line.
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		parsed = err == nil
@@ -59,7 +59,7 @@ func run(ctx context.Context) exitCode {
 	exit, code := exitError, codeOf(err, context.Cause(ctx))
 	if !parsed || errors.As(err, new(usageError)) {
 		exit, code = exitUsage, codeUsage
-		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // cobra indents its suggestions with tabs
+		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // Cobra indents its suggestions with tabs.
 		fmt.Fprintf(cmd.ErrOrStderr(), "See: %s --help\n", cmd.CommandPath())
 	} else {
 		note(cmd, "%v", err)

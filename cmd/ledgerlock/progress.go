@@ -25,8 +25,8 @@ type progressBar struct {
 	logged   time.Time
 
 	stage string
-	began time.Time // the stage
-	first int       // what was done by then
+	began time.Time // This is when the stage began.
+	first int       // This much was done by then.
 }
 
 func newProgressBar(cmd *cobra.Command) *progressBar {

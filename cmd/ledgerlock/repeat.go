@@ -23,16 +23,16 @@ func (c *invocation) commitOnce(ch change) error {
 		note(c.cmd, "resuming the ID %s, an earlier %s whose verdict was never printed", ch.id, ch.kind())
 		v, err := c.send(ch)
 		if err != nil {
-			v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // the earlier command may have sent it
+			v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // The earlier command may have sent the request.
 		}
 		return c.concludeRepeat(ch, earlier[0], v)
 	}
 
 	// Sending one of these again could commit it beside another, or on a version that this line rules out.
 	var outcome ledgerlock.Verdict
-	var request *ledgerlock.Request // the one with that outcome
+	var request *ledgerlock.Request // This is the request that has that outcome.
 	for _, r := range earlier {
-		v, _ := c.Resolve(c.ctx, ch.object, r.ID()) // an error is also the cause of an unknown verdict
+		v, _ := c.Resolve(c.ctx, ch.object, r.ID()) // An error is also the cause of an unknown verdict.
 		note(c.cmd, "an earlier %s was in doubt, and is %s", ch.kind(), v)
 		if v.Outcome == ledgerlock.Unknown {
 			return c.concludeRepeat(ch, r, v)

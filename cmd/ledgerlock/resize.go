@@ -87,7 +87,7 @@ func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb
 		}
 		var status *admin.Status
 		if time.Now().After(detailAt) {
-			status, _ = r.Admin().Status(r.ctx) // it only adds detail
+			status, _ = r.Admin().Status(r.ctx) // The status only adds detail.
 			detailAt = time.Now().Add(detailEvery)
 		} else if m.Version == version {
 			continue

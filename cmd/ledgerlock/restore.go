@@ -45,7 +45,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.rescue(cmd, func(c *invocation, rescuer *rescue.Admin) error {
-			c.timer.Stop() // nothing here waits for a cluster
+			c.timer.Stop() // Nothing here waits for a cluster.
 			profile, err := f.loadProfile()
 			if err != nil {
 				return err

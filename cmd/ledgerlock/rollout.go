@@ -111,7 +111,7 @@ type rolloutResult struct {
 	MovedObjects []string     `json:"moved_objects"`
 	Waves        *wavesResult `json:"waves,omitzero"`
 
-	named map[ledgerlock.Outcome][]ledgerlock.Verdict // the first few of each outcome
+	named map[ledgerlock.Outcome][]ledgerlock.Verdict // This holds the first few verdicts of each outcome.
 }
 
 func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
@@ -142,7 +142,7 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 	}
 	result.RolloutCounts, err = c.Rollout(c.ctx, plan)
 	bar.clear()
-	if err := finish(); err != nil { // it changes no verdict, so it must not change the exit code
+	if err := finish(); err != nil { // The error changes no verdict, so it must not change the exit code.
 		note(c.cmd, "--verdicts is incomplete, and running this again writes it anew: %v", err)
 	}
 	if err != nil {
@@ -163,7 +163,7 @@ func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish f
 		return func(ledgerlock.Verdict) {}, func() error { return nil }, nil
 	}
 	file, err := os.OpenFile(r.verdicts, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	buffered := bufio.NewWriterSize(file, 64<<10) // its Flush returns the first error
+	buffered := bufio.NewWriterSize(file, 64<<10) // Its Flush returns the first error.
 	lines := json.NewEncoder(buffered)
 	return func(v ledgerlock.Verdict) { _ = lines.Encode(v) }, func() error { return cmp.Or(buffered.Flush(), file.Close()) }, err
 }

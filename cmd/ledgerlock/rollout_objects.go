@@ -201,7 +201,7 @@ func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byt
 			return nil, err
 		}
 		if file == "-" {
-			file = "./-" // it is not standard input
+			file = "./-" // This file is not standard input.
 		}
 		return o.contents.read(cmd, file)
 	}

@@ -136,7 +136,7 @@ type reportFlags struct {
 	prefix        string
 	list          bool
 	countsReports bool
-	revertID      ledgerlock.ID // zero unless the command is a revert
+	revertID      ledgerlock.ID // This is zero unless the command is a revert.
 }
 
 func addReportFlags(cmd *cobra.Command, states []ledgerlock.RolloutState) *reportFlags {
@@ -181,7 +181,7 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 			note(r.cmd, "%s", noReports)
 		}
 		if err := r.printReport(id, report, counts); err != nil {
-			note(r.cmd, "%v", err) // it changes no verdict, so it must not change the exit code
+			note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
 		}
 		return r.exit(counts)
 	})
@@ -210,7 +210,7 @@ func statusLine(o ledgerlock.RolloutStatus) string {
 }
 
 func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutReport, counts map[ledgerlock.RolloutState]int) error {
-	out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // its Flush returns the first error
+	out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // Its Flush returns the first error.
 	r.cmd.SetOut(out)
 	for i := 0; r.list && i < len(report.Objects); i++ {
 		o := report.Objects[i]
@@ -219,7 +219,7 @@ func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutRep
 	summary := map[string]any{"id": id, "prefix": r.prefix, "aborted": report.Aborted, "objects": len(report.Objects)}
 	var parts []string
 	for i, state := range r.states {
-		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // the states after the fourth are rare
+		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.
 			parts = append(parts, fmt.Sprintf("%d %s", counts[state], strings.ReplaceAll(string(state), "_", " ")))
 		}
 	}

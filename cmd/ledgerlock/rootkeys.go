@@ -53,10 +53,10 @@ func rootUseCommand() *cobra.Command {
 		Args:  arguments("ID"),
 	}
 	f := addClientFlags(cmd)
-	f.timeout, cmd.Flag("timeout").DefValue = 2*time.Minute, "2m" // it waits for every replica's next checkpoint
+	f.timeout, cmd.Flag("timeout").DefValue = 2*time.Minute, "2m" // The command waits for every replica's next checkpoint.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id := strings.ToLower(args[0])
-		if len(id) != len(seal.RootKey{}.ID()) { // it may be the key itself, so it is not shown
+		if len(id) != len(seal.RootKey{}.ID()) { // The argument may be the key itself, so it is not shown.
 			return usageErrorf("that is not a root key's ID: see ledgerlock keys root status")
 		}
 		return f.withClient(cmd, func(c *invocation) error {

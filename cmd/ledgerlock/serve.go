@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	_ "net/http/pprof" // served only with --pprof
+	_ "net/http/pprof" // This is served only with --pprof.
 	"os"
 	"runtime"
 
@@ -52,7 +52,7 @@ directory, and wiping is emptying it.`,
 			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
 		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
-		if err != nil && *format == "json" { // so that every line is JSON
+		if err != nil && *format == "json" { // This keeps every line of the log in JSON.
 			slog.Error("cannot go on", "error", err)
 			return exitError
 		}

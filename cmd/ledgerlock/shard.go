@@ -34,7 +34,7 @@ func (r *resizing) printShards(m *pb.ClusterMap) error {
 	type shard struct {
 		ID     uint32   `json:"id"`
 		Share  float64  `json:"share"`
-		Nodes  []string `json:"nodes"` // the first is the preferred leader
+		Nodes  []string `json:"nodes"` // The first is the preferred leader.
 		Change string   `json:"change,omitempty"`
 	}
 	var shards []shard

@@ -74,7 +74,7 @@ func describeStatus(s *admin.Status) string {
 				joined++
 			}
 		}
-		generation := "-" // the control group has none, and a shard that is down tells none
+		generation := "-" // The control group has no generation, and a shard that is down reports none.
 		if shard.KeyGeneration > 0 {
 			generation = fmt.Sprint(shard.KeyGeneration)
 		}

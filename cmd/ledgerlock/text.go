@@ -91,7 +91,7 @@ func (t *table) String() string {
 	var aligned strings.Builder
 	w := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
 	fmt.Fprint(w, t.rows.String())
-	_ = w.Flush() // a Builder takes every write
+	_ = w.Flush() // A Builder takes every write.
 	return aligned.String()
 }
 

@@ -82,7 +82,7 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 	case err != nil:
 		note(cmd, "%v\nThe machines keep running. See %s or: %s", err, statusPage.URL, commandLine("status", nil, []string{"--profile", profile}))
 	default:
-		if profile, err = filepath.Abs(profile); err != nil { // the other terminal may be anywhere
+		if profile, err = filepath.Abs(profile); err != nil { // The other terminal may be in any directory.
 			return err
 		}
 		err := printLine(cmd, "The cluster is ready. Ctrl-C stops it. Its status page is at\n  %s\nIn another terminal:\n  export LEDGERLOCK_PROFILE=%s",

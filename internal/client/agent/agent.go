@@ -36,9 +36,9 @@ type Config struct {
 	StateDir     string
 	Heartbeat    time.Duration
 
-	Check, Hook string        // for the shell; empty for none
-	HookTimeout time.Duration // for the check too
-	HookOutput  io.Writer     // must not wait, or the hook does
+	Check, Hook string        // These are shell commands. An empty one is not run.
+	HookTimeout time.Duration // This limits the check too.
+	HookOutput  io.Writer     // A write to this must not wait, or the hook waits too.
 	// Report is the object to commit each version's outcome to. It is empty for none.
 	Report string
 
@@ -48,7 +48,7 @@ type Config struct {
 	Note    func(format string, args ...any)
 	Trouble func(cause error)
 
-	reached func(step string) // lets tests kill the agent
+	reached func(step string) // This lets tests kill the agent.
 }
 
 // Version is the version that the file is to hold.
@@ -58,7 +58,7 @@ type Version struct {
 	ledgerlock.Head
 	Previous ledgerlock.Hash `json:"previous"`
 	ID       ledgerlock.ID   `json:"id"`
-	Epoch    uint32          `json:"epoch"` // of the shard, when the version was committed
+	Epoch    uint32          `json:"epoch"` // This was the shard's epoch when the version was committed.
 }
 
 const (
@@ -74,14 +74,14 @@ type agent struct {
 	records  *records
 	reporter *reporter
 
-	candidate *ledgerlock.Value // a newer version that has yet to pass the check
-	checks    retry             // of the candidate
-	steps     retry             // of the record's version
-	reported  bool              // the reporter knows that the record's version is done
+	candidate *ledgerlock.Value // This is a newer version that has yet to pass the check.
+	checks    retry             // This paces the checks of the candidate.
+	steps     retry             // This paces the steps of the record's version.
+	reported  bool              // The reporter knows that the record's version is done.
 
-	record   record // its Version is 0 if there is none
-	contents []byte // of that version; nil until they are known
-	placed   bool   // the file has held them, in this process
+	record   record // Its Version is 0 if there is no record.
+	contents []byte // These are that version's contents, or nil until they are known.
+	placed   bool   // The file has held those contents during this process.
 }
 
 // Run runs an agent until ctx ends, and lets a hook that is running finish. It fails only at the start.
@@ -188,7 +188,7 @@ func (a *agent) resume() error {
 		a.Note("%v; starting afresh", err)
 	case err != nil:
 		return err
-	case r.Cluster != a.cluster || r.Object != a.Object: // the file is new to this object
+	case r.Cluster != a.cluster || r.Object != a.Object: // The file is new to this object.
 	case sum == r.Contents:
 		a.record, a.contents, a.placed = r, found.Bytes(), r.Done
 	default:

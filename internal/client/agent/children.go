@@ -41,15 +41,15 @@ func runScript(cmd *exec.Cmd, output io.Writer, timeout time.Duration) error {
 	}
 	defer func() { _ = cmd.Process.Release() }()
 	pid := cmd.Process.Pid
-	_, _ = fmt.Fprintln(watchdog, pid) // a watchdog that has been killed is no reason to fail the command
+	_, _ = fmt.Fprintln(watchdog, pid) // A watchdog that has been killed is no reason to fail the command.
 	timer := time.AfterFunc(timeout, func() {
 		_ = syscall.Kill(-pid, syscall.SIGKILL)
-		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have left its group
+		_ = syscall.Kill(pid, syscall.SIGKILL) // The process may have left its group.
 	})
 	status, err := waitFor(pid)
 	_, _ = fmt.Fprintln(watchdog, "ended")
 	timedOut := !timer.Stop()
-	select { // so that its output usually comes before what the agent says about it
+	select { // Wait, so that the command's output usually comes before what the agent says about it.
 	case <-copied:
 	case <-time.After(100 * time.Millisecond):
 	}
@@ -83,7 +83,7 @@ func startWatchdog() (io.WriteCloser, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, errors.Join(err, input.Close())
 	}
-	_ = cmd.Process.Release() // it is reaped like an orphan
+	_ = cmd.Process.Release() // The process is reaped like an orphan.
 	return input, nil
 }
 
@@ -103,12 +103,12 @@ func startRelay(output io.Writer) (input *os.File, copied <-chan struct{}, err e
 	if err != nil {
 		return nil, nil, errors.Join(err, input.Close())
 	}
-	_ = cmd.Process.Release() // it is reaped like an orphan
+	_ = cmd.Process.Release() // The process is reaped like an orphan.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		defer relayOut.Close()
-		_, _ = io.Copy(output, relayOut) // after an error the relay finds another reader
+		_, _ = io.Copy(output, relayOut) // After an error the relay finds another reader.
 	}()
 	return input, done, nil
 }

@@ -16,10 +16,10 @@ import (
 
 // target is the file that the agent keeps.
 type target struct {
-	named  string // the absolute path that the user gave, which may go through links
+	named  string // This is the absolute path that the user gave, which may go through links.
 	path   string
-	seen   fs.FileInfo  // when it was last read or written; nil if it has never existed
-	access *host.Access // as it last was; nil likewise
+	seen   fs.FileInfo  // This is the file as it was last read or written. It is nil if the file has never existed.
+	access *host.Access // This is the file's last known access. It is nil if the file has never existed.
 }
 
 // findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
@@ -142,7 +142,7 @@ func (t *target) replace(contents []byte, reached func(step string)) error {
 		}
 		return err
 	})
-	if err == nil || unchanged(t.path, written) { // only the directory's sync may have failed
+	if err == nil || unchanged(t.path, written) { // Only the directory's sync may have failed.
 		reached("renamed")
 		t.seen = written
 	}

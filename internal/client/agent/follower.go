@@ -18,11 +18,11 @@ const contactTimeout = 5 * time.Second
 type follower struct {
 	Config
 	client        atomic.Pointer[ledgerlock.Client]
-	proofs        string                // its state directory
-	newest        chan ledgerlock.Value // holds the newest that the agent has not taken
-	had           Version               // the last that it was given, or found in its record
-	lacksContents bool                  // of that version
-	trouble       error                 // as last reported
+	proofs        string                // This is the client's state directory.
+	newest        chan ledgerlock.Value // This holds the newest value that the agent has not taken.
+	had           Version               // This is the last version that the agent was given, or found in its record.
+	lacksContents bool                  // The agent lacks that version's contents.
+	trouble       error                 // This is the trouble that was last reported.
 }
 
 // newClient replaces the client, if there is one, and so its connections.
@@ -38,22 +38,22 @@ func (f *follower) newClient() error {
 }
 
 func (f *follower) run(ctx context.Context) {
-	defer func() { _ = f.client.Load().Close() }() // it writes only hints
+	defer func() { _ = f.client.Load().Close() }() // Closing writes only hints.
 	for pause := time.Second; ; pause *= 2 {
 		err := f.follow(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, ledgerlock.ErrDenied) { // only a new connection shows a profile that has been enrolled again
+		if errors.Is(err, ledgerlock.ErrDenied) { // Only a new connection shows a profile that has been enrolled again.
 			err = errors.Join(err, f.newClient())
 		}
 		if f.trouble == nil {
 			pause = time.Second
 		}
-		if !errors.Is(err, ledgerlock.ErrLost) { // the next round deals with that
+		if !errors.Is(err, ledgerlock.ErrLost) { // The next round deals with a loss.
 			f.report(err)
 		}
-		limit := f.Heartbeat // a refusal is not about to end
+		limit := f.Heartbeat // A refusal is not about to end.
 		if errors.Is(err, context.DeadlineExceeded) {
 			limit /= 4
 		}
@@ -92,7 +92,7 @@ func (f *follower) follow(ctx context.Context) error {
 	case f.lacksContents && head == after:
 		after = ledgerlock.Head{Version: after.Version - 1, Hash: f.had.Previous}
 	}
-	if head == after { // otherwise the next value shows that all is well
+	if head == after { // Otherwise the next value shows that all is well.
 		f.report(nil)
 	}
 	if err = f.watch(ctx, after, 0); errors.Is(err, ledgerlock.ErrNotFound) {

@@ -7,7 +7,7 @@ import (
 
 // SaveMemory tunes a process that runs only an agent. An appliance has more time than memory.
 func SaveMemory() {
-	runtime.GOMAXPROCS(1) // each processor would keep its own buffers and heap
+	runtime.GOMAXPROCS(1) // Each processor would keep its own buffers and heap.
 	debug.SetGCPercent(25)
 	releaseProgram()
 }

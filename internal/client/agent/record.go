@@ -27,8 +27,8 @@ type record struct {
 	Version
 	Cluster  string          `json:"cluster"`
 	Contents ledgerlock.Hash `json:"contents_sha256"`
-	Replaces ledgerlock.Hash `json:"replaces_sha256"` // what the file held before
-	Done     bool            `json:"done"`            // the file holds the contents, and the hook has succeeded since
+	Replaces ledgerlock.Hash `json:"replaces_sha256"` // This is the hash of what the file held before.
+	Done     bool            `json:"done"`            // The file holds the contents, and the hook has succeeded since.
 }
 
 // records is the folder, within a state directory, for one file's record. One agent at a time has it.
@@ -36,7 +36,7 @@ type records struct {
 	path  string
 	lock  io.Closer
 	saved record
-	seen  fs.FileInfo // the record's file when it was saved; nil until then
+	seen  fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
 }
 
 func openRecords(stateDir, file string) (*records, error) {
@@ -88,8 +88,8 @@ func (r *records) save(next record) error {
 		return nil
 	}
 	r.seen = nil
-	data, _ := json.Marshal(next)    // it has no field that can fail
-	dir, err := host.OpenDir(r.path) // afresh, since a restore may have replaced it
+	data, _ := json.Marshal(next)    // The record has no field that can fail to encode.
+	dir, err := host.OpenDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
 	if err == nil {
 		err = host.WriteFile(dir, recordName, append(data, '\n'))
 	}

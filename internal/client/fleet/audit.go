@@ -87,7 +87,7 @@ func (a *auditor) checkObject(ctx context.Context, object string) error {
 		}
 		if p.Horizon.Statement != nil {
 			dropped, err := c.Skip(p.Horizon.Statement)
-			if err != nil { // the head itself has been replaced and dropped since the first page
+			if err != nil { // The head itself has been replaced and dropped since the first page.
 				return err
 			}
 			p.Horizon.Export()
@@ -123,7 +123,7 @@ func (a *auditor) checkPage(object string, c *Chain, p Page) {
 		}
 		if dropped, err := p.Open(i); err == nil {
 			counts.Opened++
-		} else if !dropped || r.Head == p.State.Head { // a head keeps its contents
+		} else if !dropped || r.Head == p.State.Head { // A head keeps its contents.
 			a.find(object, r.Head.Version, err)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 // Chain judges one object's history from statements whose proofs have been verified. An audit feeds it from the
 // cluster, and VerifyHistory from a file: first the state, then each receipt, after the rotations of its generation.
 type Chain struct {
-	state     proof.Statement // the head that the history must reach
-	last      proof.Statement // the newest receipt; zero before the first
+	state     proof.Statement // This states the head that the history must reach.
+	last      proof.Statement // This is the newest receipt. It is zero before the first.
 	rotations map[rotation]proof.Statement
 	ids       map[proof.ID]proof.Version
 }

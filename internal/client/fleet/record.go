@@ -68,8 +68,8 @@ type record struct {
 	segments int
 
 	change            change
-	entries           map[string]entry // by the object's full name
-	matches           []string         // of the runs under this prefix that have completed the record
+	entries           map[string]entry // These are keyed by the object's full name.
+	matches           []string         // These are the patterns of the runs under this prefix that have completed the record.
 	complete, aborted bool
 }
 
@@ -146,7 +146,7 @@ func (r *record) extend(ctx context.Context, client Client, c change, match stri
 		if len(entries) == 0 && (slices.Contains(r.matches, match) || c == change{} && r.complete) {
 			return nil
 		}
-		s, room := segment{Change: c, Complete: true, Match: match}, maxSegment-4<<10 // the rest is for the other fields
+		s, room := segment{Change: c, Complete: true, Match: match}, maxSegment-4<<10 // The rest is for the other fields.
 		for _, e := range entries {
 			if r.contradicts(e) {
 				return nil
@@ -154,7 +154,7 @@ func (r *record) extend(ctx context.Context, client Client, c change, match stri
 				continue
 			}
 			e.Object = strings.TrimPrefix(e.Object, r.prefix)
-			encoded, _ := json.Marshal(e) // it has no field that can fail
+			encoded, _ := json.Marshal(e) // An entry has no field that can fail to encode.
 			if room -= len(encoded) + len(","); room < 0 {
 				s.Complete, s.Match = false, ""
 				break
@@ -177,7 +177,7 @@ func (r *record) abort(ctx context.Context, client Client, answered func()) (err
 
 func encode(s segment) []byte {
 	var data bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&data, gzip.BestSpeed) // neither the level, a Buffer nor a segment's fields can fail
+	w, _ := gzip.NewWriterLevel(&data, gzip.BestSpeed) // Neither the level, a Buffer nor a segment's fields can cause an error.
 	_ = json.NewEncoder(w).Encode(s)
 	_ = w.Close()
 	return data.Bytes()

@@ -38,7 +38,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		return Report{}, err
 	}
 	var entries []entry
-	var at []int // each entry's place in the report
+	var at []int // This holds each entry's place in the report.
 	for i, o := range report.Objects {
 		if o.State == Committed {
 			entries, at = append(entries, entry{Object: o.Object, Start: o.Version}), append(at, i)
@@ -58,7 +58,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		})
 	})
 	for i, o := range report.Objects {
-		if o.State == Committed { // the sweep stopped before it
+		if o.State == Committed { // The sweep stopped before this object.
 			report.Objects[i] = Status{Object: o.Object, State: Unknown, Cause: err}
 		}
 	}
@@ -91,7 +91,7 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(Status)) {
 	var earlier []byte
 	var err error
-	var obstacle State // why the ID is to be closed instead
+	var obstacle State // This says why the ID is to be closed instead.
 	switch {
 	case s.aborted(e.Object):
 		obstacle = Closed

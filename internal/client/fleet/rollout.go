@@ -55,12 +55,12 @@ type run struct {
 	plan    Rollout
 	change  change
 	asking  *sweep
-	entries []entry // with no starting heads: first one for each object of the plan, and then those of addLaterWaves
+	entries []entry // These have no starting heads. First comes one for each object of the plan, and then those of addLaterWaves.
 
 	mu      sync.Mutex
 	counts  Counts
-	answers []Answer // for each object; the state is empty until it has been reported
-	sent    bool     // some commit may have left
+	answers []Answer // There is one for each object. Its state is empty until it has been reported.
+	sent    bool     // Some commit may have been sent.
 }
 
 // Rollout asks every object for the ID's verdict, stores the record, and then commits wherever there is no verdict.
@@ -219,7 +219,7 @@ func (r *run) addLaterWaves(ctx context.Context) error {
 		}
 	}
 	err := r.sweep(widthFor(proof.MaxContents), nil).run(ctx, len(later), func(_ context.Context, i int) error {
-		if _, digest, err := r.contents(later[i].Object); err == nil { // the wave that names it will report any error
+		if _, digest, err := r.contents(later[i].Object); err == nil { // The wave that names the object will report any error.
 			later[i].Digest = digest
 		}
 		return nil

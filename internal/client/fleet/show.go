@@ -142,7 +142,7 @@ func (s *survey) aimsAt(object string) bool {
 
 // Matches reports whether an object's name matches a pattern of path.Match. The empty pattern matches every name.
 func Matches(pattern, object string) bool {
-	matched, _ := path.Match(pattern, object) // a bad pattern matches nothing
+	matched, _ := path.Match(pattern, object) // A bad pattern matches nothing.
 	return matched || pattern == ""
 }
 
@@ -188,7 +188,7 @@ func (j *judge) status(ctx context.Context, object string, a Answer) Status {
 func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error) {
 	c := j.changeOf(object)
 	if c == (change{}) {
-		return true, nil // with no record, there is nothing to compare
+		return true, nil // With no record, there is nothing to compare.
 	}
 	if shared := j.shared.Load(); shared != nil && shared.digest == c.Digest {
 		return a.Verdict.Matches(shared.contents), nil

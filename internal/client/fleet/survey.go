@@ -27,10 +27,10 @@ type survey struct {
 	homes []string
 
 	hasListed bool
-	heads     []Head          // in order, without the records' own objects
-	reports   map[string]bool // those of the heads that agents report to
+	heads     []Head          // These are in order, and leave out the records' own objects.
+	reports   map[string]bool // These are the heads that agents report to.
 	records   map[string]*record
-	lengths   []int // of the prefixes of the records that have a segment, rising
+	lengths   []int // These are the lengths of the prefixes of the records that have a segment, in rising order.
 }
 
 func (f Fleet) survey(ctx context.Context, id proof.ID, prefix string) (*survey, error) {
@@ -85,7 +85,7 @@ func (s *survey) refresh(ctx context.Context) error {
 
 // above returns the prefixes of the survey's own that the profile may read, apart from the homes.
 func (s *survey) above() (above []string) {
-	for end := range s.prefix + "." { // each prefix that ends at a whole character, the last being s.prefix
+	for end := range s.prefix + "." { // This visits each prefix that ends at a whole character. The last is s.prefix.
 		if p := s.prefix[:end]; s.Identity.CanRead(p) && !slices.Contains(s.homes, p) {
 			above = append(above, p)
 		}

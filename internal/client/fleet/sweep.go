@@ -35,12 +35,12 @@ type sweep struct {
 	workers int
 	largest int
 	taken   int
-	due     time.Duration // the earliest start of the next job
+	due     time.Duration // This is the earliest start of the next job.
 	places  int           // This counts the jobs that are running or about to. Invariant: running <= places <= the width.
 	waiting []host.Signal // These goroutines wait for a place to come free.
 	running int
 	done    int
-	heard   time.Duration // since when the running jobs have had no answer
+	heard   time.Duration // The running jobs have had no answer since this time.
 }
 
 // run does jobs 0 to n-1. After one returns an error no more start, and those under way finish.
@@ -105,7 +105,7 @@ func (s *sweep) take(ctx context.Context, n, width int, gap time.Duration) int {
 	s.enter(width)
 	s.mu.Lock()
 	i, now := s.taken, s.rt.Elapsed()
-	start := max(s.due, now) // time that was lost is not made up for
+	start := max(s.due, now) // Time that was lost is not made up for.
 	s.taken, s.due = i+1, start+gap
 	s.mu.Unlock()
 	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.rt, start-now) {

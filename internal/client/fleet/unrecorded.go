@@ -18,7 +18,7 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 	}
 	same, other, err := r.earlierUses(ctx, home)
 	if err == nil && len(same)+len(other) > 0 {
-		err = r.refresh(ctx) // they may be the work of a run that has stored its record since the survey
+		err = r.refresh(ctx) // They may be the work of a run that has stored its record since the survey.
 	}
 	if err != nil || r.recorded(home) {
 		return err

@@ -69,9 +69,9 @@ type Directory struct {
 	// These count the writes that may have put an intent on the disk. They differ while one is under way.
 	writesBegun, writesEnded uint64
 
-	holding  bool  // Settle waits for Release
+	holding  bool  // While this is set, Settle leaves the dropping to Release.
 	held     []key // Settle has been asked to drop these meanwhile.
-	released bool  // Release has dropped something
+	released bool  // Release has dropped an intent.
 }
 
 // change is an intent that was saved or, without a request, settled.

@@ -81,7 +81,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	c.wire = transport.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.timing.measure((now - start) / 2) // TCP and TLS take a round trip each
+	p.timing.measure((now - start) / 2) // TCP and TLS take a round trip each.
 	return c, nil
 }
 

@@ -31,7 +31,7 @@ func CertificatePEM(cert *x509.Certificate) []byte {
 func KeyPEM(key ed25519.PrivateKey) []byte {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		panic(err) // only the key's type can be wrong
+		panic(err) // Only the key's type can be wrong.
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der})
 }

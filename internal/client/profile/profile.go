@@ -52,13 +52,13 @@ func Load(path string) (*Profile, error) {
 		return nil, err
 	}
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return p, nil // a pipe can't be read twice
+		return p, nil // A pipe can't be read twice.
 	}
 	if path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
 	if p.Path, err = filepath.EvalSymlinks(path); err != nil {
-		p.Path = "" // such as /dev/stdin, when that is a file which has been deleted
+		p.Path = "" // This happens for /dev/stdin, if that is a file which has been deleted.
 	}
 	loaded := p.Credentials
 	loaded.Renewed = func() *pki.Credentials {
@@ -102,7 +102,7 @@ func parse(data []byte, keyDir string) (*Profile, error) {
 	var f file
 	err := DecodeTOML(data, &f)
 	switch {
-	case f.Format > Format: // before err, which may only say that a later format has more fields
+	case f.Format > Format: // This comes before err, which may only say that a later format has more fields.
 		return nil, fmt.Errorf("it has format %d, and this release reads format %d", f.Format, Format)
 	case err != nil:
 		return nil, err
@@ -194,7 +194,7 @@ func (p *Profile) Marshal() []byte {
 	}
 	body, err := toml.Marshal(f)
 	if err != nil {
-		panic(err) // the fields are numbers and strings
+		panic(err) // The fields are numbers and strings, so this can't happen.
 	}
 	header := fmt.Appendf(nil, "# Ledgerlock profile of %s in cluster %s. Keep it private.\n", c.Identity, c.CA.Cluster)
 	return append(header, body...)

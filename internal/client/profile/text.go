@@ -45,7 +45,7 @@ func ParseFile[T any](path string, parse func([]byte) (T, error)) (value T, err 
 
 // Text turns a file as people save it, with a byte order mark or any line ends, into UTF-8 with plain line ends.
 func Text(data []byte) []byte {
-	text, _ := io.ReadAll(Decoded(bytes.NewReader(data))) // what it can't decode, it replaces
+	text, _ := io.ReadAll(Decoded(bytes.NewReader(data))) // The decoder replaces what it can't decode.
 	return []byte(lineEnds.Replace(string(text)))
 }
 

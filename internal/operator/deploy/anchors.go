@@ -70,7 +70,7 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
 // With OthersIntact it tells them nothing, since a cluster that waits for the anchor can't hear of a change.
 func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, wish anchor.Replacement) error {
-	status, err := r.pool.ClusterStatus(ctx) // if too few anchors work, the control group can't answer
+	status, err := r.pool.ClusterStatus(ctx) // If too few anchors work, the control group can't answer.
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	for _, m := range t.All {
 		names = append(names, m.Name)
 	}
-	names = append(names, profile.AdminFile) // it comes last: where it exists, the cluster is whole
+	names = append(names, profile.AdminFile) // The admin's profile comes last, so where it exists, the cluster is whole.
 	for _, name := range slices.Backward(names) {
 		if err := MustBeFree(filepath.Join(dir, name)); err != nil {
 			return nil, err
@@ -96,7 +96,7 @@ func writeCluster(dir string, t *topology.Topology, begin func(string) (newClust
 		return nil, err
 	}
 	var writers errgroup.Group
-	writers.SetLimit(16) // they mostly wait for fsync
+	writers.SetLimit(16) // The writers mostly wait for fsync.
 	for role, m := range t.All {
 		writers.Go(func() error { return c.writeMachine(filepath.Join(dir, m.Name), role, m) })
 	}

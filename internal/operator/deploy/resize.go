@@ -26,10 +26,10 @@ import (
 
 // Resizer changes the machines and shards of a running cluster. Each step is safe to repeat after any failure.
 type Resizer struct {
-	path    string // of the profile
+	path    string // This is the profile's path.
 	profile *profile.Profile
 	pool    *link.Pool
-	root    string // the ID of the root key in use, once it is known
+	root    string // This is the ID of the root key in use, once it is known.
 }
 
 // NewResizer takes the path of an admin's profile.
@@ -46,7 +46,7 @@ func (r *Resizer) Close() { r.pool.Close() }
 
 // Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
 func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
-	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // who gets the map only with a status
+	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // An operator gets the map only with a status.
 		status, err := r.pool.ClusterStatus(ctx)
 		return status.GetMap(), err
 	}
@@ -89,7 +89,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 			Runtime: host.Real, Network: transport.ClientTLS(credentials),
 			Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Timeout: timeout,
 		})
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // only a slow dial is worth a longer try
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // Only a slow dial is worth a longer try.
 			break
 		}
 	}
@@ -153,7 +153,7 @@ func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, err
 
 // checkRootKeys refuses keys from before the root key was changed, with which the node would halt at its first replica.
 func (r *Resizer) checkRootKeys(ctx context.Context, keys seal.RootKeys) error {
-	if r.root == "" { // a status is costly, so it is asked for once
+	if r.root == "" { // A status is costly, so it is asked for once.
 		status, err := r.pool.ClusterStatus(ctx)
 		if err != nil {
 			return err

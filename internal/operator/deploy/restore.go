@@ -86,7 +86,7 @@ func mustOwn(dirs ...string) error {
 		case errors.Is(err, os.ErrNotExist):
 		case err != nil:
 			return err
-		case !slices.Contains([]int{0, os.Geteuid()}, host.OwnerOf(info)): // root may own the service's folder
+		case !slices.Contains([]int{0, os.Geteuid()}, host.OwnerOf(info)): // The root user may own the service's folder.
 			return fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", dir)
 		}
 	}
@@ -104,7 +104,7 @@ func seed(from host.Dir, part *pb.Part, home string, shard uint32) error {
 // Restore is a verified backup, with all that it takes to make a cluster of it.
 type Restore struct {
 	Backup   *pb.Backup
-	Censuses []rescue.Census // one for each of its parts
+	Censuses []rescue.Census // There is one for each of the backup's parts.
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
@@ -187,7 +187,7 @@ func restoreIssuer(admin *profile.Profile, tag string, rehearsal bool) (*pki.Iss
 
 // chooseRootKey settles which key the new cluster uses, and checks that the file has all that are needed.
 func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error {
-	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // it may be the key itself, so it is not shown
+	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // The argument may be the key itself, so it is not shown.
 		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
 	}
 	later := rootKeyNotedSince(admin, time.UnixMilli(r.Backup.TakenMs))

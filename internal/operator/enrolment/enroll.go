@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	maxClientName = 253 // any host name fits
+	maxClientName = 253 // Any host name fits.
 	// maxCertificate keeps a client's certificate well inside what a TLS handshake carries.
 	maxCertificate = 32 << 10
 )
@@ -37,9 +37,9 @@ func Enroll(admin *profile.Profile, name string, read, write []string) (*profile
 // Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
 type Enrolment struct {
 	Admin       *profile.Profile
-	Role        pki.Role // empty means a client
+	Role        pki.Role // Empty means a client.
 	Read, Write []string
-	Expires     time.Time // zero means the default
+	Expires     time.Time // Zero means the default.
 	// Registrar knows the earlier certificates, and records the new ones. Save and SaveAll need it.
 	Registrar *Registrar
 	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
@@ -141,7 +141,7 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 		return nil, nil
 	case err != nil || !info.Mode().IsRegular():
 		return nil, fmt.Errorf("%q is not a plain file", path)
-	case info.Size() == 0: // as mktemp leaves it
+	case info.Size() == 0: // mktemp leaves an empty file.
 		return nil, nil
 	}
 	switch old, err := profile.Inspect(path); {

@@ -20,7 +20,7 @@ type Progress struct {
 type newFile struct {
 	path string
 	data []byte
-	like fs.FileInfo // the file that is replaced, whose access is kept, so that what root renews a service can still read
+	like fs.FileInfo // This is the file that is replaced. Its access is kept, so that a service can still read what root renews.
 }
 
 // write replaces the file atomically and durably.
@@ -75,7 +75,7 @@ func writeAll(ctx context.Context, items int, progress *Progress, prepare func(i
 
 func inParallel(ctx context.Context, items int, do func(i int) error) error {
 	workers, failed := errgroup.WithContext(ctx)
-	workers.SetLimit(64) // so that the file system can share their syncs
+	workers.SetLimit(64) // With many workers, the file system can share their syncs.
 	for i := 0; i < items && failed.Err() == nil; i++ {
 		workers.Go(func() error { return do(i) })
 	}

@@ -101,7 +101,7 @@ func findColumn(text []byte, column string) (rows *csv.Reader, at, skipped int) 
 	for line := range bytes.Lines(text) {
 		text, skipped = text[len(line):], skipped+1
 		for _, separator := range ",;\t|" {
-			cells, _ := table(line, separator).Read() // a title need not be a sound row
+			cells, _ := table(line, separator).Read() // A title need not be a well-formed row.
 			if at = slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(trim(cell), column) }); at >= 0 {
 				return table(text, separator), at, skipped
 			}

@@ -53,7 +53,7 @@ func endsWithClient(prefix, name string, writes bool) bool {
 	number := trailingNumber.FindString(prefix)
 	before := strings.TrimSuffix(prefix, number)
 	return number != "" && number == trailingNumber.FindString(name) && !strings.Contains(before, number+"/") &&
-		(writes || strings.HasSuffix(before, "/")) // many clients read the likes of shared/v1
+		(writes || strings.HasSuffix(before, "/")) // Many clients read the likes of shared/v1.
 }
 
 // longerNumber returns an enrolled prefix that goes on with the number with which this one ends, if there is one.

@@ -29,10 +29,10 @@ const (
 // Registrar keeps the cluster's register and the first admin's copy of it in step.
 type Registrar struct {
 	admin   *profile.Profile
-	pool    *link.Pool // nil if the cluster is not asked
+	pool    *link.Pool // This is nil if the cluster is not asked.
 	timeout time.Duration
 	note    func(format string, args ...any)
-	known   *pb.ClusterMap // all that either copy holds; it has only values
+	known   *pb.ClusterMap // This has all that either copy holds. Only its values are set.
 }
 
 // OpenRegistrar reads the admin's copy. Note is told of trouble that need not stop the command.

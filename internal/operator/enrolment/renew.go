@@ -33,7 +33,7 @@ func Certificates(paths []string) (files []string, err error) {
 		}
 		files = append(files, found...)
 	}
-	for i := range files { // a link stays one
+	for i := range files { // A symbolic link stays a link.
 		if files[i], err = filepath.EvalSymlinks(files[i]); err != nil {
 			return nil, err
 		}

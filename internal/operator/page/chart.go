@@ -12,7 +12,7 @@ const chartWidth, chartHeight = 300, 60
 
 // chart is lines over time, as the paths of an SVG.
 type chart struct {
-	Top   float64 // the value at its upper edge
+	Top   float64 // This is the value at the chart's upper edge.
 	Span  time.Duration
 	Lines []string
 }
@@ -41,7 +41,7 @@ func plot(points []point, values ...func(point) float64) (c chart) {
 			}
 			x, y := chartWidth*(1-end.Sub(p.at).Seconds()/c.Span.Seconds()), chartHeight*(1-value(p)/c.Top)
 			if p.at.Sub(last) > maxInterval {
-				fmt.Fprintf(&path, "M%.1f %.1f", x, y) // with the line after it, a lone point is a dot
+				fmt.Fprintf(&path, "M%.1f %.1f", x, y) // With the line that follows, a lone point is drawn as a dot.
 			}
 			fmt.Fprintf(&path, "L%.1f %.1f", x, y)
 			last = p.at

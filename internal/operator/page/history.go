@@ -29,23 +29,23 @@ type history struct {
 
 // snapshot shares nothing that changes.
 type snapshot struct {
-	status *admin.Status // the last that arrived, or nil
+	status *admin.Status // This is the last status that arrived, or nil.
 	at     time.Time
-	err    error   // of the last attempt
-	points []point // oldest first
-	load           // between the last two statuses
+	err    error   // This is the error of the last attempt.
+	points []point // The oldest is first.
+	load           // This is the load between the last two statuses.
 }
 
 type point struct {
 	at             time.Time
-	rate, p50, p99 float64 // commits a second, and seconds; all 0 without commits
+	rate, p50, p99 float64 // The rate is in commits a second, and the others in seconds. All are 0 without commits.
 }
 
 // load is what happened between two statuses.
 type load struct {
-	byNode  map[string]float64 // commits a second
+	byNode  map[string]float64 // These are in commits a second.
 	byShard map[uint32]float64
-	latency map[time.Duration]uint64 // commits, by their bucket's bound
+	latency map[time.Duration]uint64 // This counts commits by their bucket's bound.
 }
 
 func (h *history) refresh(cluster Cluster) snapshot {

@@ -12,11 +12,11 @@ import (
 
 // lookup is a question about an ID, and its answer. Only a verified closure says that the ID did not commit.
 type lookup struct {
-	Object, ID    string // as typed
+	Object, ID    string // These are as the user typed them.
 	Class         string
 	Title, Detail string
 	Verdict       ledgerlock.Verdict
-	Decision      *ledgerlock.Decision // nil without a verdict
+	Decision      *ledgerlock.Decision // This is nil without a verdict.
 }
 
 var closedBecause = map[ledgerlock.Reason]string{

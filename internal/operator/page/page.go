@@ -96,7 +96,7 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = html.WriteTo(w) // the browser may have left
+	_, _ = html.WriteTo(w) // The browser may have left.
 }
 
 // download gives a verdict with its proof, for "ledgerlock verify".
@@ -108,5 +108,5 @@ func (p *page) download(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Disposition", `attachment; filename="`+found.Verdict.ID.String()+`.json"`)
-	_ = json.NewEncoder(w).Encode(found.Verdict) // the browser may have left
+	_ = json.NewEncoder(w).Encode(found.Verdict) // The browser may have left.
 }

@@ -18,7 +18,7 @@ const maxRows = 200
 
 // view is what the template shows.
 type view struct {
-	*admin.Status   // nil until the cluster has answered once
+	*admin.Status   // This is nil until the cluster has answered once.
 	At              time.Time
 	Error           error
 	Class, Headline string
@@ -30,9 +30,9 @@ type view struct {
 	Measured           bool
 	Rate, P50, P99     float64
 	RateChart, Latency chart
-	Born               int // shards, without the control group and those that a split is making
-	Switched, Serving  int // of those
-	Moving             int // groups that a move or a split is changing
+	Born               int // This counts the shards, without the control group and those that a split is making.
+	Switched, Serving  int // These count among the same shards.
+	Moving             int // This counts the groups that a move or a split is changing.
 	Tiles              []shardRow
 	Control            shardRow
 	ShardRows          rows[shardRow]

@@ -35,13 +35,13 @@ type Admin struct {
 	Config
 	dialer   *transport.AdaptiveDialer
 	pool     *link.Pool
-	election time.Duration // known after the first status
+	election time.Duration // This is known after the first status.
 }
 
 // New returns an admin, which must be closed.
 func New(c Config) *Admin {
 	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
-	c.Network = dialer // so the pool's first dial tells the others how long to wait
+	c.Network = dialer // The pool's first dial then tells the other dials how long to wait.
 	return &Admin{Config: c, dialer: dialer, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
 }
 

@@ -38,7 +38,7 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Ba
 		}
 		names, _ := dir.List()
 		for _, name := range names {
-			_ = dir.Remove(name) // without a manifest, what is left is no backup
+			_ = dir.Remove(name) // Without a manifest, what is left is no backup.
 		}
 		if errors.Is(err, errReshaped) {
 			err = a.pause(ctx, "the end of a split")
@@ -111,7 +111,7 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 			return v, nil, err
 		}
 		shards := v.owners()
-		if scope.Shard != 0 { // with the range that an accepted loss would give its successor
+		if scope.Shard != 0 { // The shard is taken with the range that an accepted loss would give its successor.
 			shards = slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Id != scope.Shard })
 		}
 		if len(shards) == 0 {
@@ -157,7 +157,7 @@ func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, request *pb.Transfer
 		return nil, nil, err
 	}
 	p.Send(request)
-	var frame pb.Transfer // a node that waits for its anchors has to open its stores first
+	var frame pb.Transfer // A node that waits for its anchors has to open its stores first.
 	if err = p.receive(&frame); err == nil && frame.Offer == nil {
 		err = transport.ErrProtocol
 	}
@@ -187,7 +187,7 @@ func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.S
 		// The node that has committed an entry since the backup began knows of all before, if it still leads.
 		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
 		if led >= 0 {
-			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // which has enough to do
+			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // The leader is the busiest, so it comes last.
 				part.Current, part.Halted = v.doubt(shard.Id) == "", false
 				var saved *pb.Part
 				var others *mender

@@ -74,7 +74,7 @@ func (a *Admin) seed(ctx context.Context, v view, shard *pb.ShardInfo, p *Plan) 
 	}
 	for _, o := range offers {
 		if err = a.upload(ctx, o.node, shard.Id, p); err == nil {
-			host.Sleep(ctx, a.Runtime, time.Second) // for the replica to find it
+			host.Sleep(ctx, a.Runtime, time.Second) // This gives the replica time to find the upload.
 			break
 		}
 	}

@@ -16,11 +16,11 @@ import (
 // Plan is a loss that has yet to be accepted, with all that is known of what is missing.
 type Plan struct {
 	Shard    uint32
-	Problem  string // why it does not serve
-	Child    uint32 // that is being split from it, and is lost with it; or 0
+	Problem  string // This says why the shard does not serve.
+	Child    uint32 // This shard is being split from it, and is lost with it. It is 0 if there is none.
 	Replicas []Replica
 	Backup   *pb.Backup
-	Part     *pb.Part // that the new epoch starts from
+	Part     *pb.Part // The new epoch starts from this part.
 	Census   Census
 	// Promised is the last entry that any replica is known to have acknowledged.
 	Promised uint64
@@ -29,14 +29,14 @@ type Plan struct {
 
 	dir    host.Dir
 	change *pb.MapChange
-	copied map[uint32]uint64 // the bytes that each new replica last had
+	copied map[uint32]uint64 // This holds the bytes that each new replica last had.
 }
 
 // Replica is what is known of one of the lost shard's.
 type Replica struct {
 	Node      string `json:"node"`
 	Problem   string `json:"problem,omitempty"`
-	Committed uint64 `json:"committed"` // how far its own log is known to be
+	Committed uint64 `json:"committed"` // The replica's own log is known to be committed this far.
 }
 
 // Token names the plan. An admin repeats it to confirm what was shown.
@@ -142,7 +142,7 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 	backedUp, _ := control.LatestLoss(p.Backup.Map)
 	loss := lossOf(p.Part, max(epoch, backedUp)+1, lost.Id)
 	loss.RolledBack = halted || p.Backup.KeyGeneration > v.KeyGeneration
-	if lost.Loss != nil && control.ReleaseOf(m, lost.Id) == nil { // it has never served, but the one before it still might
+	if lost.Loss != nil && control.ReleaseOf(m, lost.Id) == nil { // This epoch has never served, but the one before it still might.
 		loss.OldNodes, loss.MovingNodes, loss.DeletedAt = lost.Loss.OldNodes, lost.Loss.MovingNodes, lost.Loss.DeletedAt
 		loss.RolledBack = loss.RolledBack || lost.Loss.RolledBack
 	} else {

@@ -97,7 +97,7 @@ func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	for _, address := range slices.Compact(addresses) {
 		dials.Go(func() {
 			if stream, err := a.Network.Dial(ctx, address, pki.Node, probeTimeout); err == nil {
-				_ = stream.Close() // nothing was sent
+				_ = stream.Close() // Nothing was sent.
 				mu.Lock()
 				defer mu.Unlock()
 				names = append(names, stream.Peer().Name)

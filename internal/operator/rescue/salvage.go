@@ -85,7 +85,7 @@ func (a *Admin) salvageBest(ctx context.Context, dir host.Dir, v view, part *pb.
 type mender struct {
 	*Admin
 	shard  uint32
-	others []offer // that have not failed to answer
+	others []offer // These peers have not failed to answer.
 }
 
 func (a *Admin) newMender(shard uint32, copies []offer, source offer) *mender {

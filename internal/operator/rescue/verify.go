@@ -42,7 +42,7 @@ type Census struct {
 	// LoggedCommits is the most versions that those entries can make, and LoggedObjects the objects that only they name.
 	LoggedCommits, LoggedObjects int
 
-	loggedKeyrings []*pb.Keyring // that those entries install
+	loggedKeyrings []*pb.Keyring // Those entries install these.
 	// While the census is being taken, these are each named object's stored version, and what the logged commits expect.
 	named    map[string]proof.Version
 	expected map[objectVersion]bool
@@ -127,9 +127,9 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err er
 type rowReader struct {
 	*backup.Reader
 	progress func()
-	entry    func(*pb.Transfer_Entry) error // may be nil
+	entry    func(*pb.Transfer_Entry) error // This may be nil.
 	frame    pb.Transfer
-	index    uint64 // of the last entry so far
+	index    uint64 // This is the index of the last entry so far.
 }
 
 func (r *rowReader) next() (*pb.Transfer_Row, error) {

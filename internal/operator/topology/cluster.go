@@ -95,7 +95,7 @@ func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 		return nil, err
 	}
 	if i := slices.IndexFunc(t.Nodes, func(n Machine) bool { return n.Name == node.Name && n.Address == node.Address }); i >= 0 {
-		node.AnchorSet, t.Nodes = t.Nodes[i].AnchorSet, slices.Delete(t.Nodes, i, i+1) // an earlier try was cut short
+		node.AnchorSet, t.Nodes = t.Nodes[i].AnchorSet, slices.Delete(t.Nodes, i, i+1) // An earlier try was cut short.
 	} else if node.AnchorSet == "" {
 		users := map[string]int{}
 		for _, n := range t.Nodes {
@@ -135,7 +135,7 @@ func AddressOrFreePort(t *Topology, address string) (string, error) {
 		}
 		taken = append(taken, m.Address)
 	}
-	for address == "" || slices.Contains(taken, address) { // by a machine that is down
+	for address == "" || slices.Contains(taken, address) { // A machine that is down may have taken the address.
 		ports, err := ReservePorts(1)
 		if err != nil {
 			return "", err

@@ -51,7 +51,7 @@ func (p *Ports) reserve(address string) error {
 // lease leaves a closed connection on a free port, which the kernel remembers for a minute. A server can listen
 // there meanwhile, but another lease fails. That covers the time between a command's exit and its machines' start.
 func lease(address string) error {
-	syscall.ForkLock.RLock() // a child would keep the port open until it had loaded its program
+	syscall.ForkLock.RLock() // A child process would keep the port open until it had loaded its program.
 	defer syscall.ForkLock.RUnlock()
 	strict := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error { return reuseAddress(socket, 0) }}
 	listener, err := strict.Listen(context.Background(), "tcp", address)
@@ -61,7 +61,7 @@ func lease(address string) error {
 	defer listener.Close()
 	socket, err := listener.(*net.TCPListener).SyscallConn()
 	if err == nil {
-		err = reuseAddress(socket, 1) // which the connection inherits
+		err = reuseAddress(socket, 1) // The connection inherits this option.
 	}
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func lease(address string) error {
 	if err != nil {
 		return err
 	}
-	return accepted.Close() // the end that closes first is remembered
+	return accepted.Close() // The kernel remembers the end that closes first.
 }
 
 func reuseAddress(socket syscall.RawConn, on int) (err error) {

@@ -145,7 +145,7 @@ func (t *Topology) allows(copies int) bool {
 
 func (t *Topology) completeAnchorSets() error {
 	var sets []string
-	spare := len(t.Anchors) // the fewest that any set has beyond a majority
+	spare := len(t.Anchors) // This is the fewest anchors that any set has beyond a majority.
 	for i, a := range t.Anchors {
 		if slices.Contains(sets, a.AnchorSet) {
 			continue

@@ -33,20 +33,20 @@ type Topology struct {
 // Machine is a node or an anchor.
 type Machine struct {
 	Name    string `toml:"name"`    // the default is node-1, node-2, ... or anchor-1, anchor-2, ...
-	Address string `toml:"address"` // what others dial
-	Listen  string `toml:"listen"`  // the default is Address
+	Address string `toml:"address"` // Other machines dial this.
+	Listen  string `toml:"listen"`  // The default is Address.
 	Zone    string `toml:"zone"`
 	// AnchorSet is the set that an anchor is in, or that a node uses.
 	// Nodes that name none are spread over the sets.
 	AnchorSet string `toml:"anchor_set"`
 
-	unnamed bool // its name is a default, which follows from its place in the list
+	unnamed bool // The name is a default, which follows from the machine's place in the list.
 }
 
 // Duration is written with its unit, as in "10m".
 type Duration struct {
 	time.Duration
-	malformed error // kept for the checks, which can name its line
+	malformed error // This is kept for the checks, which can name its line.
 }
 
 // UnmarshalText reads a duration.

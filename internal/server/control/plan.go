@@ -95,7 +95,7 @@ func (p *planner) alive(s *pb.ShardInfo) (n int) {
 	return n
 }
 
-// count adds a group to its nodes' metrics, or with -1 takes it out. One that is stuck keeps nobody busy.
+// count adds a group to its nodes' totals, or with -1 takes it out. One that is stuck keeps nobody busy.
 func (p *planner) count(s *pb.ShardInfo, sign int) {
 	busy := !s.Settled() && 2*p.alive(s) > len(s.Members)
 	for _, m := range s.Members {

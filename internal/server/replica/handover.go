@@ -19,7 +19,7 @@ type handover struct {
 	keptUp    int    // This counts the ticks for which a successor has been fit to lead. It is negative after a failed handover.
 	successor uint64 // This is set while a handover is under way.
 	ticksLeft int    // The handover is given up after this many ticks.
-	asked     bool   // Raft has been told
+	asked     bool   // Raft has been told to transfer the leadership.
 	urgent    bool   // The leader is slow, so it doesn't wait for its own answers. Those calls are proposed again.
 	rest      int    // The next urgent handover may begin after this many ticks.
 }

@@ -42,7 +42,7 @@ func (d *db) ingest(p *pebble.DB, all rows) error {
 	// Syncing as it goes keeps the log's writes from waiting behind all of it.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: d.options.BytesPerSync})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, p.TableFormat()))
-	all(func(key, row []byte) { _ = w.Set(key, row) }) // Close reports the first error
+	all(func(key, row []byte) { _ = w.Set(key, row) }) // Close reports the first error.
 	if err = w.Close(); err == nil {
 		err = p.Ingest(context.Background(), []string{path})
 	}

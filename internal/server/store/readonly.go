@@ -38,7 +38,7 @@ func OpenReadOnly(c Config) (*Store, error) {
 // checkSequenceReadOnly is checkSequence without a write, and without a look at any table's file.
 // A reader would otherwise see only the rows whose numbers a compaction has cleared, which are of no one time.
 func checkSequenceReadOnly(p *pebble.DB) error {
-	const firstSequence = 10 // Pebble's
+	const firstSequence = 10 // This is Pebble's first sequence number.
 	snapshot := p.NewSnapshot()
 	defer snapshot.Close()
 	if m := p.Metrics(); m.Snapshots.EarliestSeqNum <= firstSequence && m.Total().TablesCount > 0 {

@@ -22,7 +22,7 @@ type Log struct {
 	segmentSize int
 	growth      growth
 
-	// The writer's:
+	// These belong to the writer:
 	promises map[uint32]*pb.Promise // This is the last promise of each shard.
 	file     host.File
 	next     Place

@@ -29,7 +29,7 @@ type Writer struct {
 	queued   int // This counts the bytes in the queue, and in the write that is under way.
 	dropped  int // This counts the dropped bytes that onDropped has not been told of.
 	draining bool
-	stalled  bool // Sync has timed out since the queue was last empty
+	stalled  bool // Sync has timed out since the queue was last empty.
 }
 
 // busy counts the process's writers that are draining.

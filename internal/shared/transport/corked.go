@@ -14,7 +14,7 @@ type corked struct {
 	// polled takes the place of Conn once a poller has the connection.
 	polled io.ReadWriter
 
-	mu       sync.Mutex // TLS may also write from its Read
+	mu       sync.Mutex // TLS may also write from its Read.
 	gathered *[]byte
 }
 
