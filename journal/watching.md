@@ -1,6 +1,6 @@
 # Watching: the client's node holds the watch, and answers once
 
-Timings are from a machine that other work shared. `docs/watching.md` has the commands.
+Timings are from a machine that other work shared. [watching-measured.md](watching-measured.md) has the commands.
 
 ## The problem
 
