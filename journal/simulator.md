@@ -96,3 +96,7 @@ It found two more faults, neither a wrong answer.
 
 The two hangs took their batches of 100 with them. The other 99,800 seeds passed: 11.5 million calls, 4.0 million faults and 2.8 million versions.
 With the fix, those two batches passed, and so did 15,000 new seeds on `3c1850e`.
+
+## What a seed costs
+
+A seed takes about 0.2 s of one core of an AMD EPYC VM, and simulates about 8 s.
