@@ -17,8 +17,8 @@ const goneAfter = 40
 // It plans again only when the map or a node's health has changed.
 func (c *Cluster) Reconcile(ctx context.Context) {
 	var since time.Duration  // This node has led since then.
-	var idle *pb.ClusterMap  // There was nothing to do for this map,
-	var was []control.Health // with these healths.
+	var idle *pb.ClusterMap  // There was nothing to do for this map.
+	var was []control.Health // These were the nodes' healths at that time.
 	for host.Sleep(ctx, c.Runtime, c.Election/8) {
 		now, r := c.Runtime.Elapsed(), c.roster.Load()
 		if c.local.LeadingControl().GetMap() == nil {

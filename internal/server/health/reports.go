@@ -29,8 +29,8 @@ func micros(n int64) time.Duration { return time.Duration(n) * time.Microsecond 
 
 // peer is what a node has heard from another.
 type peer struct {
-	report  *pb.HealthReport // This is the latest,
-	heardAt time.Duration    // which came then.
+	report  *pb.HealthReport // This is the latest report.
+	heardAt time.Duration    // This is when that report came.
 
 	// Each report echoes the oldest one that awaits that, so a round trip includes the wait for a lost packet.
 	unechoed   int64

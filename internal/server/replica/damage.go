@@ -12,8 +12,8 @@ import (
 // its place. That makes the replica stale, so it repairs itself. The damaged one may still be the best
 // copy that there is, so it is deleted only once the replica has rejoined, and put back if no peer can help.
 
-// damagePatience is how many election time-outs a replica lives with damage that no peer could mend.
-const damagePatience = 200
+// damageTimeout is how many election time-outs a replica lives with damage that no peer could mend.
+const damageTimeout = 200
 
 type damage struct {
 	holding    bool          // All segments are pinned, since they may hold what the store lacks.
@@ -61,7 +61,7 @@ func (r *Replica) openInPlace() error {
 	r.store.Store(s)
 	r.Log.wal.Stored(r.shard, s.Stored().Index)
 	r.suspect(s)
-	return r.noteBirth()
+	return r.noteInitialized()
 }
 
 // orReplace deals with the error of opening the store, if that is damage.
@@ -92,7 +92,7 @@ func (r *Replica) putBack() error {
 	if err := store.PutBack(r.Store); err != nil {
 		return err
 	}
-	r.opens, r.quietUntil = false, r.Runtime.Elapsed()+damagePatience*r.ElectionTimeout
+	r.opens, r.quietUntil = false, r.Runtime.Elapsed()+damageTimeout*r.ElectionTimeout
 	return r.orReplace(r.openInPlace())
 }
 

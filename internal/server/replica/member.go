@@ -78,7 +78,7 @@ func (r *Replica) participate(ctx context.Context) (err error) {
 	if m.members, err = r.membersInStore(); err != nil {
 		return err
 	}
-	m.members, m.newborn = cmp.Or(m.members, r.founders()), r.Shard().Unborn
+	m.members, m.awaitsFirstLeader = cmp.Or(m.members, r.founders()), r.Shard().Unborn
 	r.tail.members = &raftpb.ConfState{Voters: m.members.Voters, Learners: m.members.Learners}
 	r.applied.Store(m.state.Stored().Index)
 	m.raft, err = raft.NewRawNode(&raft.Config{
@@ -221,7 +221,7 @@ func (m *member) tick() {
 	m.balance()
 	if m.stalled = m.Log.Overdue(stallAfter * m.Timeout()); !m.stalled {
 		m.reconcile()
-		m.hasten()
+		m.campaignEarly()
 		m.probe()
 	}
 	m.Sizes = m.Share()

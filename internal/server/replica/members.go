@@ -17,11 +17,11 @@ import (
 // The members are applied state like any other. They are in the store, so a repair takes them in one cut with the
 // snapshot, the log and its commit index, and no replica campaigns among members that are two changes old.
 type membership struct {
-	members  *pb.Members // These are the members as of the last entry applied.
-	changing uint64      // This is the term in which this member proposed a change that is not yet applied, or 0.
-	nextToGo bool        // This member leads, and is the only one left to remove.
-	newborn  bool        // The group was split from another, and has had no leader yet.
-	age      int         // This counts the ticks spent waiting for the first leader.
+	members           *pb.Members // These are the members as of the last entry applied.
+	changing          uint64      // This is the term in which this member proposed a change that is not yet applied, or 0.
+	nextToGo          bool        // This member leads, and is the only one left to remove.
+	awaitsFirstLeader bool        // The group was split from another, and has had no leader yet.
+	age               int         // This counts the ticks spent waiting for the first leader.
 }
 
 const membersName = "members"

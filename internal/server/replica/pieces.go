@@ -148,7 +148,7 @@ func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, in
 // servePieces answers fetchPieces.
 func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
 	if r.unborn() {
-		return errUnborn
+		return errUninitialized
 	}
 	stored := r.store.Load().Stored()
 	log, _ := r.tail.offer(stored, request)

@@ -77,7 +77,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 				err = r.copyFrom(ctx, node)
 			}
 			if err == nil && r.unborn() {
-				err = sourceError{errUnborn}
+				err = sourceError{errUninitialized}
 			}
 			if !errors.As(err, new(sourceError)) {
 				if err == nil {

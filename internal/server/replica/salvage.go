@@ -29,7 +29,7 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record) (*Replica, error)
 		}
 	}
 	r.store.Store(s)
-	if err := r.noteBirth(); err != nil {
+	if err := r.noteInitialized(); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (r *Replica) openAside(c store.Config) (*store.Store, error) {
 		return s, err
 	}
 	if members, err := s.Value(membersName); members == nil {
-		return nil, errors.Join(fmt.Errorf("it lacks the shard's members: %w", errUnborn), err, s.Close())
+		return nil, errors.Join(fmt.Errorf("it lacks the shard's members: %w", errUninitialized), err, s.Close())
 	}
 	return s, nil
 }

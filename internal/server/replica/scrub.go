@@ -23,7 +23,7 @@ const (
 	// mendStep is the most chunks that a replica mends in one election time-out.
 	mendStep = 128
 	// These are in election time-outs.
-	mendAgainAfter, servingPatience  = 10, 10
+	mendAgainAfter, servingGrace     = 10, 10
 	firstScrubAfter, scrubAgainAfter = 10, 12000
 	// scrubStep is what a node reads in one election time-out.
 	scrubStep = 1 << 20
@@ -100,7 +100,7 @@ func (r *Replica) note(s *store.Store, err error, forPeer bool) {
 	}
 	if forPeer || damaged && r.foundIn != s {
 		// At random, since replicas that give up their stores together have nothing to copy.
-		r.notBefore = max(r.notBefore, r.elections(servingPatience+int(host.Random()%(4*servingPatience))))
+		r.notBefore = max(r.notBefore, r.elections(servingGrace+int(host.Random()%(4*servingGrace))))
 	}
 	if damaged {
 		r.found, r.foundIn = err, s
@@ -133,7 +133,7 @@ func (r *Replica) Scrub() bool {
 	if step.Finished {
 		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
 		if r.found != nil { // The damaged store may be put back, and must then be scrubbed again.
-			r.nextScrub = r.elections(damagePatience)
+			r.nextScrub = r.elections(damageTimeout)
 		}
 	}
 	return true

@@ -18,15 +18,15 @@ import (
 // reached that entry it is uninitialized: it is in no group and is no source, whatever it has promised. It gets there as
 // a stale replica repairs itself, from a peer that is initialized, or from the parent, whose offer is the log of that one entry.
 
-// birthRounds is how often a replica asks one of its parent's before it looks at the other sources again.
-const birthRounds = 16
+// inheritRounds is how often a replica asks one of its parent's before it looks at the other sources again.
+const inheritRounds = 16
 
-var errUnborn = errors.New("the split has not happened yet")
+var errUninitialized = errors.New("the split has not happened yet")
 
 func (r *Replica) unborn() bool { return !r.born.Load() }
 
-// noteBirth records whether a store that has just been opened, or has taken rows, is initialized.
-func (r *Replica) noteBirth() error {
+// noteInitialized records whether a store that has just been opened, or has taken rows, is initialized.
+func (r *Replica) noteInitialized() error {
 	if r.promise.Parent == 0 {
 		r.born.Store(true)
 		return nil
@@ -45,7 +45,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 	}
 	child := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
 	ready := false
-	for range birthRounds {
+	for range inheritRounds {
 		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.unborn() {
 			return err
 		}
@@ -54,7 +54,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 			r.Ready(r.id)
 		}
 	}
-	return sourceError{errUnborn}
+	return sourceError{errUninitialized}
 }
 
 func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
@@ -106,13 +106,13 @@ func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
 	if err := rows.Finish(at); err != nil {
 		return err
 	}
-	return r.noteBirth()
+	return r.noteInitialized()
 }
 
 // prepare does what a request for a transfer needs done before the cut.
 func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) error {
 	if r.unborn() {
-		return errUnborn
+		return errUninitialized
 	}
 	if child := request.Heir; child == nil {
 		// A group in an older term would never make a log that the asker may adopt.
@@ -134,14 +134,14 @@ func offerToHeir(cut *store.Cut) *pb.Offer {
 	}
 }
 
-// hasten campaigns in a group that has never had a leader, since its range waits. The founders take turns.
-func (m *member) hasten() {
-	if !m.newborn {
+// campaignEarly campaigns in a group that has never had a leader, since its range waits. The founders take turns.
+func (m *member) campaignEarly() {
+	if !m.awaitsFirstLeader {
 		return
 	}
 	status := m.raft.BasicStatus()
 	m.age++
-	if m.newborn = status.Lead == 0 && m.age < electionTicks; m.newborn && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
+	if m.awaitsFirstLeader = status.Lead == 0 && m.age < electionTicks; m.awaitsFirstLeader && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
 		m.age > 2*slices.Index(m.members.Voters, m.id) {
 		_ = m.raft.Campaign() // This starts only a pre-vote.
 	}

@@ -34,8 +34,8 @@ func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.Ele
 type throttle struct {
 	inStep   []uint64 // These are the followers that the leader would wait for.
 	credit   time.Duration
-	earning  bool          // A full entry was under way at the last look,
-	lookedAt time.Duration // which was at this time.
+	earning  bool          // A full entry was under way at the last look.
+	lookedAt time.Duration // This is the time of that look.
 	lastFull uint64        // This is the index of the newest full entry.
 }
 

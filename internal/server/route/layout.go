@@ -14,8 +14,8 @@ import (
 // so a commit reads it with no lock. An old one only costs time: each shard's log decides what it owns.
 type layout struct {
 	*pb.ClusterMap
-	peers     []*peer.Peer // These are in the map's order,
-	groups    []*Group     // and so are these.
+	peers     []*peer.Peer // These are in the map's order.
+	groups    []*Group     // These are in the map's order too.
 	peerByID  []*peer.Peer
 	nodeByID  []*pb.NodeInfo // These are of this map, while a peer has that of the first that listed it.
 	groupByID []*Group       // This also has those that the map lacks, if it once had them or the node has a replica.

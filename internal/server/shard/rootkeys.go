@@ -16,8 +16,8 @@ import (
 type rootsNeeded struct {
 	store    *store.Store
 	needs    []string // It needs these as of the last entry applied.
-	revision uint64   // This is the last change of the root key that it has completed,
-	index    uint64   // and this is the entry at which it did.
+	revision uint64   // This is the last change of the root key that it has completed.
+	index    uint64   // This is the entry at which it did so.
 }
 
 // noteRoots follows an entry that may have changed the keys. A replica that lacks a root key halts here.

@@ -166,7 +166,7 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 		must.Equal(t, call.statement().Kind, proof.Closure)
 	}
 	c.send(applianceID, c.a, resolveRequest(c.newID()))
-	c.RunFor(4 * patience) // A checkpoint comes due.
+	c.RunFor(4 * patience)                                                          // A checkpoint comes due.
 	must.Equal(t, c.b.replica().GetApplied()+2 <= c.a.replica().GetApplied(), true) // It is stuck in that entry.
 	c.a.kill()
 	c.b.restart()
