@@ -71,7 +71,7 @@ func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
 	p.address = p.machine.Name
 	if s.Chance(0.2) { // back to a process that has been running all along
-		if old := m.programs[0]; len(m.programs) == 3 {
+		if old := m.programs[0]; len(m.programs) == 3 && old.replaced() { // The address that it has would be no move.
 			s.remove(p)
 			p = old
 		}
