@@ -51,6 +51,7 @@ type Judge struct {
 	write, sync, lateness window
 	peers                 map[uint32]*peer
 	own                   *pb.HealthReport
+	majorityTrip          time.Duration
 
 	slowerFor int           // This counts the intervals in a row in which the node was the slower.
 	slowness  *pb.Slowness  // Invariant: this is nil unless own.Slow is set. It is replaced, never changed.
@@ -82,14 +83,19 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 
 	var heard []Peer
 	var trip, trustedTrip time.Duration
+	var trips []time.Duration
 	for _, info := range peers {
 		if p := j.lately(info.ID, now); p != nil {
 			p.roundTrips.add(p.worstTrip)
 			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || p.roundTrips.figure < trip) {
 				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted
 			}
-			heard = append(heard, info)
+			heard, trips = append(heard, info), append(trips, p.roundTrips.trusted)
 		}
+	}
+	if j.majorityTrip = 0; len(trips) > 0 {
+		slices.Sort(trips)
+		j.majorityTrip = trips[(len(trips)-1)/2]
 	}
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
@@ -179,6 +185,14 @@ func (j *Judge) Slowness() *pb.Slowness {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.slowness
+}
+
+// MajorityTrip is the round trip within which half of the live peers answer, who are a majority with this node.
+// It is 0 until that has been measured several times, so a pause or a healed partition doesn't move it.
+func (j *Judge) MajorityTrip() time.Duration {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.majorityTrip
 }
 
 // DelaysClients reports whether the node slows even the calls that it only forwards. A slow disk does not.

@@ -9,6 +9,9 @@ import (
 // for their silence, or for a dead disk, it would give up leaders that work, and every waiting call would be routed again.
 // So it measures how long its tasks wait for a processor, and stretches its time-outs to fit. The kernel favours a thread
 // that mostly sleeps, so a busy event loop can be much later than a timer, and its turns count too.
+//
+// Slow links do the same harm: no candidate would hear its votes in time, and no new leader its followers.
+// So the time-outs also follow the round trip to the node's peers.
 
 const (
 	// turnsPerRound is about how often a round of Raft waits for a processor, on its way through disk, anchors and peers.
@@ -16,11 +19,13 @@ const (
 	// loopTurns is how many turns of an event loop a time-out should last. A ping to a peer takes two, and gets half of a time-out.
 	loopTurns  = 8
 	maxStretch = 16
+	// tripsPerTimeout is how many round trips a time-out should last, so that a ping's half of it has room to spare.
+	tripsPerTimeout = 3
 	// relaxOver is the time, in election time-outs, in which a stretch falls to about a third.
 	relaxOver = 8
 )
 
-// Timeout is the election time-out, or more while this node is overloaded.
+// Timeout is the election time-out, or more while this node is overloaded or its links are slow.
 func (e *Env) Timeout() time.Duration { return e.Election + time.Duration(e.stretch.Load()) }
 
 // MeasureLoad keeps Timeout up to date until the node stops.
@@ -33,7 +38,8 @@ func (e *Env) MeasureLoad() {
 		now := e.Runtime.Elapsed()
 		late := now - start - period
 		stretch -= time.Duration(float64(stretch) * min(float64(now-start)/float64(relaxOver*e.Election), 1))
-		stretch = max(stretch, min(max(turnsPerRound*min(late, before), loopTurns*e.LongestTurn()), maxStretch*e.Election)-e.Election)
+		needed := max(turnsPerRound*min(late, before), loopTurns*e.LongestTurn(), tripsPerTimeout*e.Health.MajorityTrip())
+		stretch = max(stretch, min(needed, maxStretch*e.Election)-e.Election)
 		e.stretch.Store(int64(stretch))
 		start, before = now, late
 	}

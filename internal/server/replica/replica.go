@@ -54,7 +54,7 @@ type Config struct {
 	Ready func(replica uint64)
 	// ElectionTimeout is the shortest silence after which a follower campaigns.
 	ElectionTimeout time.Duration
-	// Timeout is ElectionTimeout, or more while the node is overloaded. Raft ticks by it.
+	// Timeout is ElectionTimeout, or more while the node is overloaded or its links are slow. Raft ticks by it.
 	Timeout func() time.Duration
 	// Health knows how quick this node and its peers are.
 	Health *health.Judge

@@ -220,7 +220,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 // watch closes a connection unless progress is called again within the patience that it last gave.
 func (r *Replica) watch(ctx context.Context, conn *transport.Conn) (progress func(patience int), stop func()) {
 	extend, stop := transport.Watch(ctx, r.Runtime, conn, r.ElectionTimeout)
-	progress = func(patience int) { extend(time.Duration(patience) * r.ElectionTimeout) }
+	progress = func(patience int) { extend(time.Duration(patience) * r.Timeout()) }
 	progress(offerPatience)
 	return progress, stop
 }

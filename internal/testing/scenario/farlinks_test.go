@@ -1,0 +1,67 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// setRoundTrip delays all that the nodes and the anchors send. A dial takes one round trip for TCP, and one for TLS.
+func (c *cluster) setRoundTrip(trip time.Duration) {
+	each(c.servers(), func(s *server) { s.Delay, s.DialTime = trip/2, 2*trip })
+}
+
+// A new leader must last until its followers' first answers come, though that takes longer than the election time-out.
+func TestNodesOnSlowLinksElectALeaderAndKeepIt(t *testing.T) {
+	for name, trouble := range map[string]func(*cluster){
+		"no other trouble":  func(*cluster) {},
+		"after a kill":      func(c *cluster) { c.a.kill() },
+		"after a power cut": func(c *cluster) { each(c.nodes, (*server).losePower) },
+		"with a wiped disk that the majority needs": func(c *cluster) {
+			c.c.restore(c.empty())
+			c.RunFor(time.Minute)
+			c.a.kill()
+		},
+	} {
+		for _, trip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(name, ", ", trip), func(t *testing.T) {
+				c := newRoomyCluster(t)
+				l := c.startLoad(2, 100, 50*time.Millisecond)
+				c.RunFor(time.Second)
+				c.setRoundTrip(trip)
+				c.RunFor(3 * trip)
+				trouble(c)
+				c.RunFor(trip)
+				before, began := l.commits, c.Now()
+				if !c.RunUntil(60*trip, func() bool { return l.commits > before+4 }) {
+					t.Fatalf("%d commits in %v", l.commits-before, c.Now()-began)
+				}
+				t.Log("commits went on after", c.Now()-began)
+
+				c.RunFor(40 * trip) // The preferred leader gets its groups back meanwhile.
+				terms, before := c.b.terms(), l.commits
+				c.RunFor(30 * trip)
+				must.Equal(t, c.b.terms(), terms)
+				if commits := l.commits - before; commits < 10 {
+					t.Errorf("%d commits in the time of 30 round trips", commits)
+				}
+			})
+		}
+	}
+}
+
+func TestFailoverIsQuickAgainOnceTheLinksAre(t *testing.T) {
+	c := newRoomyCluster(t)
+	l := c.startLoad(2, 100, 10*time.Millisecond)
+	c.setRoundTrip(2 * time.Second)
+	c.RunFor(2 * patience)
+	c.setRoundTrip(0)
+	c.RunFor(2 * patience)
+	c.awaitLeader(c.a)
+	c.a.kill()
+	c.RunFor(moment)
+	before := l.commits
+	must.Equal(t, c.RunUntil(time.Second, func() bool { return l.commits > before }), true)
+}
