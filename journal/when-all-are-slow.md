@@ -47,3 +47,34 @@ On real processes on a shared machine, with 700 ms more for every node's fsync a
 We tried to remove [the stretch of time-outs](overload.md) for a starved processor. The simulator's starved nodes pass without it, since their ticks are as late as their messages.
 So did three real nodes on one core beside twelve busy loops, under 6,000 clients: no leader changed, at 1,800 commits/s with it and 2,400 without, in one run each.
 But it was added for 60,000 clients on five cores, where timers run ahead of thousands of waiting readers, and we have not repeated that. It should go if that run passes without it.
+
+Slow links need it in any case, as the next section shows.
+
+## Slow links
+
+A check on real processes added 200 or 300 ms each way to every link, and a shard committed nothing for 24 s. A sitting leader may cope, since its answers arrive in a steady stream.
+But a new one hears nothing for a round trip, and Raft deposes it after one time-out. With longer trips, a candidate gives up before its votes come.
+Our checks had slowed the disks of all machines, but the network of only one.
+
+| Option | Outcome |
+|---|---|
+| Delay a new leader's first check of its quorum | It leaves the votes, the pings between nodes and the copies, which all wait for a round trip too |
+| Tell operators to raise `election_timeout` | That suits distance, but not links that turn slow. It also slows every failover. |
+| **Stretch the time-out to three round trips** | Chosen. Health reports already measure the trip, and the stretch already reaches Raft and the pings. Unlike a write, a heartbeat does cross the link, so a dead leader can't be told from a live one much sooner. |
+
+The trip is that to the nearer half of a node's live peers, so one distant peer changes nothing. It must show in six intervals, so a pause or a healed partition doesn't count. Below 100 ms, nothing changes.
+The stretch ends at 16 time-outs, or 4.8 s by default. Round trips above 2 s were not tried, and need a longer `election_timeout`.
+
+In the simulator, with 20 schedules each. Times are the median and the worst until five more commits of two writers, and include new connections. Before, the one schedule that we ran committed nothing in 60 round trips in any of these cases.
+
+| Round trip | Leader killed | Power cut to all nodes | Leader killed after another node was wiped |
+|---|--:|--:|--:|
+| 400 ms | 9 and 13 s | 9 and 11 s | 7 and 13 s |
+| 600 ms | 9 and 19 s | 13 and 14 s | 12 and 31 s |
+| 2 s | 40 and 104 s | 50 and 55 s | 36 and 102 s |
+
+On healthy links, the next commit after a kill took a median of 391 ms and at worst 540 in 30 schedules, both before and after.
+
+- **A copy had its own fixed time-out,** so at 2 s a wiped node never came back. It now follows the stretch.
+- **We expected links to be closed as silent before their trip could be measured,** and gave each as much more time as its dial had taken. That gained nothing, even with staggered restarts, so it went. Enough reports get through.
+- **Links that turn slow at once still cost an election or two,** since the silence comes before the measurement.
