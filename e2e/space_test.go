@@ -132,8 +132,8 @@ func TestAClusterThatHasFilledItsDisksServesUntilARetentionMakesRoom(t *testing.
 		d.restart()
 	}
 	reader := c.client()
-	for range 3000 { // each read takes a block of the log, so these take more than is free
-		must(reader.Head(patient(t), "a"))
+	for range 3000 { // Each look-up takes a block of the log, so these take more than is free.
+		must(reader.Lookup(patient(t), "a", must(ledgerlock.ParseID(id))))
 	}
 	c.servesAllButCommits(id)
 

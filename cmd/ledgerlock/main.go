@@ -77,7 +77,7 @@ func rootCommand() *cobra.Command {
 		Short: "A commit authority that proves whether a change happened",
 		Long: `Ledgerlock is a commit authority that proves whether a change happened.
 
-Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused.`,
+Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused, 6 rollout stopped.`,
 		Version:       monitor.Release(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
