@@ -59,6 +59,18 @@ At first any answer without a statement kept the turn, on the guess that the sam
 so each left the object idle for 250 ms. The simulator found it in 3 of 3,200 seeds, whose history retention was shorter than three such waits: every ID had grown too old
 by the time of its turn, and so made the next one wait too, for good. Any refusal by status now ends the turn, at admission or in the log. Only a request that needs new wraps keeps it.
 
+## A writer that queues behind itself
+
+A full-disk test once made no commit for 90 s on a badly overloaded machine. Its writers gave each `Put` 2 s. We could not tell from its logs why, but reading the rules showed a trap, which a scenario then confirmed.
+A call that is given up still waits in line. When its turn comes it is refused, since its client never learned the head, and it then holds the object for a try that never comes.
+If that turn is longer than the caller's time-out, abandoned calls arrive faster than they leave. In the scenario, two time-outs were enough: none of the next 37 calls committed, with no other writer and no fault.
+
+| Option | Outcome |
+|---|---|
+| The request carries its deadline | Exact, but no help to clients of the first release, or to calls that are cancelled |
+| Drop a name's waiting writers when it sends a newer one | Many live writers can share a name |
+| **After two lapses in a row, a name's waiting writers go through without holding the object** | Chosen. One of them that is still alive loses an attempt, and joins the line again. |
+
 ## Abuse and memory
 
 Only a client that may write the object can hold a turn, and it could already fence or overwrite everyone. A name that has had the object for 5 s goes behind all other names,

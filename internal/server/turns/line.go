@@ -18,6 +18,8 @@ const (
 	briefTurn = 50 * time.Millisecond
 	// A turn ends with this many answers. An Update that loses twice needs four before its last attempt.
 	maxAnswers = 5
+	// After this many lapses in a row, the writers that their name has waiting are presumed gone.
+	maxLapses = 2
 )
 
 // line is the writers of one object.
@@ -26,6 +28,7 @@ type line struct {
 	holder  *writer // This is nil once the line has ended.
 	waiting []*writer
 	used    map[string]time.Duration // This is how long each name has had the object, since it last went to the back.
+	lapses  map[string]int           // This is how many turns in a row each name has left unused, while it has writers waiting.
 	turn
 }
 
@@ -36,6 +39,7 @@ type turn struct {
 	exclusive bool
 	// informed says that it has been told the head and fence in this turn, by a refusal or a read.
 	informed bool
+	lapsed   bool
 	answers  int
 	refused  uint32 // This attempt was the last to be refused, unless it is 0.
 }
@@ -46,6 +50,8 @@ type writer struct {
 	name  string
 	id    proof.ID
 	calls []*frontend.Call // These wait for its turn.
+	// presumedGone says that its caller has probably given up, so the line does not wait for it to try again.
+	presumedGone bool
 }
 
 // contends reports whether a request may move its object's head or fence, or prepares one that will.
@@ -98,7 +104,7 @@ func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Du
 		l.answers++
 	}
 	switch {
-	case l.answers == maxAnswers, result.Status != pb.Reply_OK:
+	case l.holder.presumedGone, l.answers == maxAnswers, result.Status != pb.Reply_OK:
 		return false
 	case result.Statement.Kind == 0: // Nothing was decided, so the same request comes again.
 		return true
@@ -125,6 +131,23 @@ func (l *line) sureToWin(request *pb.Request) bool {
 	return l.exclusive && l.informed && request.GetCommit().GetAttempt() > l.refused
 }
 
+// noteLapse counts a turn that its holder has left unused. A caller whose time-out is shorter than its turns leaves a writer
+// in line each time that it gives up. If each of those cost a whole turn, the line would grow for ever, and nobody would commit.
+func (l *line) noteLapse() {
+	if l.holder.id == (proof.ID{}) { // Such a writer need not come back.
+		return
+	}
+	if l.lapses == nil {
+		l.lapses = map[string]int{}
+	}
+	l.lapsed = true
+	if l.lapses[l.holder.name]++; l.lapses[l.holder.name] >= maxLapses {
+		for _, w := range l.waiting {
+			w.presumedGone = w.presumedGone || w.name == l.holder.name
+		}
+	}
+}
+
 // advance gives the turn to the first writer that waits, if there is one. A name that has had the object for as long as
 // the longest turn goes behind all others first, so it can't keep them waiting by standing in line many times.
 func (l *line) advance(now time.Duration) {
@@ -136,7 +159,11 @@ func (l *line) advance(now time.Duration) {
 		l.used = map[string]time.Duration{}
 	}
 	own := func(w *writer) bool { return w.name == name }
-	if l.used[name] += now - l.began; !slices.ContainsFunc(l.waiting, own) {
+	more := slices.ContainsFunc(l.waiting, own)
+	if !more || !l.lapsed {
+		delete(l.lapses, name)
+	}
+	if l.used[name] += now - l.began; !more {
 		delete(l.used, name)
 	} else if l.used[name] >= pb.MaxTurn {
 		delete(l.used, name)

@@ -159,6 +159,7 @@ func (t *Table) review(now time.Duration) {
 			}
 		case now >= l.deadline:
 			t.lapsed++
+			l.noteLapse()
 			t.released.Put(t.passOn(l)...)
 		}
 		return l.holder == nil
