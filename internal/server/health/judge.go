@@ -14,7 +14,7 @@ const (
 	// IntervalsPerElection is how often a node should call Observe, and send its reports, in an election time-out.
 	IntervalsPerElection = 3
 	// confirmations is for how many intervals in a row a node must be the slower. Trouble that strikes
-	// all nodes at once shows in its own figures before their reports can.
+	// all nodes at once shows in its own metrics before their reports can.
 	confirmations = 5
 
 	// A slow node must be quick again for a probation, which is in election time-outs. It doubles with each relapse.
@@ -27,7 +27,7 @@ const (
 type Sample struct {
 	// These are the worst of the interval, finished or not. They are 0 if there was no write.
 	Write, Sync time.Duration
-	// Lateness is how long a task has waited for a processor.
+	// Lateness is how long a goroutine has waited for a processor.
 	Lateness time.Duration
 	// These are as in Condition.
 	Waiting, LastWrite time.Duration

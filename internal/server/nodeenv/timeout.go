@@ -7,7 +7,7 @@ import (
 
 // A node that is short of processor time is late with its own writes, and in reading its peers' answers. If it took that
 // for their silence, or for a dead disk, it would give up leaders that work, and every waiting call would be routed again.
-// So it measures how long its tasks wait for a processor, and stretches its time-outs to fit. The kernel favours a thread
+// So it measures how long its goroutines wait for a processor, and stretches its time-outs to fit. The kernel favours a thread
 // that mostly sleeps, so a busy event loop can be much later than a timer, and its turns count too.
 //
 // Slow links do the same harm: no candidate would hear its votes in time, and no new leader its followers.
@@ -34,7 +34,7 @@ func (e *Env) MeasureLoad() {
 	period := e.Election / 5
 	var before, stretch time.Duration
 	for start := e.Runtime.Elapsed(); e.Sleep(period); {
-		runtime.Gosched() // A timer's task jumps the queue.
+		runtime.Gosched() // A timer's goroutine jumps the queue.
 		now := e.Runtime.Elapsed()
 		late := now - start - period
 		stretch -= time.Duration(float64(stretch) * min(float64(now-start)/float64(relaxOver*e.Election), 1))

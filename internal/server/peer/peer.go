@@ -52,9 +52,9 @@ func New(env *nodeenv.Env, info *pb.NodeInfo, handler Handler, verifier *proof.V
 // link is one connection to a peer.
 type link struct {
 	conn    *transport.Conn // This is nil unless the link is up.
-	dialing bool            // A task is dialing, or reading from conn.
-	dialed  time.Duration   // This is when that task began.
-	notYet  time.Duration   // No dial starts until then. It is 0 until the first task has ended.
+	dialing bool            // A goroutine is dialing, or reading from conn.
+	dialed  time.Duration   // This is when that goroutine began.
+	notYet  time.Duration   // No dial starts until then. It is 0 until the first goroutine has ended.
 	greeted bool            // The peer's Hello has come back on conn. Only the link for Raft notes that.
 	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
 	owed, pinged bool

@@ -46,7 +46,7 @@ type copyRoom struct {
 // fitsRows reports whether a copy may take in one more frame. A short one may use the reserve, as after a restart.
 func (r *Replica) fitsRows(log *pb.Offer, size int) bool {
 	disk := r.Log.Disk()
-	switch needed := !r.newcomer() && !r.unborn() || r.ready || log.Bequest || r.Shard().Loss != nil; {
+	switch needed := !r.newcomer() && !r.uninitialized() || r.ready || log.Bequest || r.Shard().Loss != nil; {
 	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
 		return true
 	case needed:
@@ -86,7 +86,7 @@ func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Off
 		pause := r.ElectionTimeout
 		if collecting {
 			pause = time.Millisecond
-		} else if r.Runtime.Elapsed() >= askAt && !r.planting && r.fitsCheckpoint(0) { // A seed never shrinks.
+		} else if r.Runtime.Elapsed() >= askAt && !r.copyingSeed && r.fitsCheckpoint(0) { // A seed never shrinks.
 			if r.sourcesSwept(ctx) > r.leastSwept {
 				return r.restartCopy(rows)
 			}

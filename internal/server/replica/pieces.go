@@ -98,7 +98,7 @@ func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry,
 
 // repairFromPieces reports whether the replica has put its promised log together, and adopted it.
 func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
-	if r.promise.Stamp == nil || r.unborn() || r.opens { // A store that is aside comes back first.
+	if r.promise.Stamp == nil || r.uninitialized() || r.opens { // A store that is aside comes back first.
 		return false, nil
 	}
 	stored, all := r.store.Load().Stored(), pieces{}
@@ -147,7 +147,7 @@ func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, in
 
 // servePieces answers fetchPieces.
 func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	if r.unborn() {
+	if r.uninitialized() {
 		return errUninitialized
 	}
 	stored := r.store.Load().Stored()

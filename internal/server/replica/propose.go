@@ -71,8 +71,8 @@ type proposal struct {
 
 // Submit hands calls to the replica, unless it is out of its group.
 func (r *Replica) Submit(calls ...Call) bool {
-	r.door.RLock()
-	defer r.door.RUnlock()
+	r.joinMu.RLock()
+	defer r.joinMu.RUnlock()
 	if !r.joined {
 		return false
 	}
@@ -82,7 +82,7 @@ func (r *Replica) Submit(calls ...Call) bool {
 	}
 	backlog, logs := r.backlog.Add(weight), weight > int64(len(calls)*callWeight)
 	r.calls.Put(calls...)
-	if backlog >= fullEntry && backlog-weight < fullEntry || r.hungry.Load() && r.hungry.Swap(false) || logs && r.eager.Load() && r.eager.Swap(false) {
+	if backlog >= fullEntry && backlog-weight < fullEntry || r.wakeOnCall.Load() && r.wakeOnCall.Swap(false) || logs && r.wakeOnWrite.Load() && r.wakeOnWrite.Swap(false) {
 		r.inbox.Notify()
 	}
 	return true
@@ -98,12 +98,12 @@ func weightOf(c Call) int64 {
 
 func (m *member) propose() {
 	for m.mayPropose() {
-		m.hungry.Store(true)
-		m.eager.Store(true)
+		m.wakeOnCall.Store(true)
+		m.wakeOnWrite.Store(true)
 		if m.queue = append(m.queue, m.calls.Take()...); len(m.queue) == 0 {
 			return
 		}
-		m.hungry.Store(false)
+		m.wakeOnCall.Store(false)
 		if m.noteLeader(); m.term == 0 {
 			continue // noteLeader has dropped the calls.
 		}
@@ -113,7 +113,7 @@ func (m *member) propose() {
 			}
 			continue
 		}
-		m.eager.Store(false)
+		m.wakeOnWrite.Store(false)
 		calls := m.dequeue()
 		m.serial, m.nextRound = m.serial+1, m.Runtime.Elapsed()+m.Log.pace.Round()
 		m.proposals = append(m.proposals, proposal{m.term, m.serial, calls})

@@ -49,7 +49,7 @@ const repairPause = 200 * time.Millisecond
 // repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
 // a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
 func (r *Replica) repair(ctx context.Context, leader uint32) error {
-	if r.promise.Stamp == nil && (r.newcomer() || r.unborn()) {
+	if r.promise.Stamp == nil && (r.newcomer() || r.uninitialized()) {
 		r.setProblem("new: looking for a peer to copy")
 	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
@@ -76,7 +76,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			default:
 				err = r.copyFrom(ctx, node)
 			}
-			if err == nil && r.unborn() {
+			if err == nil && r.uninitialized() {
 				err = sourceError{errUninitialized}
 			}
 			if !errors.As(err, new(sourceError)) {
@@ -132,7 +132,7 @@ func (r *Replica) sources(leader uint32) (nodes []uint32) {
 		}
 	}
 	switch {
-	case r.newcomer(), r.unborn():
+	case r.newcomer(), r.uninitialized():
 		return nodes
 	case leader != 0: // The replica's own log keeps its promise, but would leave it as far behind as before.
 		return append(nodes, self)

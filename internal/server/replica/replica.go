@@ -28,9 +28,9 @@ import (
 
 // Sizes trade memory and restart time for fewer writes. They are in bytes, for a whole node.
 type Sizes struct {
-	Segment    int // of a file of the log
-	Checkpoint int // of entries that gather in memory before the stores take them
-	Keep       int // of the latest entries, which stay in memory in any case, for slow followers
+	Segment    int // This is the size of one file of the log.
+	Checkpoint int // This many bytes of entries gather in memory before the stores take them.
+	Keep       int // This many bytes of the latest entries always stay in memory, for slow followers.
 	// Objects is not in bytes. It is how many each store keeps in memory, and 0 means the store's default.
 	Objects int
 }
@@ -50,7 +50,7 @@ type Config struct {
 	Shard func() *pb.ShardInfo
 	// Settled is called, again and again, while this replica leads a group that is as a version of the shard asks.
 	Settled func(version uint64)
-	// Ready is called, again and again, while this replica of an unborn shard has nearly all that its parent has for it.
+	// Ready is called, again and again, while this replica of an uninitialized shard has nearly all that its parent has for it.
 	Ready func(replica uint64)
 	// ElectionTimeout is the shortest silence after which a follower campaigns.
 	ElectionTimeout time.Duration
@@ -92,32 +92,32 @@ type Replica struct {
 	// promise is the last that was anchored, and diskStamp the stamp that the disk had at the start.
 	promise   *pb.Promise
 	diskStamp *pb.Stamp
-	fresh     bool // the disk had an unbroken log that keeps that promise
-	reopened  bool // it has failed since the start, so neither says anything about its disk now
+	fresh     bool // The disk had an unbroken log that keeps that promise.
+	reopened  bool // The replica has failed since the start, so diskStamp and fresh no longer describe its disk.
 	damage
 	ownDisk
 	scrubber
 	shortage
 	pacing
-	importing *store.Import              // what peers have sent so far, in this repair; may be nil
-	unkept    atomic.Pointer[pb.Promise] // set while a repair finds no log
-	copied    int                        // bytes, in the last transfer
-	places    map[uint64]wal.Place       // where the node's log holds the entries that are not applied yet
-	born      atomic.Bool
+	importing   *store.Import              // This holds what peers have sent so far in this repair. It may be nil.
+	unkept      atomic.Pointer[pb.Promise] // This is set while a repair finds no log that keeps the promise.
+	copied      int                        // The last transfer copied this many bytes.
+	places      map[uint64]wal.Place       // These say where the node's log holds the entries that are not applied yet.
+	initialized atomic.Bool
 
-	inbox   *host.Mailbox[event]
-	calls   *host.Mailbox[Call] // to be proposed; nobody waits on it
-	hungry  atomic.Bool         // the member could propose, so a new call must wake it
-	eager   atomic.Bool         // the member could propose, but only reads wait, so a call that logs a request must wake it
-	backlog atomic.Int64        // bytes of calls that wait to be proposed
-	leader  atomic.Uint32       // a node, or 0
-	ledAt   atomic.Int64        // when that last changed
-	applied atomic.Uint64
+	inbox       *host.Mailbox[event]
+	calls       *host.Mailbox[Call] // These calls are to be proposed. Nobody waits on this mailbox.
+	wakeOnCall  atomic.Bool         // The member could propose, so a new call must wake it.
+	wakeOnWrite atomic.Bool         // The member could propose, but only reads are waiting, so a call that logs a request must wake it.
+	backlog     atomic.Int64        // This many bytes of calls are waiting to be proposed.
+	leader      atomic.Uint32       // This is the leader's node, or 0.
+	ledAt       atomic.Int64        // This is when the leader last changed.
+	applied     atomic.Uint64
 
-	door    sync.RWMutex
-	joined  bool // nothing enters the inbox from outside unless it is set
+	joinMu  sync.RWMutex
+	joined  bool // Nothing enters the inbox from outside unless this is set.
 	problem string
-	copying *uint64 // bytes so far, if that is the problem
+	copying *uint64 // If the problem is an unfinished copy, this is the number of bytes copied so far.
 }
 
 // Open opens a replica's store. Disk is what the node's log holds for it, or nil.
@@ -161,14 +161,14 @@ func (r *Replica) loadLog(disk *wal.Record) {
 // Close closes the store, after Run has returned.
 func (r *Replica) Close() {
 	if s := r.store.Load(); s != nil {
-		_ = s.Close() // it has nothing left to write
+		_ = s.Close() // The store has nothing left to write.
 	}
 }
 
 // Run keeps the replica in its group until ctx ends. An error means that the node must stop.
 func (r *Replica) Run(ctx context.Context) error {
-	fresh := r.fresh && !r.newcomer() && !r.unborn()
-	if !r.reopened && r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.unborn() {
+	fresh := r.fresh && !r.newcomer() && !r.uninitialized()
+	if !r.reopened && r.diskStamp.Compare(r.promise.Stamp) < 0 && !r.newcomer() && !r.uninitialized() {
 		r.Logger.Warn("its disk is behind its anchored promise, as after a restore, a wipe or damage", "promised_index", r.promise.LastIndex)
 	}
 	var behind behindError
@@ -247,16 +247,16 @@ func (r *Replica) currentPromise() *pb.Promise {
 func (r *Replica) setProblem(problem string) (changed bool) { return r.setCondition(problem, nil) }
 
 func (r *Replica) setCondition(problem string, copying *uint64) (changed bool) {
-	r.door.Lock()
-	defer r.door.Unlock()
+	r.joinMu.Lock()
+	defer r.joinMu.Unlock()
 	changed = r.problem != problem
 	r.problem, r.joined, r.copying = problem, problem == "", copying
 	return changed
 }
 
 func (r *Replica) put(e event) bool {
-	r.door.RLock()
-	defer r.door.RUnlock()
+	r.joinMu.RLock()
+	defer r.joinMu.RUnlock()
 	if r.joined {
 		r.inbox.Put(e)
 	}
@@ -282,8 +282,8 @@ func (r *Replica) Tenure() time.Duration { return r.Runtime.Elapsed() - time.Dur
 // Status describes the replica.
 func (r *Replica) Status() *pb.ReplicaStatus {
 	state, last := r.tail.end()
-	r.door.RLock()
-	defer r.door.RUnlock()
+	r.joinMu.RLock()
+	defer r.joinMu.RUnlock()
 	return &pb.ReplicaStatus{
 		Shard: r.shard, Joined: r.joined, Problem: r.problem, Leader: r.Leader() == pb.NodeOf(r.id),
 		Term: state.term, Applied: r.applied.Load(), Last: last.Index, CopiedBytes: r.copying,

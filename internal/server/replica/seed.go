@@ -28,9 +28,9 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	if err == nil {
-		r.planting = true
+		r.copyingSeed = true
 		err = r.plant(ctx, file, part)
-		r.planting = false
+		r.copyingSeed = false
 		_ = file.Close() // The file was only read.
 	} else {
 		err = sourceError{err}

@@ -18,9 +18,9 @@ const noRoomHint = 1
 
 // shortage is what a replica keeps for a time of too little space. Other goroutines read only lacking.
 type shortage struct {
-	lacking  atomic.Uint32 // This leader refuses commits because this node is short of space. It is 0 if there is no such node.
-	ready    bool          // The replica is a split child, and has told its parent that it may give up the range.
-	planting bool          // The replica is copying from a seed.
+	lacking     atomic.Uint32 // This leader refuses commits because this node is short of space. It is 0 if there is no such node.
+	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
+	copyingSeed bool          // The replica is copying from a seed.
 	copyRoom
 }
 

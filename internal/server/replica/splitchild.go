@@ -23,16 +23,16 @@ const inheritRounds = 16
 
 var errUninitialized = errors.New("the split has not happened yet")
 
-func (r *Replica) unborn() bool { return !r.born.Load() }
+func (r *Replica) uninitialized() bool { return !r.initialized.Load() }
 
 // noteInitialized records whether a store that has just been opened, or has taken rows, is initialized.
 func (r *Replica) noteInitialized() error {
 	if r.promise.Parent == 0 {
-		r.born.Store(true)
+		r.initialized.Store(true)
 		return nil
 	}
 	members, err := r.membersInStore()
-	r.born.Store(members != nil)
+	r.initialized.Store(members != nil)
 	return err
 }
 
@@ -46,7 +46,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 	child := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
 	ready := false
 	for range inheritRounds {
-		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.unborn() {
+		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.uninitialized() {
 			return err
 		}
 		if ready = r.copied < smallRound; ready {
@@ -72,7 +72,7 @@ func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.Tran
 	case !keeps(log, r.promise):
 		return unfit(log)
 	case log.StoreIndex > request.Applied:
-		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.unborn() {
+		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.uninitialized() {
 			r.adopt(log, nil)
 		}
 	}
@@ -81,7 +81,7 @@ func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.Tran
 
 // parents lists the nodes to inherit from. A child is made on its parent's nodes.
 func (r *Replica) parents() (nodes []uint32) {
-	if !r.unborn() || r.newcomer() {
+	if !r.uninitialized() || r.newcomer() {
 		return nil
 	}
 	for _, m := range r.promise.Members {
@@ -111,7 +111,7 @@ func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
 
 // prepare does what a request for a transfer needs done before the cut.
 func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) error {
-	if r.unborn() {
+	if r.uninitialized() {
 		return errUninitialized
 	}
 	if child := request.Heir; child == nil {
@@ -126,8 +126,8 @@ func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) erro
 	return nil
 }
 
-// offerToHeir describes a cut as a committed log with no entries.
-func offerToHeir(cut *store.Cut) *pb.Offer {
+// offerToChild describes a cut as a committed log with no entries.
+func offerToChild(cut *store.Cut) *pb.Offer {
 	return &pb.Offer{
 		Term: cut.Term, Commit: cut.Index, LastIndex: cut.Index, LastTerm: cut.Term, StoreIndex: cut.Index, StoreTerm: cut.Term,
 		Bequest: cut.Bequest != nil,

@@ -17,7 +17,7 @@ const (
 	transferFrame = 1 << 20
 	// A transfer ends if it makes no progress for this many election time-outs. The asker gives up soon
 	// while it waits for an offer, since another peer may have one, and later once there is work to lose.
-	offerPatience, askerPatience, sourcePatience = 3, 10, 40
+	offerTimeout, askerTimeout, sourceTimeout = 3, 10, 40
 )
 
 // Serve sends a peer one cut of this replica's store and log, less what the peer's store has.
@@ -28,7 +28,7 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	pacer := r.newSourcePacer(request)
 	send := func(frame *pb.Transfer) error {
 		defer pacer.begin()
-		progress(sourcePatience)
+		progress(sourceTimeout)
 		pacer.mark(frame)
 		if conn.Send(frame); frame.Offer == nil {
 			pacer.rest(ctx, frame)
@@ -37,7 +37,7 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	}
 	switch {
 	case request.Aside != 0:
-		progress(sourcePatience)
+		progress(sourceTimeout)
 		return r.serveAside(conn, request, send)
 	case request.Chunk != 0:
 		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
@@ -62,7 +62,7 @@ func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s 
 	snapshot.PastDamage = request.PastDamage
 	log, entries := t.offer(snapshot.Point, request)
 	if request.Heir != nil {
-		log, entries = offerToHeir(snapshot), nil
+		log, entries = offerToChild(snapshot), nil
 	}
 	log.Leading, log.Unkept = leading, r.unkept.Load()
 	if log.Aside = request.Aside; request.Aside == 0 {
@@ -103,7 +103,7 @@ func fromTransfer(e *pb.Transfer_Entry) *raftpb.Entry {
 
 func sendLast(conn *transport.Conn, frame *pb.Transfer) error {
 	conn.Send(frame)
-	_ = conn.Receive(new(pb.TransferRequest), 0) // the asker closes once it has read everything
+	_ = conn.Receive(new(pb.TransferRequest), 0) // The asker closes the connection once it has read everything.
 	return nil
 }
 
@@ -122,8 +122,8 @@ func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequ
 	}
 	progress, stop := r.watch(ctx, conn)
 	s := answer{first: new(pb.Transfer), close: func() { stop(); release() }, next: func(frame transport.Incoming) error {
-		progress(askerPatience)
-		defer progress(sourcePatience) // this replica's own disk may be slow
+		progress(askerTimeout)
+		defer progress(sourceTimeout) // This replica's own disk may be slow.
 		return conn.Receive(frame, transport.MaxFrame)
 	}}
 	conn.Send(request)
@@ -173,7 +173,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	rows.Restart()
 	defer r.closeOwnDisk()
 	r.copied, r.resumed = 0, r.Runtime.Elapsed()
-	pacer := r.newCopyPacer(r.newcomer() || r.unborn() && !r.ready)
+	pacer := r.newCopyPacer(r.newcomer() || r.uninitialized() && !r.ready)
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
@@ -195,7 +195,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if rows.Took(frame.Progress, log.StoreIndex); frame.Damaged {
 			return nil, sourceError{errSourceDamaged}
 		}
-		if !frame.End && (!r.planting || r.Shard().Loss == nil) { // A restored shard serves nobody until its seed is in.
+		if !frame.End && (!r.copyingSeed || r.Shard().Loss == nil) { // A restored shard serves nobody until its seed is in.
 			pacer.rest(ctx, frame.Urgency, frame.SizeVT())
 		}
 		for _, e := range frame.Entries {
@@ -217,10 +217,10 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	return entries, err
 }
 
-// watch closes a connection unless progress is called again within the patience that it last gave.
-func (r *Replica) watch(ctx context.Context, conn *transport.Conn) (progress func(patience int), stop func()) {
+// watch closes a connection unless progress is called again within the time-out that it last gave.
+func (r *Replica) watch(ctx context.Context, conn *transport.Conn) (progress func(elections int), stop func()) {
 	extend, stop := transport.Watch(ctx, r.Runtime, conn, r.ElectionTimeout)
-	progress = func(patience int) { extend(time.Duration(patience) * r.Timeout()) }
-	progress(offerPatience)
+	progress = func(elections int) { extend(time.Duration(elections) * r.Timeout()) }
+	progress(offerTimeout)
 	return progress, stop
 }
