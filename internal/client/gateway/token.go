@@ -14,7 +14,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-var validToken = regexp.MustCompile(`^[A-Za-z0-9._~+/=-]{20,1000}$`)
+var tokenCharacters = regexp.MustCompile(`^[A-Za-z0-9._~+/=-]+$`)
+
+// validToken checks the length apart, since a pattern that counted would take milliseconds to compile in every command.
+func validToken(token string) bool {
+	return len(token) >= 20 && len(token) <= 1000 && tokenCharacters.MatchString(token)
+}
 
 // newToken writes a new token to a file that only its owner can read.
 func newToken(dir host.Dir, name string) (string, error) {
@@ -40,7 +45,7 @@ func keptToken(path string) (string, error) {
 	}
 	data, err := io.ReadAll(io.LimitReader(f, 2<<10))
 	token := strings.TrimSpace(string(data))
-	if err == nil && !validToken.MatchString(token) {
+	if err == nil && !validToken(token) {
 		err = fmt.Errorf("%s must hold one token of at least 20 letters and digits. Remove it, and the gateway makes one", path)
 	}
 	return token, err
