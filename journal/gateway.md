@@ -39,3 +39,9 @@ Nothing on a plain port can keep such a user from making up answers, so the manu
 - An unescaped `?` cuts a name short, and a misspelt condition is no condition. Unknown parameters, and conditions that it can't enforce, are refused.
 - The `ETag` has the hash as well as the number, since a number can come again after an accepted loss.
 - A call goes on when its caller leaves. Cancelling it would leave an intent in the state directory for each impatient request.
+
+## A pattern that slowed every command
+
+The token was first checked by a regular expression that ended in `{20,1000}`. Go compiles a counted repetition by copying it, so that took 3 to 4 ms and 600 KB when the program started, whatever the command.
+`ledgerlock commit` went from 19 to 22 ms to between 25 and 29, which only a run beside the first release showed. `GODEBUG=inittrace=1` named the package.
+With the length checked apart, 100 runs of `ledgerlock get` took 2.3 and 2.5 s, against 2.9 before.
