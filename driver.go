@@ -149,6 +149,7 @@ func (d *driver) save() (result, time.Duration) {
 	if err := d.ctx.Err(); err != nil {
 		return result{err: err}, 0
 	}
+	d.fitTurn(d.ctx)
 	d.link = d.pool.NewCall(d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {

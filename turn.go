@@ -15,6 +15,8 @@ const (
 	turnSlack = 200 * time.Millisecond
 	// One round trip is enough, but a proxy that answers TCP's handshake itself makes it seem half as long.
 	turnRoundTrips = 2
+	// The time that a call has left must hold a wait in line, a refusal, its own turn and the answer.
+	turnsPerDeadline = 4
 )
 
 // turn is what a call says about its turns, and has heard of them.
@@ -41,6 +43,14 @@ func (w *write) prepareToLose(size int) {
 		work = w.update.took
 	}
 	w.askForTurn(size, w.made-1, work)
+}
+
+// fitTurn keeps the turn that a request asks for well within its call's deadline. If the call timed out in a longer turn,
+// the caller's next write would wait behind it, and time out too. An Update keeps the time that its function needs.
+func (w *write) fitTurn(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok && w.update == nil {
+		w.turn.millis = uint32(min(int64(w.turn.millis), max(deadline.Sub(w.rt.Now()).Milliseconds()/turnsPerDeadline, 1)))
+	}
 }
 
 // giveUpTurn lets the other writers go on at once, if they wait for an Update that will make no attempt.

@@ -71,6 +71,10 @@ If that turn is longer than the caller's time-out, abandoned calls arrive faster
 | Drop a name's waiting writers when it sends a newer one | Many live writers can share a name |
 | **After two lapses in a row, a name's waiting writers go through without holding the object** | Chosen. One of them that is still alive loses an attempt, and joins the line again. |
 
+That ended the endless stall, but the same test failed again. This time we logged each call. While some writers committed steadily, others on the same connection timed out six to ten times in a row:
+a turn for 256 KiB on a starved machine is over 2 s, so two lapses still cost several calls. A `Put` now asks for at most a quarter of the time that its context has left.
+The simulator's contexts have no deadline, so only a scripted case covers that rule.
+
 ## Abuse and memory
 
 Only a client that may write the object can hold a turn, and it could already fence or overwrite everyone. A name that has had the object for 5 s goes behind all other names,
