@@ -56,6 +56,7 @@ type facts struct {
 	ReplyLost, NeverArrived change
 	Missed                  change // another writer's, which the appliance has not heard of
 	Outbox                  []byte // a prepared request that was never submitted
+	Unfinished              *unfinished
 }
 
 type change struct {
@@ -157,6 +158,9 @@ func openFixture(t *testing.T, archive string) {
 		check(t, c.WaitHealthy(patient(t)))
 	}
 	known.checkAppliance(c)
+	if known.Unfinished != nil {
+		known.Unfinished.finish(c)
+	}
 	newShell(t, c.Path(fixtureRevoked)).run(failed, "get", known.Missed.Object).says("has been revoked")
 
 	c.admin().run(ok, "keys", "rotate")

@@ -68,6 +68,7 @@ func makeFixture(t *testing.T, archive string) {
 	a.admin().run(ok, "keys", "rotate", "--emergency")
 	a.round("logged")
 	a.appliance()
+	a.commands()
 	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
 	a.KeyGeneration = a.activeKeys()
 

@@ -18,22 +18,34 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
-// firstRelease is the commit that defines version 1 of every format.
-const firstRelease = "9e0e394"
+// release is a commit that was released, and the folder that has its fault tests.
+type release struct{ commit, faults string }
 
-// buildFirstRelease builds that release from the repository's history. It returns its command, and a load made of its clients.
-func buildFirstRelease(t *testing.T) (command, load string) {
+var (
+	// firstRelease defines version 1 of every format.
+	firstRelease = release{"9e0e394", "internal/faults"}
+	// secondRelease defines feature level 1 and disk format 101.
+	secondRelease = release{"85b3449", "internal/testing/faults"}
+)
+
+func buildFirstRelease(t *testing.T) (command, load string) { return firstRelease.build(t) }
+
+// build builds a release from the repository's history. It returns its command, and a load made of its clients.
+func (r release) build(t *testing.T) (command, load string) {
 	source, bin := t.TempDir(), t.TempDir()
 	archive := filepath.Join(t.TempDir(), "source.tar")
-	if out, err := exec.Command("git", "-C", "..", "archive", "--output", archive, firstRelease).CombinedOutput(); err != nil {
-		t.Skipf("this test needs a clone with the history back to %s: %v: %s", firstRelease, err, out)
+	if out, err := exec.Command("git", "-C", "..", "archive", "--output", archive, r.commit).CombinedOutput(); err != nil {
+		t.Skipf("this test needs a clone with the history back to %s: %v: %s", r.commit, err, out)
 	}
 	tar(t, "-xf", archive, "-C", source)
-	check(t, os.CopyFS(source, os.DirFS("testdata/upgradeload")))
+	check(t, os.CopyFS(filepath.Join(source, r.faults), os.DirFS("testdata/upgradeload/internal/faults")))
+	check(t, os.Mkdir(filepath.Join(source, "cmd/upgradeload"), 0o700))
+	main := strings.Replace(textOf("testdata/upgradeload/cmd/upgradeload/main.go"), firstRelease.faults, r.faults, 1)
+	check(t, os.WriteFile(filepath.Join(source, "cmd/upgradeload/main.go"), []byte(main), 0o600))
 	// With -trimpath, Go's build cache serves every run, wherever its source was unpacked.
 	build := exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", bin, "./cmd/ledgerlock", "./cmd/upgradeload")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building the first release: %v: %s", err, out)
+		t.Fatalf("building %s: %v: %s", r.commit, err, out)
 	}
 	return filepath.Join(bin, "ledgerlock"), filepath.Join(bin, "upgradeload")
 }
@@ -44,11 +56,14 @@ func install(t *testing.T, binary, path string) {
 	check(t, os.Rename(path+".new", path))
 }
 
-// TestUpgradeFromTheFirstRelease follows the steps of docs/upgrading.md on a cluster that the first release made and runs.
+func TestUpgradeFromTheFirstRelease(t *testing.T)  { upgradeFrom(t, firstRelease) }
+func TestUpgradeFromTheSecondRelease(t *testing.T) { upgradeFrom(t, secondRelease) }
+
+// upgradeFrom follows the steps of docs/upgrading.md on a cluster that a release made and runs.
 // That release's clients, agent and command line are in use before, during and after the upgrade, and keys rotate throughout.
-func TestUpgradeFromTheFirstRelease(t *testing.T) {
+func upgradeFrom(t *testing.T, old release) {
 	t.Parallel()
-	released, releasedLoad := buildFirstRelease(t)
+	released, releasedLoad := old.build(t)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
 	oldAdmin := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	oldAdmin.run(ok, "init", "--dir", dir, "--rotate-every", "5s")

@@ -1,4 +1,4 @@
-// Command upgradeload is copied into the source of the first release, and built there, so that its clients are that release's.
+// Command upgradeload is copied into the source of an earlier release, and built there, so that its clients are that release's.
 // They make every kind of call until standard input ends, and record what they send and get back.
 package main
 
