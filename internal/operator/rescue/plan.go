@@ -80,7 +80,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, newShard)); err != nil {
 		return nil, err
 	}
-	if p.Begun && (p.Part.Shard.Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
+	if p.Begun && (p.Part.LogOf().Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
 		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", newShard.Id, shard, newShard.Loss.Index)
 	}
 	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
@@ -101,7 +101,7 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
 			}
 		}
-		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.Shard.Id == shard {
+		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.LogOf().Id == shard {
 			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
 		}
 		p.Replicas = append(p.Replicas, r)
@@ -125,11 +125,12 @@ func (a *Admin) partFor(b *pb.Backup, m *pb.ClusterMap, shard *pb.ShardInfo) (*p
 
 // lossOf describes an epoch that starts from a part.
 func lossOf(part *pb.Part, epoch, lost uint32) *pb.Loss {
+	from := part.LogOf()
 	loss := &pb.Loss{
-		Epoch: epoch, Lost: lost, Shard: part.Shard.Id, Index: part.Log.LastIndex, Term: part.Log.LastTerm,
-		FirstEpoch: part.FirstEpoch, First: part.Shard.First, Last: part.Shard.AsMade().Last,
+		Epoch: epoch, Lost: lost, Shard: from.Id, Index: part.Log.LastIndex, Term: part.Log.LastTerm,
+		FirstEpoch: part.FirstEpoch, First: from.First, Last: from.AsMade().Last,
 	}
-	if earlier := part.Shard.Loss; earlier != nil {
+	if earlier := from.Loss; earlier != nil {
 		loss.Earlier = earlier.CloneVT()
 		loss.Earlier.OldNodes, loss.Earlier.MovingNodes = nil, nil
 	}

@@ -26,7 +26,7 @@ const (
 // Backup is the manifest of a backup's directory.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TakenMs       int64                  `protobuf:"varint,1,opt,name=taken_ms,json=takenMs,proto3" json:"taken_ms,omitempty"` // when it began, by the admin's clock
+	TakenMs       int64                  `protobuf:"varint,1,opt,name=taken_ms,json=takenMs,proto3" json:"taken_ms,omitempty"` // when it began, by the cluster's time
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	KeyGeneration uint64                 `protobuf:"varint,4,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the highest that any group had
@@ -116,12 +116,15 @@ type Part struct {
 	Shard      *ShardInfo             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Log        *Offer                 `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"` // its last entry is committed
 	// Current is set if it holds every verdict that was given before the backup began. Otherwise the shard had no leader.
-	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
-	Halted  bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"` // the shard had halted before the backup began, so its later entries decide nothing
+	Current  bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Halted   bool   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`       // the shard had halted before the backup began, so its later entries decide nothing
+	Inferred uint64 `protobuf:"varint,111,opt,name=inferred,proto3" json:"inferred,omitempty"` // so many of its last entries count as committed only because a majority of the disks held them
 	// In the manifest only:
-	Unread        []string `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"` // the copies that a salvage could not read, and that may hold more, each with the reason
-	Sha256        []byte   `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`   // of the file
-	Bytes         int64    `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Source        *ShardInfo `protobuf:"bytes,112,opt,name=source,proto3" json:"source,omitempty"`    // the shard whose log it is, if that is an ancestor; the file's first frame names that one
+	Reached       uint64     `protobuf:"varint,113,opt,name=reached,proto3" json:"reached,omitempty"` // the last entry that a replica is known to have had, if a salvage ends before it
+	Unread        []string   `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"`    // the copies that a salvage could not read, and that may hold more, each with the reason
+	Sha256        []byte     `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`      // of the file
+	Bytes         int64      `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +201,27 @@ func (x *Part) GetHalted() bool {
 	return false
 }
 
+func (x *Part) GetInferred() uint64 {
+	if x != nil {
+		return x.Inferred
+	}
+	return 0
+}
+
+func (x *Part) GetSource() *ShardInfo {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Part) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
 func (x *Part) GetUnread() []string {
 	if x != nil {
 		return x.Unread
@@ -231,7 +255,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\x8b\x02\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xf0\x02\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -239,7 +263,10 @@ const file_backup_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\v2\x15.ledgerlock.ShardInfoR\x05shard\x12#\n" +
 	"\x03log\x18\x04 \x01(\v2\x11.ledgerlock.OfferR\x03log\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
-	"\x06halted\x18\b \x01(\bR\x06halted\x12\x16\n" +
+	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1a\n" +
+	"\binferred\x18o \x01(\x04R\binferred\x12-\n" +
+	"\x06source\x18p \x01(\v2\x15.ledgerlock.ShardInfoR\x06source\x12\x18\n" +
+	"\areached\x18q \x01(\x04R\areached\x12\x16\n" +
 	"\x06unread\x18n \x03(\tR\x06unread\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
@@ -269,11 +296,12 @@ var file_backup_proto_depIdxs = []int32{
 	1, // 1: ledgerlock.Backup.parts:type_name -> ledgerlock.Part
 	3, // 2: ledgerlock.Part.shard:type_name -> ledgerlock.ShardInfo
 	4, // 3: ledgerlock.Part.log:type_name -> ledgerlock.Offer
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: ledgerlock.Part.source:type_name -> ledgerlock.ShardInfo
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

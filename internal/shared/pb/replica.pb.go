@@ -693,6 +693,7 @@ type Transfer struct {
 	Damaged       bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
 	Pieces        []*Transfer_Entry      `protobuf:"bytes,110,rep,name=pieces,proto3" json:"pieces,omitempty"`    // entries of any log that the source has had, in no order
 	Urgency       Transfer_Urgency       `protobuf:"varint,120,opt,name=urgency,proto3,enum=ledgerlock.Transfer_Urgency" json:"urgency,omitempty"`
+	Remains       *Remains               `protobuf:"bytes,130,opt,name=remains,proto3" json:"remains,omitempty"` // with the offer, if an admin has asked for pieces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +784,82 @@ func (x *Transfer) GetUrgency() Transfer_Urgency {
 	return Transfer_NONE
 }
 
+func (x *Transfer) GetRemains() *Remains {
+	if x != nil {
+		return x.Remains
+	}
+	return nil
+}
+
+// Remains tells a salvage which logs a replica has had, so that it can judge the pieces.
+type Remains struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          []*Promise             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`             // the end of each unbroken run of its disk's log
+	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"` // as of the offer's commit index
+	Replica       uint64                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Joined        bool                   `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"` // it takes part in its group, so the end of the offered log may not be durable yet
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains) Reset() {
+	*x = Remains{}
+	mi := &file_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains) ProtoMessage() {}
+
+func (x *Remains) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains.ProtoReflect.Descriptor instead.
+func (*Remains) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Remains) GetLogs() []*Promise {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *Remains) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Remains) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Remains) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
 type Transfer_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -793,7 +870,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +882,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +925,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +937,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1054,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05aside\x18n \x01(\rR\x05aside\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18o \x01(\tR\n" +
-	"unreadable\"\xbe\x04\n" +
+	"unreadable\"\xee\x04\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
@@ -986,7 +1063,8 @@ const file_replica_proto_rawDesc = "" +
 	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x18\n" +
 	"\adamaged\x18= \x01(\bR\adamaged\x122\n" +
 	"\x06pieces\x18n \x03(\v2\x1a.ledgerlock.Transfer.EntryR\x06pieces\x126\n" +
-	"\aurgency\x18x \x01(\x0e2\x1c.ledgerlock.Transfer.UrgencyR\aurgency\x1a-\n" +
+	"\aurgency\x18x \x01(\x0e2\x1c.ledgerlock.Transfer.UrgencyR\aurgency\x12.\n" +
+	"\aremains\x18\x82\x01 \x01(\v2\x13.ledgerlock.RemainsR\aremains\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x1a~\n" +
@@ -1000,7 +1078,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTRUN\x10\x01\x12\v\n" +
-	"\aAWAITED\x10\x02B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\aAWAITED\x10\x02\"|\n" +
+	"\aRemains\x12'\n" +
+	"\x04logs\x18\x01 \x03(\v2\x13.ledgerlock.PromiseR\x04logs\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\x04R\areplica\x12\x16\n" +
+	"\x06joined\x18\x04 \x01(\bR\x06joinedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -1015,7 +1098,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_replica_proto_goTypes = []any{
 	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
 	(*ShardState)(nil),      // 1: ledgerlock.ShardState
@@ -1025,37 +1108,40 @@ var file_replica_proto_goTypes = []any{
 	(*TransferRequest)(nil), // 5: ledgerlock.TransferRequest
 	(*Offer)(nil),           // 6: ledgerlock.Offer
 	(*Transfer)(nil),        // 7: ledgerlock.Transfer
-	(*Transfer_Row)(nil),    // 8: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 9: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 10: ledgerlock.Keyring
-	(*Retention)(nil),       // 11: ledgerlock.Retention
-	(*Rewrap)(nil),          // 12: ledgerlock.Rewrap
-	(*Value)(nil),           // 13: ledgerlock.Value
-	(*Promise)(nil),         // 14: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 15: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 16: ledgerlock.Progress
+	(*Remains)(nil),         // 8: ledgerlock.Remains
+	(*Transfer_Row)(nil),    // 9: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 10: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 11: ledgerlock.Keyring
+	(*Retention)(nil),       // 12: ledgerlock.Retention
+	(*Rewrap)(nil),          // 13: ledgerlock.Rewrap
+	(*Value)(nil),           // 14: ledgerlock.Value
+	(*Promise)(nil),         // 15: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 16: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 17: ledgerlock.Progress
 }
 var file_replica_proto_depIdxs = []int32{
-	10, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	11, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	12, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	11, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	12, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	13, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
 	2,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	13, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	14, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	15, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	16, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	14, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	14, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	15, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	16, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	17, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	15, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
 	6,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	8,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	9,  // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	16, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	9,  // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	9,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	10, // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	17, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	10, // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
 	0,  // 14: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 15: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	15, // 16: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1073,7 +1159,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
