@@ -52,3 +52,5 @@ The simulator's watcher used to count an anchor's syncs, which a witness's syncs
 A copy of a running anchor escapes if it is written back over the same files, and the anchor was killed before its next witness. That anchor then lacks at most one second of promises, and counts as restarted.
 To notice it, something outside the files' contents would have to change with every write. The files' change times do, but `chown -R` sets them just as `cp -a` does.
 Renaming a marker with each write would work, and would put a change of the directory on the path of every commit. We built neither.
+
+The rename has since been built: see [bugs/witness-window-idle-disk.md](bugs/witness-window-idle-disk.md).

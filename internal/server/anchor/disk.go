@@ -30,6 +30,8 @@ type disk struct {
 	state *pb.AnchorState
 	// durable is the sequence number of the newest state that this process has synced. Any goroutine may read it.
 	durable atomic.Uint64
+	// counter follows each save, once it is set.
+	counter *counter
 }
 
 func slotName(i int) string { return fmt.Sprintf("promises-%d", i) }
@@ -99,7 +101,10 @@ func (d *disk) save() error {
 		return err
 	}
 	d.durable.Store(d.state.Sequence)
-	return nil
+	if d.counter == nil {
+		return nil
+	}
+	return d.counter.advance(d.state.Sequence)
 }
 
 func (d *disk) close() {

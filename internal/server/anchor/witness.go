@@ -15,7 +15,7 @@ import (
 // An anchor notices that its directory is a copy by a witness file, which lists the identities that the file system gave
 // to the directory's files, its own included. A copy has other files. Copying over the files in place keeps their
 // identities, so the witness is replaced by a new file at each start, at each clean stop, and every witnessEvery.
-// An older witness then lands in a file that it does not name.
+// An older witness then lands in a file that it does not name. The counter covers the time in between: see counter.go.
 //
 // The record of each node in a copy is marked, until that node writes again. See tally.sufficient for what nodes make of that.
 const (
@@ -59,9 +59,22 @@ func (w witness) isCopy() (bool, error) {
 	return !intact || !slices.Equal(left.Files, found) || w.disk.state.Sequence < left.Sequence, err
 }
 
-// markCopy durably marks every record if the directory is a copy. It must come before the witness is replaced.
-func (w witness) markCopy() (copied bool, err error) {
-	if copied, err = w.isCopy(); !copied || err != nil {
+// check marks a copy, and then has the counter follow every save. It must come before the witness is replaced.
+func (w witness) check() (copied bool, err error) {
+	c := &counter{dir: w.dir, identify: w.identify}
+	if copied, err = w.markCopy(c); err != nil {
+		return false, err
+	}
+	w.disk.counter = c
+	return copied, c.reset(w.disk)
+}
+
+// markCopy durably marks every record if the directory is a copy.
+func (w witness) markCopy(c *counter) (copied bool, err error) {
+	if copied, err = w.isCopy(); !copied && err == nil {
+		copied, err = c.showsCopy(w.disk)
+	}
+	if !copied || err != nil {
 		return false, err
 	}
 	w.disk.state.UnconfirmedCopy = true
@@ -91,35 +104,41 @@ func (w witness) replace() error {
 // start checks the directory, and then keeps its witness fresh until stop is called.
 // A witness that can't be replaced, as on a full disk, stays valid. So that does not stop the anchor, whose writes need no space.
 func (w witness) start(ctx context.Context, rt host.Runtime, log *slog.Logger) (stop func(), err error) {
-	if copied, err := w.markCopy(); err != nil {
+	if copied, err := w.check(); err != nil {
 		return nil, err
 	} else if copied {
 		log.Warn("the data directory is a copy, so this anchor counts against anchor_budget until every node has written to it")
 	}
 	failing := false
-	renew := func() {
+	renew := func(w witness) {
 		err := w.replace()
 		if err != nil && !failing {
-			log.Warn("cannot replace the witness file, so files that are copied back in place may go unnoticed", "error", err)
+			log.Warn("cannot replace the witness file", "error", err)
 		}
 		failing = err != nil
 	}
-	if renew(); !failing {
+	if renew(w); !failing {
 		w.disk.state.Witnessed = true // The next save stores this.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	goroutines := host.NewGroup(rt)
 	goroutines.Go(func() {
 		for host.Sleep(ctx, rt, witnessEvery) {
-			renew()
+			renew(witness{unsynced{w.dir}, w.identify, w.disk})
 		}
 	})
 	return func() {
 		cancel()
 		goroutines.Wait()
-		renew()
+		renew(w)
 	}, nil
 }
+
+// unsynced is the directory while the anchor serves. Only the counter syncs it then: a failed sync may lose every new name,
+// and reports that once. If the witness got that error, the anchor would answer on a counter that is not durable.
+type unsynced struct{ host.Dir }
+
+func (unsynced) SyncDir() error { return nil }
 
 // ConfirmMove takes an admin's word that the directory of a stopped anchor holds all that the anchor ever stored, though it is a copy.
 // That covers the latest copying, or with earlier set, every one. It returns the nodes whose records are still marked.
@@ -133,7 +152,7 @@ func ConfirmMove(dir host.Dir, identify Identify, earlier bool) (marked []string
 	if !slices.ContainsFunc(d.state.Nodes, func(n *pb.AnchorState_Node) bool { return n.Record != nil }) {
 		return nil, errors.New("it holds no record, so it can't be the anchor's data")
 	}
-	if _, err := w.markCopy(); err != nil {
+	if _, err := w.check(); err != nil {
 		return nil, err
 	}
 	if err := w.replace(); err != nil {

@@ -519,6 +519,7 @@ type AnchorState struct {
 	Nodes           []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Witnessed       bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                    // the directory has had a witness file
 	UnconfirmedCopy bool                   `protobuf:"varint,101,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"` // no admin has said that the latest copy was a move
+	Counted         bool                   `protobuf:"varint,102,opt,name=counted,proto3" json:"counted,omitempty"`                                        // the directory has had a counter file
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *AnchorState) GetWitnessed() bool {
 func (x *AnchorState) GetUnconfirmedCopy() bool {
 	if x != nil {
 		return x.UnconfirmedCopy
+	}
+	return false
+}
+
+func (x *AnchorState) GetCounted() bool {
+	if x != nil {
+		return x.Counted
 	}
 	return false
 }
@@ -769,12 +777,13 @@ const file_anchor_proto_rawDesc = "" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\"\xe5\x02\n" +
+	"SUPERSEDED\x10\x02\"\xff\x02\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
 	"\twitnessed\x18d \x01(\bR\twitnessed\x12)\n" +
-	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x1a\xbc\x01\n" +
+	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x12\x18\n" +
+	"\acounted\x18f \x01(\bR\acounted\x1a\xbc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +

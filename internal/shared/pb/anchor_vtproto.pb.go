@@ -193,6 +193,7 @@ func (m *AnchorState) CloneVT() *AnchorState {
 	r.Sequence = m.Sequence
 	r.Witnessed = m.Witnessed
 	r.UnconfirmedCopy = m.UnconfirmedCopy
+	r.Counted = m.Counted
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*AnchorState_Node, len(rhs))
 		for k, v := range rhs {
@@ -543,6 +544,9 @@ func (this *AnchorState) EqualVT(that *AnchorState) bool {
 		return false
 	}
 	if this.UnconfirmedCopy != that.UnconfirmedCopy {
+		return false
+	}
+	if this.Counted != that.Counted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1092,6 +1096,18 @@ func (m *AnchorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Counted {
+		i--
+		if m.Counted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnconfirmedCopy {
 		i--
 		if m.UnconfirmedCopy {
@@ -1398,6 +1414,9 @@ func (m *AnchorState) SizeVT() (n int) {
 		n += 3
 	}
 	if m.UnconfirmedCopy {
+		n += 3
+	}
+	if m.Counted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2739,6 +2758,26 @@ func (m *AnchorState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnconfirmedCopy = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4183,6 +4222,26 @@ func (m *AnchorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnconfirmedCopy = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
