@@ -25,3 +25,19 @@ func TestAnAnchorNoticesThatItWasPutBackUnderTheSameWitness(t *testing.T) {
 		})
 	}
 }
+
+// An older release leaves the counter behind, so only the witness can tell what was done to its data.
+func TestTheWitnessCoversWhatAnOlderReleaseWrote(t *testing.T) {
+	for name, putBack := range map[string]string{"older records": "cp saved/records/promises-* data/records", "no witness": "rm data/records/witness"} {
+		onEachFileSystem(t, name, func(t *testing.T, r copyRig) {
+			const leaveCounterBehind = "mv data/records/counter-* data/records/$(basename saved/records/counter-*)"
+			must.Equal(t, r.run(), true)
+			r.shell("cp -a data saved")
+			must.Equal(t, r.run(), true)
+			r.shell(leaveCounterBehind)
+			must.Equal(t, r.run(), true)
+			r.shell(leaveCounterBehind + "; " + putBack)
+			must.Equal(t, r.run(), false)
+		})
+	}
+}
