@@ -35,6 +35,7 @@ type Rollout struct {
 
 	// Waves, if set, takes Objects in their order, and after each wave waits for the agents' reports on all that have
 	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	// Once one run has had waves, a run without them is refused.
 	Waves []RolloutWave
 	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
 	MaxFailed int
@@ -76,6 +77,8 @@ type RolloutCounts struct {
 	Unsent int `json:"unsent"`
 	// Moved is those of Closed that had changed since the rollout began. A dry run adds those that it would close for that.
 	Moved int `json:"moved"`
+	// TooOld is those of Unknown on which the ID can't commit, since it is older than the history that is kept.
+	TooOld int `json:"too_old"`
 	// ContentsChanged means that the ID belongs to a rollout of other contents, so this run committed nowhere.
 	ContentsChanged bool `json:"contents_changed"`
 	// Asked is the objects that have been asked for the ID's verdict. No commit is sent until that is all of them.
@@ -83,10 +86,13 @@ type RolloutCounts struct {
 	// Reports and Deleted are the agents' reports and the deleted objects that it has passed by. They are not among Objects.
 	Reports int `json:"-"`
 	Deleted int `json:"-"`
+	// Halted is those of Unknown whose shard has been rolled back, and refuses service.
+	Halted int `json:"-"`
 
 	// Wave is the one that a rollout in waves has come to, from 1. The fields below are set only for such a rollout.
 	Wave int `json:"-"`
-	// Applied, Failed and Silent divide Committed by what the agents had reported at the last count.
+	// Applied, Failed and Silent divide the committed objects by what the agents had reported at the last count.
+	// They include those that only the rollout's other runs name.
 	Applied int `json:"-"`
 	Failed  int `json:"-"`
 	Silent  int `json:"-"`
@@ -112,6 +118,9 @@ func (c RolloutCounts) Outcome() Outcome {
 // Rollout commits the contents to every object that has not changed since the rollout's first run began, and closes the ID
 // on the others. That run stores a record of the heads in the cluster. So running it again, from any machine, finishes
 // the job, repeats nothing and overwrites no later change.
+//
+// Mint the ID just before the first run. Where no record shows whether a change that is later than the ID is also
+// later than that run, it refuses, and closes nothing.
 //
 // If the ID belongs to a rollout of other contents, it commits nowhere. Like any write, it returns an error only if it
 // sent no commit to any of the objects.
@@ -206,6 +215,9 @@ var (
 	ErrNoRollout = fleet.ErrNoRollout
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse
+	// ErrPartial comes with the report of an abort or a revert by a profile that may write only parts of the prefix.
+	// The call has covered those parts. The rollout may go on, or stay, in the rest.
+	ErrPartial = fleet.ErrPartial
 )
 
 // BegunRollout is the ID and the Prefix of a rollout that has a record, and the ID that it Reverts if it is a revert.

@@ -224,7 +224,7 @@ func TestRolloutByAProfileThatMayWriteOnlyPartsOfThePrefix(t *testing.T) {
 	c.commitAll(map[string]string{"site/b/2": "hotfix"})
 	sh.run(closed, rollout...)
 	c.holds(map[string]string{"site/a/1": "new", "site/b/1": "new", "site/b/2": "hotfix", "site/c/1": "old"})
-	sh.run(ok, "rollouts", "revert", id, "--prefix", "site/", "--id", sh.newID())
+	sh.run(closed, "rollouts", "revert", id, "--prefix", "site/", "--id", sh.newID()).says("2 reverted", `may write only ["site/a/" "site/b/"]`)
 	c.holds(map[string]string{"site/a/1": "old", "site/b/1": "old", "site/b/2": "hotfix", "site/c/1": "old"})
 }
 

@@ -42,6 +42,7 @@ It gives up once no object has answered for the length of --timeout. It passes b
 With --waves it takes the objects in the order of their names, or of --objects. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
 length of --timeout, the silent count as failed. The same command carries a stopped rollout on, from any machine.
+Once one run has had --waves, a run without them is refused.
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 it stopped for failed or silent
 appliances, 5 the ID belongs to other contents, 4 some object has no proof yet, 3 the ID is closed on some object.
@@ -135,7 +136,7 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 		case n.Asked < n.Objects || r.dryRun:
 			bar.show("checking", n.Asked, n.Objects)
 		case n.Waiting:
-			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, waves.Of), n.Applied+n.Failed, n.Committed)
+			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, waves.Of), n.Applied+n.Failed, n.Applied+n.Failed+n.Silent)
 		default:
 			bar.show("committing", n.Objects-n.Unsent, n.Objects)
 		}
@@ -176,7 +177,13 @@ func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 	}
 	if r.dryRun && !n.ContentsChanged {
 		text = fmt.Sprintf("dry run: %s under %s, ID %s: %d to commit, %d committed earlier, %d closed, %d reused, %d to close",
-			plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Unsent, n.Committed, n.Closed, n.Reused, n.Unknown-n.Unsent)
+			plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Unsent, n.Committed, n.Closed, n.Reused, n.Unknown-n.Unsent-n.TooOld-n.Halted)
+		if n.Halted > 0 {
+			text += fmt.Sprintf(", %d on a halted shard", n.Halted)
+		}
+	}
+	if n.TooOld > 0 {
+		text += fmt.Sprintf("; the ID is too old for %d", n.TooOld)
 	}
 	if err := c.print(c.cmd, n, text); err != nil {
 		note(c.cmd, "%v\n%s", err, text)
@@ -209,6 +216,9 @@ func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 	if n.Waves != nil {
 		n.Waves.mention(c.cmd)
 	}
+	if n.TooOld > 0 {
+		note(c.cmd, "the ID is too old to commit on %s, and no run can change that: those that lack the change need a new ID", plural(n.TooOld, "object"))
+	}
 	switch {
 	case n.Outcome == outcomeStopped:
 		r.adviseStopped(c, n, again)
@@ -217,7 +227,7 @@ func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 		note(c.cmd, "the ID belongs to a rollout of other contents, so nothing was sent: a new change needs a new ID, which ledgerlock id makes")
 	case r.dryRun && n.Reused == 0:
 		return nil
-	case n.Unknown > 0 && !r.dryRun:
+	case n.Unknown > n.TooOld && !r.dryRun:
 		note(c.cmd, "to finish, with the same contents:\n  %s", again)
 	case n.Stopped != "":
 		note(c.cmd, "it ended before the last reports were in. To wait for them:\n  %s", again)

@@ -83,7 +83,8 @@ func abortRolloutCommand() *cobra.Command {
 		Short: "Close a rollout's ID wherever it has not committed",
 		Long: `Close the ID on every object under the prefix where it has not committed, so that no run of the rollout ever does.
 
-Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again.`,
+Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the profile may write
+only parts of the prefix, and the rollout may go on in the rest.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -102,7 +103,8 @@ func revertRolloutCommand() *cobra.Command {
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
 Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object could not be put back, and is named.`,
+contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the profile may
+write only parts of the prefix.`,
 	}
 	r := addReportFlags(cmd, revertStates)
 	var rate float64
@@ -162,7 +164,10 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		bar := newProgressBar(r.cmd)
 		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.timeout, Progress: bar.show})
 		bar.clear()
+		partial := errors.Is(err, ledgerlock.ErrPartial)
 		switch {
+		case partial:
+			note(r.cmd, "%v", err)
 		case errors.Is(err, ledgerlock.ErrIDInUse):
 			note(r.cmd, "%v", err)
 			return exitReused
@@ -177,13 +182,16 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 				note(r.cmd, "%s", failure(o))
 			}
 		}
+		if len(report.Others) > 0 {
+			note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", plural(len(report.Others), "object"), report.Others[0])
+		}
 		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && counts[ledgerlock.RolloutApplied]+counts[ledgerlock.RolloutFailed] == 0 {
 			note(r.cmd, "%s", noReports)
 		}
 		if err := r.printReport(id, report, counts); err != nil {
 			note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
 		}
-		return r.exit(counts)
+		return r.exit(counts, partial)
 	})
 }
 
@@ -239,7 +247,7 @@ func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutRep
 	return out.Flush()
 }
 
-func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int) error {
+func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, partial bool) error {
 	has := func(states ...ledgerlock.RolloutState) bool {
 		return slices.ContainsFunc(states, func(s ledgerlock.RolloutState) bool { return counts[s] > 0 })
 	}
@@ -251,7 +259,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int) error {
 		return exitReused
 	case has(ledgerlock.RolloutUnknown):
 		return exitUnknown
-	case r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutClosed):
+	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutClosed):
 		return exitClosed
 	}
 	return nil

@@ -72,13 +72,21 @@ type agent struct {
 	cluster  string
 	target   target
 	records  *records
+	follower *follower
 	reporter *reporter
 
-	candidate *ledgerlock.Value // This is a newer version that has yet to pass the check.
-	checks    retry             // This paces the checks of the candidate.
-	steps     retry             // This paces the steps of the record's version.
-	reported  bool              // The reporter knows that the record's version is done.
+	candidate *offer // This is a newer version that has yet to pass the check.
+	checks    retry  // This paces the checks of the candidate.
+	steps     retry  // This paces the steps of the record's version.
+	reported  bool   // The reporter knows that the record's version is done.
 
+	keeping
+	unwritten *offer  // This is the record's version, from when it passes the check until the file has it.
+	before    keeping // This is what the agent goes back to if that one is withdrawn.
+}
+
+// keeping is the version that the agent keeps the file at.
+type keeping struct {
 	record   record // Its Version is 0 if there is no record.
 	contents []byte // These are that version's contents, or nil until they are known.
 	placed   bool   // The file has held those contents during this process.
@@ -109,7 +117,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
 	f := &follower{
 		Config: a.Config, proofs: filepath.Join(a.records.path, "proofs"),
-		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan ledgerlock.Value, 1),
+		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan offer, 1),
 	}
 	if err := f.newClient(); err != nil {
 		return err
@@ -117,6 +125,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { f.run(ctx) })
+	a.follower = f
 	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
 	following.Go(func() { a.reporter.run(ctx) })
 
@@ -160,7 +169,7 @@ func (a *agent) attempt(r *retry, do func() error) {
 }
 
 // awaitValue waits for a new version until the time-out, and reaps children meanwhile.
-func awaitValue(ctx context.Context, newest <-chan ledgerlock.Value, childEnded <-chan os.Signal, timeout time.Duration) (_ ledgerlock.Value, found bool) {
+func awaitValue(ctx context.Context, newest <-chan offer, childEnded <-chan os.Signal, timeout time.Duration) (_ offer, found bool) {
 	for timedOut := time.After(timeout); ; {
 		select {
 		case value := <-newest:
@@ -168,9 +177,9 @@ func awaitValue(ctx context.Context, newest <-chan ledgerlock.Value, childEnded 
 		case <-childEnded:
 			reap()
 		case <-timedOut:
-			return ledgerlock.Value{}, false
+			return offer{}, false
 		case <-ctx.Done():
-			return ledgerlock.Value{}, false
+			return offer{}, false
 		}
 	}
 }
@@ -203,18 +212,37 @@ func (a *agent) resume() error {
 
 // admit makes the candidate the version to keep, if it passes the check. The record's own version has passed before.
 func (a *agent) admit() error {
-	if a.candidate == nil {
+	if a.dropWithdrawn(); a.candidate == nil {
 		return nil
 	}
-	value, v := *a.candidate, a.versionOf(*a.candidate)
+	value, v := a.candidate.Value, a.versionOf(a.candidate.Value)
+	if v.Head == a.record.Head && a.contents != nil {
+		a.candidate = nil
+		return nil
+	}
 	if v.Head != a.record.Head {
 		if err := a.runCheck(value); err != nil {
 			return a.failed(v, "check", fmt.Errorf("the check failed for version %d, which was not installed: %w", v.Version, err))
 		}
 	}
+	if a.unwritten == nil {
+		a.before = a.keeping
+	}
+	a.unwritten = a.candidate
 	a.candidate, a.contents, a.placed, a.steps, a.reported = nil, value.Contents, false, retry{}, false
 	a.record = record{Version: v, Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
 	return nil
+}
+
+// dropWithdrawn gives up each version that the cluster may have lost, unless the file already has it.
+func (a *agent) dropWithdrawn() {
+	if a.follower.hasWithdrawn(a.candidate) {
+		a.candidate = nil
+	}
+	if a.follower.hasWithdrawn(a.unwritten) {
+		a.keeping, a.before, a.unwritten, a.steps = a.before, keeping{}, nil, retry{}
+		a.target.seen = nil // A write that failed may have come as far as the file.
+	}
 }
 
 // failed reports the failure of a step, and returns it.
@@ -231,7 +259,7 @@ func (c *Config) versionOf(value ledgerlock.Value) Version {
 
 // converge takes whichever of the four steps are still to be taken.
 func (a *agent) converge() error {
-	if a.contents == nil {
+	if a.dropWithdrawn(); a.contents == nil {
 		return nil
 	}
 	r := &a.record
@@ -287,7 +315,7 @@ func (a *agent) place() error {
 	if err := a.target.replace(a.contents, a.step); err != nil {
 		return err
 	}
-	a.placed = true
+	a.placed, a.unwritten, a.before = true, nil, keeping{}
 	a.Installed(r.Version)
 	return nil
 }

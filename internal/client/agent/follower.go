@@ -18,11 +18,28 @@ const contactTimeout = 5 * time.Second
 type follower struct {
 	Config
 	client        atomic.Pointer[ledgerlock.Client]
-	proofs        string                // This is the client's state directory.
-	newest        chan ledgerlock.Value // This holds the newest value that the agent has not taken.
-	had           Version               // This is the last version that the agent was given, or found in its record.
-	lacksContents bool                  // The agent lacks that version's contents.
-	trouble       error                 // This is the trouble that was last reported.
+	proofs        string       // This is the client's state directory.
+	newest        chan offer   // This holds the newest value that the agent has not taken.
+	withdrawals   atomic.Int64 // This counts the times that the cluster may have lost what the agent was offered.
+	had           Version      // This is the last version that the agent was given, or found in its record.
+	lacksContents bool         // The agent may lack that version's contents.
+	trouble       error        // This is the trouble that was last reported.
+}
+
+// offer is a version for the agent to install, unless it is withdrawn first.
+type offer struct {
+	ledgerlock.Value
+	withdrawals int64 // This was the follower's count when it made the offer.
+}
+
+func (f *follower) hasWithdrawn(o *offer) bool {
+	return o != nil && o.withdrawals != f.withdrawals.Load()
+}
+
+// withdraw takes back every offer so far. The last is made again if it turns out to be the head still.
+func (f *follower) withdraw() {
+	f.withdrawals.Add(1)
+	f.lacksContents = f.had.Version > 0
 }
 
 // newClient replaces the client, if there is one, and so its connections.
@@ -46,6 +63,9 @@ func (f *follower) run(ctx context.Context) {
 		}
 		if errors.Is(err, ledgerlock.ErrDenied) { // Only a new connection shows a profile that has been enrolled again.
 			err = errors.Join(err, f.newClient())
+		}
+		if errors.Is(err, ledgerlock.ErrLost) || errors.Is(err, ledgerlock.ErrRolledBack) {
+			f.withdraw()
 		}
 		if f.trouble == nil {
 			pause = time.Second
@@ -122,6 +142,7 @@ func (c *Config) headPastLoss(ctx context.Context, client *ledgerlock.Client, ob
 
 // outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.
 func (f *follower) outlastLoss(ctx context.Context) error {
+	f.withdraw()
 	f.report(fmt.Errorf("the cluster has lost version %d of %q: %s stays as it is until an admin has accepted that, and a new version is committed",
 		f.had.Version, f.Object, f.File))
 	return f.watch(ctx, ledgerlock.Head{}, f.had.Epoch+1)
@@ -143,7 +164,7 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint3
 		case <-f.newest:
 		default:
 		}
-		f.newest <- value
+		f.newest <- offer{value, f.withdrawals.Load()}
 	}
 	return nil
 }

@@ -19,14 +19,15 @@ const maxOwed = 8
 
 // reporter commits what the agent has made of each version. It has a goroutine of its own, so that no outage holds up
 // the file. It keeps nothing on disk: after a restart the agent tells it again, and it commits only what the report lacks.
+// It watches the report and the marker, since a loss may take either while the configuration's shard is untouched.
 type reporter struct {
 	Config
 	follower *follower // Its client is shared, so that an appliance has one connection.
 	wake     chan struct{}
-	ready    bool // The marker exists, and no earlier report is in flight.
 
 	mu   sync.Mutex
-	owed []fleet.Outcome // These are oldest first.
+	told []fleet.Outcome // These are the latest outcomes, oldest first.
+	owed []fleet.Outcome // These are the ones that the report may lack.
 }
 
 // checkReport refuses a report that could never be committed, or that would replace the configuration.
@@ -62,8 +63,11 @@ func (r *reporter) tell(v Version, step string, err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.owed = append(slices.DeleteFunc(r.owed, func(older fleet.Outcome) bool { return older.Hash == o.Hash }), o)
-	r.owed = r.owed[max(len(r.owed)-maxOwed, 0):]
+	add := func(all []fleet.Outcome) []fleet.Outcome {
+		all = append(slices.DeleteFunc(all, func(older fleet.Outcome) bool { return older.Hash == o.Hash }), o)
+		return all[max(len(all)-maxOwed, 0):]
+	}
+	r.told, r.owed = add(r.told), add(r.owed)
 	select {
 	case r.wake <- struct{}{}:
 	default:
@@ -71,38 +75,60 @@ func (r *reporter) tell(v Version, step string, err error) {
 }
 
 func (r *reporter) run(ctx context.Context) {
-	for pause := lookEvery; r.Report != ""; {
-		err := r.commit(ctx)
+	for pause := lookEvery; r.Report != ""; pause = min(2*pause, max(r.Heartbeat, 2*time.Second)) {
+		err := r.keep(ctx, func() { pause = lookEvery })
 		if ctx.Err() != nil {
 			return
-		}
-		if err == nil {
-			pause = lookEvery
-			select {
-			case <-r.wake:
-			case <-ctx.Done():
-			}
-			continue
 		}
 		if pause == lookEvery {
 			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
 		}
 		host.Sleep(ctx, host.Real, host.Jitter(pause))
-		r.ready, pause = false, min(2*pause, max(r.Heartbeat, 2*time.Second))
+	}
+}
+
+// keep brings the marker and the report up to date, and keeps them so until something fails.
+func (r *reporter) keep(ctx context.Context, upToDate func()) error {
+	client := r.follower.client.Load()
+	heads, err := r.prepare(ctx, client)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.owed = slices.Clone(r.told)
+	r.mu.Unlock()
+
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watchCtx, ended := context.WithCancelCause(ctx)
+	defer ended(nil)
+	for object, head := range heads {
+		watching.Go(func() {
+			for _, err := range client.Watch(watchCtx, object, head, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
+				if err != nil {
+					ended(err)
+					return
+				}
+			}
+		})
+	}
+	for {
+		if err := r.commit(ctx, client); err != nil {
+			return err
+		}
+		upToDate()
+		select {
+		case <-r.wake:
+		case <-watchCtx.Done():
+			return context.Cause(watchCtx)
+		}
 	}
 }
 
 var errNoNews = errors.New("the report has all of that")
 
 // commit adds the owed outcomes to the report. It waits for the verdict, so reports never overtake each other.
-func (r *reporter) commit(ctx context.Context) error {
-	client := r.follower.client.Load()
-	if !r.ready {
-		if err := r.prepare(ctx, client); err != nil {
-			return err
-		}
-		r.ready = true
-	}
+func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error {
 	r.mu.Lock()
 	owed := slices.Clone(r.owed)
 	r.mu.Unlock()
@@ -137,21 +163,22 @@ func (r *reporter) commit(ctx context.Context) error {
 }
 
 // prepare creates the marker by which rollouts know the report. It also fences any report that an earlier agent left in
-// flight, which could otherwise commit after this one had found the head to be right.
-func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) error {
+// flight, which could otherwise commit after this one had found the head to be right. It returns the heads of both.
+func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[string]ledgerlock.Head, error) {
 	marker := fleet.ReportMarker(r.Report, r.Object)
 	head, err := r.headPastLoss(ctx, client, marker)
 	if err == nil && head.Version == 0 {
 		var v ledgerlock.Verdict
 		if v, err = client.Put(ctx, marker, []byte(r.Object)); err == nil {
-			err = v.Err()
+			head, err = v.Receipt.Head(), v.Err()
 		}
 	}
+	heads := map[string]ledgerlock.Head{marker: head}
 	if err == nil {
-		_, err = r.headPastLoss(ctx, client, r.Report)
+		heads[r.Report], err = r.headPastLoss(ctx, client, r.Report)
 	}
 	if err == nil {
 		_, err = client.Open(ctx, r.Report)
 	}
-	return err
+	return heads, err
 }

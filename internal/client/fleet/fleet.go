@@ -1,11 +1,13 @@
 // Package fleet makes one change to many objects, in waves if need be, counts who has applied it, aborts and reverts it,
 // and audits their histories. The library's root package gives these their public names, and supplies the calls on single objects.
 //
-// No run of a rollout overwrites a later change, because of three rules:
+// No run of a rollout overwrites a later change, because of four rules:
 //   - Before its first commit, a rollout stores every object's head in a record that can only grow (record.go).
 //   - Every attempt, from any machine, expects the lowest head that any record of the ID has for the object (survey.go).
 //   - Whoever adds to a record reads all the ID's records again before acting. So of a run and an abort that race,
 //     at least one sees the other.
+//   - A record that a run can't find may still exist. Unless it has proof that there is none, a run refuses to replace
+//     a head that may be later than the ID (presumed.go).
 package fleet
 
 import (
@@ -35,6 +37,10 @@ type Client interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
+	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped.
+	Receipt(ctx context.Context, object string, version proof.Version) (proof.Statement, error)
+	// Now returns the cluster's time, as a new ID would have it.
+	Now(ctx context.Context) (time.Time, error)
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.

@@ -59,6 +59,19 @@ type segment struct {
 	Complete bool   `json:"complete,omitzero"`
 	Match    string `json:"match,omitzero"`
 	Aborted  bool   `json:"aborted,omitzero"`
+	notes
+}
+
+// notes is what a run records beside its change and its entries. Releases that don't know these fields skip them.
+type notes struct {
+	// Passed holds the heads of the deleted objects and the reports, which are no targets until a run names them.
+	// HasPassed tells a run that had none from one whose release left them out.
+	Passed    []entry `json:"passed,omitzero"`
+	HasPassed bool    `json:"has_passed,omitzero"`
+	// Presumed means that an earlier run may have recorded lower heads, where this one could not see them.
+	Presumed bool `json:"presumed,omitzero"`
+	// Waves means that a run has gone in waves, so every later one must.
+	Waves bool `json:"waves,omitzero"`
 }
 
 // record is the sum of the segments that have been read for one ID and prefix. What an earlier segment says stands.
@@ -71,11 +84,27 @@ type record struct {
 	entries           map[string]entry // These are keyed by the object's full name.
 	matches           []string         // These are the patterns of the runs under this prefix that have completed the record.
 	complete, aborted bool
+
+	passed                     map[string]proof.Version // These are keyed by the object's full name.
+	hasPassed, presumed, waves bool
+
+	own notes // This is what extend is to add for this process.
 }
 
 func (r *record) add(s segment) {
 	r.segments++
-	r.change, r.aborted = cmp.Or(r.change, s.Change), r.aborted || s.Aborted
+	r.change, r.aborted, r.waves = cmp.Or(r.change, s.Change), r.aborted || s.Aborted, r.waves || s.Waves
+	if !r.complete { // What follows the first complete segment can't say how the rollout began.
+		r.hasPassed, r.presumed = s.HasPassed, r.presumed || s.Presumed
+		if r.passed == nil {
+			r.passed = map[string]proof.Version{}
+		}
+		for _, e := range s.Passed {
+			if _, ok := r.passed[r.prefix+e.Object]; !ok {
+				r.passed[r.prefix+e.Object] = e.Start
+			}
+		}
+	}
 	if r.complete = r.complete || s.Complete; s.Complete && s.Change != (change{}) {
 		r.matches = append(r.matches, s.Match)
 	}
@@ -97,6 +126,15 @@ func (r *record) contradicts(e entry) bool {
 func (r *record) lacks(e entry) bool {
 	recorded, ok := r.entries[e.Object]
 	return !ok || recorded.Digest.IsZero() && !e.Digest.IsZero()
+}
+
+// startOf returns the head that the record has for an object, whether it is a target or was passed over.
+func (r *record) startOf(object string) (start proof.Version, ok bool) {
+	if start, ok = r.passed[object]; ok {
+		return start, true
+	}
+	e, ok := r.entries[object]
+	return e.Start, ok
 }
 
 func segmentMark(id proof.ID) string { return proof.RolloutRecordMark + id.String() + "/" }
@@ -146,20 +184,29 @@ func (r *record) extend(ctx context.Context, client Client, c change, match stri
 		if len(entries) == 0 && (slices.Contains(r.matches, match) || c == change{} && r.complete) {
 			return nil
 		}
-		s, room := segment{Change: c, Complete: true, Match: match}, maxSegment-4<<10 // The rest is for the other fields.
-		for _, e := range entries {
-			if r.contradicts(e) {
-				return nil
-			} else if !r.lacks(e) {
-				continue
-			}
+		s, room := segment{Change: c, Complete: true, Match: match, notes: r.own}, maxSegment-4<<10 // The rest is for the other fields.
+		fits := func(list *[]entry, e entry) bool {
 			e.Object = strings.TrimPrefix(e.Object, r.prefix)
 			encoded, _ := json.Marshal(e) // An entry has no field that can fail to encode.
 			if room -= len(encoded) + len(","); room < 0 {
 				s.Complete, s.Match = false, ""
+				return false
+			}
+			*list = append(*list, e)
+			return true
+		}
+		for _, e := range entries {
+			if r.contradicts(e) {
+				return nil
+			} else if r.lacks(e) && !fits(&s.Entries, e) {
 				break
 			}
-			s.Entries = append(s.Entries, e)
+		}
+		s.Passed = nil
+		for _, e := range r.own.Passed {
+			if _, has := r.startOf(e.Object); r.complete || !has && !fits(&s.Passed, e) {
+				break
+			}
 		}
 		if err := r.write(ctx, client, s, answered); err != nil {
 			return err
@@ -171,6 +218,13 @@ func (r *record) extend(ctx context.Context, client Client, c change, match stri
 func (r *record) abort(ctx context.Context, client Client, answered func()) (err error) {
 	for !r.aborted && err == nil {
 		err = r.write(ctx, client, segment{Aborted: true}, answered)
+	}
+	return err
+}
+
+func (r *record) noteWaves(ctx context.Context, client Client, answered func()) (err error) {
+	for !r.waves && !r.aborted && err == nil {
+		err = r.write(ctx, client, segment{notes: notes{Waves: true}}, answered)
 	}
 	return err
 }

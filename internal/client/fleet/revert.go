@@ -62,7 +62,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 			report.Objects[i] = Status{Object: o.Object, State: Unknown, Cause: err}
 		}
 	}
-	return report, err
+	return report, cmp.Or(err, s.checkWhole())
 }
 
 // abortToRevert aborts a rollout, and reports on the objects where it has committed, or may have.
@@ -78,6 +78,11 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 	began := slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State == TooOld })
 	for _, r := range s.records {
 		began = began || r.change != change{}
+	}
+	for _, o := range report.Objects {
+		if o.State == Reused {
+			report.Others = append(report.Others, o.Object)
+		}
 	}
 	// A head keeps its receipt for good, so where the ID is too old to tell, the rollout's version is not the head.
 	report.Objects = slices.DeleteFunc(report.Objects, func(o Status) bool { return o.State != Committed && o.State != Unknown })

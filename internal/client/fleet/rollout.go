@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -36,8 +38,9 @@ type Rollout struct {
 // Counts are a rollout's objects by outcome. The library's RolloutCounts describes them.
 type Counts struct {
 	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
+	TooOld                                                              int
 	ContentsChanged                                                     bool
-	Asked, Reports, Deleted                                             int
+	Asked, Reports, Deleted, Halted                                     int
 	Wave, Applied, Failed, Silent                                       int
 	Waiting                                                             bool
 	Stopped                                                             Stop
@@ -56,6 +59,11 @@ type run struct {
 	change  change
 	asking  *sweep
 	entries []entry // These have no starting heads. First comes one for each object of the plan, and then those of addLaterWaves.
+
+	// everywhere covers all that the profile may read. It is nil in a run that has nothing to commit and no waves.
+	everywhere *survey
+	isFirst    bool          // No other run has stored a record, anywhere.
+	due        time.Duration // This is the earliest start of the next commit, by the rate.
 
 	mu      sync.Mutex
 	counts  Counts
@@ -80,6 +88,9 @@ func (f Fleet) Rollout(ctx context.Context, plan Rollout) (Counts, error) {
 		return r.counts, err
 	}
 	if r.survey, err = f.survey(ctx, plan.ID, plan.Prefix); err != nil {
+		return r.counts, err
+	}
+	if err := r.awaitDate(ctx); err != nil {
 		return r.counts, err
 	}
 	if err := r.chooseObjects(); err != nil {
@@ -191,11 +202,21 @@ func (r *run) prepare(ctx context.Context) error {
 			return err
 		}
 	}
+	neighbours, err := r.surveyNeighbours(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.lookEverywhere(ctx); err != nil {
+		return err
+	}
+	if err := r.checkPresumed(ctx); err != nil {
+		return err
+	}
+	if err := r.checkWavesKept(); err != nil {
+		return err
+	}
 	if !r.plan.DryRun {
-		if err := r.recordNeighbours(ctx); err != nil {
-			return err
-		}
-		if err := r.store(ctx, r.homes, r.change, r.plan.Match, r.allEntries()); err != nil {
+		if err := r.storeRecords(ctx, neighbours); err != nil {
 			return err
 		}
 	}
@@ -203,6 +224,21 @@ func (r *run) prepare(ctx context.Context) error {
 		return errContentsChanged
 	}
 	return nil
+}
+
+func (r *run) storeRecords(ctx context.Context, neighbours *survey) error {
+	if neighbours != nil {
+		if err := r.recordNeighbours(ctx, neighbours); err != nil {
+			return err
+		}
+	}
+	for _, home := range r.homes {
+		r.records[home].own = r.notesFor(r.survey, home)
+	}
+	if err := r.store(ctx, r.homes, r.change, r.plan.Match, r.allEntries()); err != nil || r.contradicted(r.change, r.entries) {
+		return err
+	}
+	return r.recordWaves(ctx)
 }
 
 // addLaterWaves adds the digests of the objects that have their own contents, but that this run does not name.
@@ -261,7 +297,8 @@ func (r *run) commitRest(ctx context.Context) error {
 // commitSome takes the ID to its verdict on the objects with these indexes.
 func (r *run) commitSome(ctx context.Context, some []int) error {
 	s := r.sweep(maxCalls, r.progress)
-	s.rate = r.plan.Rate
+	s.rate, s.due = r.plan.Rate, r.due
+	defer func() { r.due = s.due }()
 	if !slices.ContainsFunc(some, func(i int) bool { return r.aborted(r.plan.Objects[i]) }) {
 		s.starters = sealers // Only closing an ID needs a goroutine that waits for the answer.
 	}
@@ -309,8 +346,14 @@ func (r *run) report(i int, a Answer, sent bool) {
 	defer r.mu.Unlock()
 	c := &r.counts
 	r.answers[i], r.sent = Answer{State: a.State, Version: a.Version, Hash: a.Hash}, r.sent || sent
-	if sent || a.State != Unknown || wouldClose {
+	tooOld, halted := errors.Is(a.Cause, link.ErrTooOld), errors.Is(a.Cause, link.ErrRolledBack)
+	if sent || a.State != Unknown || wouldClose || r.plan.DryRun && (tooOld || halted) {
 		c.Unsent--
+	}
+	if tooOld {
+		c.TooOld++
+	} else if halted {
+		c.Halted++
 	}
 	if moved {
 		c.Moved++

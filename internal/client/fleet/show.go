@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -16,6 +18,9 @@ import (
 
 // ErrNoRollout means that nothing under a prefix shows that a rollout with the ID ever began.
 var ErrNoRollout = errors.New("no rollout")
+
+// ErrPartial means that an abort or a revert has covered only the parts of its prefix that the profile may write.
+var ErrPartial = errors.New("only a part of the prefix is covered")
 
 // Query names a rollout. The library's RolloutQuery describes the fields.
 type Query struct {
@@ -28,6 +33,8 @@ type Query struct {
 type Report struct {
 	Objects []Status
 	Aborted bool
+	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
+	Others []string
 }
 
 // Status is the state of a rollout on one object.
@@ -44,8 +51,9 @@ type Status struct {
 	ReportObject string `json:"report_object,omitzero"`
 	Error        string `json:"error,omitzero"`
 
-	hash     proof.Hash // This is that of the version.
-	replaced bool       // The version was no longer the head when the reports were counted.
+	hash    proof.Hash // This is that of the version.
+	deleted bool       // The object was deleted when the reports were counted.
+	skipped bool       // Its agent had reported on a later version.
 }
 
 func (q Query) ticker(stage string, total int) func(done int) {
@@ -80,7 +88,16 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	return s.abort(ctx, q)
+	report, err := s.abort(ctx, q)
+	return report, cmp.Or(err, s.checkWhole())
+}
+
+// checkWhole returns ErrPartial unless the profile may write the whole prefix. It can't see what the rest holds.
+func (s *survey) checkWhole() error {
+	if s.Identity.CanWrite(s.prefix) {
+		return nil
+	}
+	return fmt.Errorf("%w: under %q, %s may write only %q, and the rollout may go on or stay elsewhere", ErrPartial, s.prefix, s.Identity, s.homes)
 }
 
 func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
@@ -94,10 +111,35 @@ func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 		}
 	}
 	err := s.amend(ctx, s.homes, func(ctx context.Context, r *record, answered func()) error { return r.abort(ctx, s.Client, answered) })
+	if err == nil {
+		err = s.abortNarrower(ctx)
+	}
 	if err != nil {
 		return Report{}, err
 	}
 	return s.report(ctx, q, "closing", s.Client.Resolve)
+}
+
+// abortNarrower notes the abort in the records further down, whose writers may not be able to read the homes'.
+// An appliance can't hold the abort up with a record of its own that is unreadable, or that never stops growing.
+func (s *survey) abortNarrower(ctx context.Context) error {
+	const tries = 8
+	var narrower []*record
+	for _, prefix := range slices.Sorted(maps.Keys(s.records)) {
+		if r := s.records[prefix]; r.segments > 0 && !r.aborted && strings.HasPrefix(prefix, s.prefix) && s.Identity.CanWrite(prefix) {
+			narrower = append(narrower, r)
+		}
+	}
+	sweep := s.sweep(widthFor(proof.MaxContents), nil)
+	return sweep.run(ctx, len(narrower), func(ctx context.Context, i int) (err error) {
+		for try := 0; try < tries && !narrower[i].aborted && err == nil; try++ {
+			err = narrower[i].write(ctx, s.Client, segment{Aborted: true}, sweep.answered)
+		}
+		if errors.Is(err, errBadRecord) {
+			return nil
+		}
+		return err
+	})
 }
 
 func (s *survey) noRollout() error {
@@ -109,12 +151,10 @@ func (s *survey) report(ctx context.Context, q Query, stage string, call func(co
 	objects := s.objects()
 	statuses, judge := make([]Status, len(objects)), &judge{survey: s, asking: s.contentsSweep(q.ticker(stage, len(objects)))}
 	err := judge.asking.run(ctx, len(objects), func(ctx context.Context, i int) error {
-		a, err := call(ctx, objects[i], s.id)
-		a.Cause = cmp.Or(err, a.Cause)
-		statuses[i] = judge.status(ctx, objects[i], a)
+		statuses[i] = judge.ask(ctx, objects[i], call)
 		return fatal(statuses[i].Cause)
 	})
-	report := Report{Aborted: s.aborted(s.prefix) || len(s.homes) > 0 && !slices.ContainsFunc(s.homes, func(home string) bool { return !s.aborted(home) })}
+	report := Report{Aborted: s.aborted(s.prefix)}
 	for i, status := range statuses {
 		if status.State == "" {
 			status = Status{Object: objects[i], State: Unknown, Cause: err}
@@ -128,13 +168,10 @@ func (s *survey) report(ctx context.Context, q Query, stage string, call func(co
 
 // aimsAt reports whether an object is one that the rollout is meant for, as far as its records tell.
 func (s *survey) aimsAt(object string) bool {
-	c := s.changeOf(object)
-	return c == change{} || s.covered(object, func(r *record) bool {
-		switch e, listed := r.entries[object]; {
-		case r.change != c:
-			return false
-		case c.Digest.IsZero():
-			return listed && e.Digest.IsZero() != c.PerObject
+	runs := s.runsOver(object)
+	return len(runs) == 0 || slices.ContainsFunc(runs, func(r *record) bool {
+		if e, listed := r.entries[object]; r.change.Digest.IsZero() {
+			return listed && e.Digest.IsZero() != r.change.PerObject
 		}
 		return len(r.matches) == 0 || slices.ContainsFunc(r.matches, func(pattern string) bool { return Matches(pattern, object) })
 	})
@@ -159,7 +196,9 @@ type sharedContents struct {
 	contents []byte
 }
 
-func (j *judge) status(ctx context.Context, object string, a Answer) Status {
+func (j *judge) ask(ctx context.Context, object string, call func(context.Context, string, proof.ID) (Answer, error)) Status {
+	a, err := call(ctx, object, j.id)
+	a.Cause = cmp.Or(err, a.Cause)
 	status := Status{Object: object, State: a.State}
 	switch {
 	case errors.Is(a.Cause, link.ErrTooOld):
@@ -186,17 +225,22 @@ func (j *judge) status(ctx context.Context, object string, a Answer) Status {
 
 // isOwn reports whether a commit with the ID was the rollout's, since an appliance may use the ID on its own objects.
 func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error) {
-	c := j.changeOf(object)
-	if c == (change{}) {
-		return true, nil // With no record, there is nothing to compare.
+	runs := j.runsOver(object)
+	for _, r := range runs {
+		if own, err := j.isWorkOf(ctx, r, object, a); own || err != nil {
+			return own, err
+		}
 	}
+	return len(runs) == 0, nil // With no record, there is nothing to compare.
+}
+
+// isWorkOf reports whether a commit has the contents that one record gives the object.
+func (j *judge) isWorkOf(ctx context.Context, run *record, object string, a Answer) (bool, error) {
+	c := run.change
 	if shared := j.shared.Load(); shared != nil && shared.digest == c.Digest {
 		return a.Verdict.Matches(shared.contents), nil
 	}
-	digest := c.Digest
-	for r := range j.covering(object) {
-		digest = cmp.Or(digest, r.entries[object].Digest)
-	}
+	digest := cmp.Or(c.Digest, run.entries[object].Digest)
 	// The head may have been listed before the commit, so only the records count here.
 	onStart := j.covered(object, func(r *record) bool {
 		e, listed := r.entries[object]

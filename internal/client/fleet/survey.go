@@ -80,6 +80,11 @@ func (s *survey) refresh(ctx context.Context) error {
 	for _, p := range slices.Concat(s.homes, above) {
 		delete(listed, p)
 	}
+	return s.readListed(ctx, listed)
+}
+
+// readListed reads the records that a listing has found, without trusting them.
+func (s *survey) readListed(ctx context.Context, listed map[string]int) error {
 	return s.readRecords(ctx, slices.Sorted(maps.Keys(listed)), listed)
 }
 
@@ -113,13 +118,19 @@ func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
 func (s *survey) targets() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, head := range s.heads {
-			listed := func(r *record) bool { _, ok := r.entries[head.Object]; return ok }
-			if (!s.reports[head.Object] && !head.Deleted || s.covered(head.Object, listed)) && !yield(head.Object) {
+			if s.isTarget(head) && !yield(head.Object) {
 				return
 			}
 		}
 	}
 }
+
+func (s *survey) isTarget(head Head) bool {
+	return !s.isPassedBy(head) || s.covered(head.Object, func(r *record) bool { _, ok := r.entries[head.Object]; return ok })
+}
+
+// isPassedBy reports whether a run takes an object only if it is told to.
+func (s *survey) isPassedBy(head Head) bool { return head.Deleted || s.reports[head.Object] }
 
 // readRecords reads the records at these prefixes. If listed is set, they are not trusted, and it limits their segments.
 func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[string]int) error {
@@ -182,14 +193,23 @@ func (s *survey) recorded(name string) bool {
 	return s.covered(name, func(r *record) bool { return len(r.matches) > 0 })
 }
 
-// changeOf returns the change of the widest record that covers a name and has one, or the zero change.
-func (s *survey) changeOf(name string) change {
-	for r := range s.covering(name) {
-		if r.change != (change{}) {
-			return r.change
+// runsOver returns the records of the runs that cover an object, from the widest. They may name different changes.
+// It leaves out a record that looks like one appliance's own use of the ID: it gives other contents to a single object,
+// and was made without sight of a trusted record that had begun the rollout.
+func (s *survey) runsOver(object string) (runs []*record) {
+	begun := false
+	for r := range s.covering(object) {
+		trusted := s.trusts(r)
+		if r.change != (change{}) && (trusted || !begun || !r.presumed || len(r.entries) > 1 || r.change == runs[0].change) {
+			runs, begun = append(runs, r), begun || trusted && !r.presumed
 		}
 	}
-	return change{}
+	return runs
+}
+
+// trusts reports whether a record lies at or above the prefix, or is that of a home.
+func (s *survey) trusts(r *record) bool {
+	return strings.HasPrefix(s.prefix, r.prefix) || slices.ContainsFunc(s.homes, func(home string) bool { return strings.HasPrefix(home, r.prefix) })
 }
 
 // head returns an object's version when it was listed, which is 0 if it did not exist.
@@ -204,15 +224,22 @@ func (s *survey) listed(object string) Head {
 }
 
 // start returns the only version on which the ID may commit to an object: the lowest that any record has, or else
-// today's. An object that a complete record lacks did not exist when the rollout began, and so starts from 0.
+// today's.
 func (s *survey) start(object string) proof.Version {
 	start := s.head(object)
 	for r := range s.covering(object) {
-		if e, ok := r.entries[object]; ok || r.complete {
-			start = min(start, e.Start)
+		if recorded, ok := s.startIn(r, object); ok {
+			start = min(start, recorded)
 		}
 	}
 	return start
+}
+
+// startIn returns an object's starting head by one record, if that tells. An object that a complete record lacks did not
+// exist when the rollout began, and so starts from 0, unless it is of a kind that the record's release left out.
+func (s *survey) startIn(r *record, object string) (proof.Version, bool) {
+	start, ok := r.startOf(object)
+	return start, ok || r.complete && (r.hasPassed || !s.isPassedBy(s.listed(object)))
 }
 
 // objects returns, in order, those under the prefix that exist, and those that a run has set out to create.

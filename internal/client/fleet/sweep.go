@@ -106,7 +106,9 @@ func (s *sweep) take(ctx context.Context, n, width int, gap time.Duration) int {
 	s.mu.Lock()
 	i, now := s.taken, s.rt.Elapsed()
 	start := max(s.due, now) // Time that was lost is not made up for.
-	s.taken, s.due = i+1, start+gap
+	if s.taken++; i < n {
+		s.due = start + gap
+	}
 	s.mu.Unlock()
 	if i >= n || ctx.Err() != nil || start > now && !host.Sleep(ctx, s.rt, start-now) {
 		s.leave()

@@ -21,6 +21,7 @@ type reportOn struct{ report, object string }
 type reading struct {
 	version proof.Version
 	Outcome
+	skipped bool // It does not mention that version, but proves that its agent has dealt with a later one.
 }
 
 // source is a report that a listing has found.
@@ -59,6 +60,7 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 	}
 	for _, s := range sources {
 		said, status := t.known[s.reportOn], s.about
+		status.skipped = status.skipped || said.skipped
 		if said.Status == Failed && status.Report != Failed || said.Status == Applied && status.Report == Silent {
 			status.Report, status.ReportObject, status.Error = said.Status, s.report, said.Error
 		}
@@ -71,7 +73,7 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 	byName, byKey := map[string]*Status{}, map[string]*Status{}
 	for i := range statuses {
 		if s := &statuses[i]; s.State == Committed {
-			s.Report, s.ReportObject, s.Error, s.replaced = Silent, "", "", true
+			s.Report, s.ReportObject, s.Error, s.skipped = Silent, "", "", false
 			byName[s.Object], byKey[reportKey(s.Object)] = s, s
 		}
 	}
@@ -87,7 +89,7 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 			last = head
 		}
 		if s := byName[head.Object]; s != nil {
-			s.replaced = head.Version != s.Version
+			s.deleted = head.Deleted
 		}
 	})
 	return sources, err
@@ -103,11 +105,19 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 		return reading{}, fatal(err)
 	}
 	sweep.holds(contents)
-	for _, o := range ParseReport(contents, s.object) {
+	outcomes := ParseReport(contents, s.object)
+	for _, o := range outcomes {
 		if o.Hash == s.about.hash {
 			o.Error = Clip(o.Error)
-			return reading{s.version, o}, nil
+			return reading{version: s.version, Outcome: o}, nil
 		}
 	}
-	return reading{version: s.version}, nil
+	if len(outcomes) == 0 || outcomes[0].Version <= s.about.Version {
+		return reading{version: s.version}, nil
+	}
+	later, err := t.Client.Receipt(ctx, s.object, outcomes[0].Version)
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDropped) {
+		return reading{}, fatal(err)
+	}
+	return reading{version: s.version, skipped: err == nil && later.Head.Hash == outcomes[0].Hash}, nil
 }

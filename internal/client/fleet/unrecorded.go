@@ -10,20 +10,24 @@ import (
 var errUnrecorded = errors.New("the ID has committed on some objects, but the rollout has no record that this profile can read, " +
 	"so nothing shows which of the others have changed since it began: abort it, and give those that still need the change a new ID")
 
+var errAbortedElsewhere = errors.New("the ID is closed on the older objects, and the rollout has no record that this profile can read, " +
+	"so it may have been aborted under a wider prefix: give those that still need the change a new ID")
+
 // checkUnrecorded looks for an earlier use of the ID under a home that has no record yet. A record that was made now
 // would take the changes since that use for starting heads, and the rollout would overwrite them.
 func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 	if r.recorded(home) {
 		return nil
 	}
-	same, other, err := r.earlierUses(ctx, home)
-	if err == nil && len(same)+len(other) > 0 {
+	uses, err := r.earlierUses(ctx, home)
+	if err == nil && len(uses[Committed])+len(uses[Reused])+len(uses[Closed]) > 0 {
 		err = r.refresh(ctx) // They may be the work of a run that has stored its record since the survey.
 	}
 	if err != nil || r.recorded(home) {
 		return err
 	}
-	same, other = slices.DeleteFunc(same, r.recorded), slices.DeleteFunc(other, r.recorded)
+	same, other := slices.DeleteFunc(uses[Committed], r.recorded), slices.DeleteFunc(uses[Reused], r.recorded)
+	closed := slices.DeleteFunc(uses[Closed], func(object string) bool { return r.recorded(object) || r.aborted(object) })
 	agreeing, disagreeing := false, false
 	for prefix, narrower := range r.records {
 		if strings.HasPrefix(prefix, home) && narrower.change != (change{}) {
@@ -31,20 +35,24 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 			agreeing, disagreeing = agreeing || agrees, disagreeing || !agrees
 		}
 	}
-	// Other contents on one object, or within one directory, may be a single appliance's, which must not stop the rest.
-	widespread := len(other) > 1 && !strings.Contains(commonPrefix(other)[len(home):], "/")
+	// A use on one object, or within one directory, may be a single appliance's, which must not stop the rest.
+	widespread := func(objects []string) bool {
+		return len(objects) > 1 && !strings.Contains(commonPrefix(objects)[len(home):], "/")
+	}
 	switch {
 	case len(same) > 0:
 		return errUnrecorded
-	case !agreeing && (disagreeing || widespread):
+	case !agreeing && (disagreeing || widespread(other)):
 		return errContentsChanged
+	case !r.Identity.CanRead("") && (widespread(closed) || len(closed) > 0 && len(uses[""]) == 0):
+		return errAbortedElsewhere
 	}
 	return nil
 }
 
-// earlierUses returns the objects under a home on which the ID has a verdict for this run's contents, and for others.
+// earlierUses sorts the objects under a home by the ID's verdict for this run's contents. The empty state is for none.
 // It asks those that the run does not name too, since an earlier wave may have.
-func (r *run) earlierUses(ctx context.Context, home string) (same, other []string, err error) {
+func (r *run) earlierUses(ctx context.Context, home string) (uses map[State][]string, err error) {
 	states := make(map[string]State, len(r.answers))
 	for i, a := range r.answers {
 		states[r.plan.Objects[i]] = a.State
@@ -68,13 +76,13 @@ func (r *run) earlierUses(ctx context.Context, home string) (same, other []strin
 		states[unasked[i]] = a.State
 		return fatal(err)
 	})
+	uses = map[State][]string{}
 	for _, object := range objects {
-		switch states[object] {
-		case Committed:
-			same = append(same, object)
-		case Reused:
-			other = append(other, object)
+		state := states[object]
+		if state == Unknown {
+			state = ""
 		}
+		uses[state] = append(uses[state], object)
 	}
-	return same, other, err
+	return uses, err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// A run keeps nothing about its waves. Where it stands follows from how many objects have committed, and whether it may
+// The record says only that a rollout has waves. Where a run stands follows from how many objects have committed, and whether it may
 // go on follows from their reports. So a run on any machine takes up the same wave, and stops for the same failures.
 
 const (
@@ -89,7 +89,9 @@ var errStopped = errors.New("the rollout has stopped before this object")
 type waves struct {
 	*run
 	tally    *tally
-	statuses []Status // These are the committed objects, as of the last count.
+	earlier  []Status // These are the committed objects that only other runs name.
+	statuses []Status // These are all the committed objects, as of the last count.
+	skipped  int      // This counts the silent among them that have reported on a later version.
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
@@ -104,9 +106,12 @@ func (r *run) commitInWaves(ctx context.Context) error {
 	return err
 }
 
-func (w *waves) commitAll(ctx context.Context) error {
+func (w *waves) commitAll(ctx context.Context) (err error) {
+	if w.earlier, err = w.earlierWaves(ctx); err != nil {
+		return fmt.Errorf("finding the earlier waves: %w", err)
+	}
 	for {
-		if w.reached() > 0 {
+		if w.reached()+len(w.earlier) > 0 {
 			if err := w.await(ctx); err != nil {
 				return err
 			}
@@ -161,8 +166,8 @@ func (w *waves) await(ctx context.Context) error {
 			return err
 		}
 		now := w.Runtime.Elapsed()
-		if c.Applied+c.Failed > reports {
-			heard, reports = now, c.Applied+c.Failed
+		if c.Applied+c.Failed+w.skipped > reports {
+			heard, reports = now, c.Applied+c.Failed+w.skipped
 		}
 		if awaited == 0 || w.IdleTimeout > 0 && began-heard > w.IdleTimeout {
 			if reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
@@ -178,9 +183,10 @@ func (w *waves) await(ctx context.Context) error {
 }
 
 // count reads the reports, and stops the rollout if too many have failed. It returns how many are still to come.
-// None is to come for a version that has been replaced, since an agent skips to the head.
+// None is to come for a deleted object, or from an agent that has skipped to a later version and reported on that.
+// A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
 func (w *waves) count(ctx context.Context) (awaited int, err error) {
-	var statuses []Status
+	statuses := slices.Clone(w.earlier)
 	for i, a := range w.answers {
 		if a.State == Committed {
 			statuses = append(statuses, Status{Object: w.plan.Objects[i], State: Committed, Version: a.Version, hash: a.Hash})
@@ -190,8 +196,13 @@ func (w *waves) count(ctx context.Context) (awaited int, err error) {
 		return 0, fmt.Errorf("reading the reports: %w", err)
 	}
 	byReport := map[State]int{}
+	w.skipped = 0
 	for _, s := range statuses {
-		if byReport[s.Report]++; s.Report == Silent && !s.replaced {
+		switch byReport[s.Report]++; {
+		case s.Report != Silent:
+		case s.skipped:
+			w.skipped++
+		case !s.deleted:
 			awaited++
 		}
 	}

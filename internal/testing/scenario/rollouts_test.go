@@ -230,6 +230,7 @@ func TestRevertLeavesAnObjectWhoseEarlierContentsWereDropped(t *testing.T) {
 	plan, k := c.rolloutPlan(2), c.newClient()
 	k.putTo(plan.Objects[0], "own")
 	k.putTo(plan.Objects[1], "own")
+	plan.ID = c.newID()
 	wave := plan
 	wave.Objects = plan.Objects[:1]
 	must.Equal(t, must.Get(k.rollout(wave).wait()).Committed, 1)
@@ -248,6 +249,7 @@ func TestRevertOfARolloutThatIsOlderThanTheHistoryRetention(t *testing.T) {
 	plan, k := c.rolloutPlan(2), c.newClient()
 	k.putTo(plan.Objects[0], "own")
 	k.putTo(plan.Objects[1], "own")
+	plan.ID = c.newID()
 	must.Equal(t, must.Get(k.rollout(plan).wait()).Committed, 2)
 	k.putTo(plan.Objects[1], "hotfix")
 	c.RunFor(4 * keepHistory)

@@ -26,6 +26,7 @@ func newWaveRig(t *testing.T, objects int) *waveRig {
 	for _, name := range w.plan.Objects {
 		w.agents.putTo(name, "old")
 	}
+	w.plan.ID = c.newID()
 	return w
 }
 
@@ -126,7 +127,7 @@ func TestAWaveWaitsForNoVersionThatHasBeenReplaced(t *testing.T) {
 	w.report(0, fleet.Applied)
 	w.report(1, fleet.Applied)
 	must.Equal(t, w.receipt(2) != nil, true)
-	w.agents.putTo(w.plan.Objects[2], "hotfix")
+	w.reportOnLater(2, w.agents.putTo(w.plan.Objects[2], "hotfix").Receipt.Head())
 	w.report(3, fleet.Applied)
 	w.ends(running, "4 committed, 3 applied, 0 failed, 1 silent, stopped: ")
 }

@@ -1,0 +1,34 @@
+package ledgerlock
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// These are the calls of fleet.Client by which a rollout tells what came before it.
+
+func (f fleetClient) Receipt(ctx context.Context, object string, version Version) (proof.Statement, error) {
+	k, err := f.client.begin(ctx, object)
+	if err != nil {
+		return proof.Statement{}, err
+	}
+	switch p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1}); {
+	case err != nil:
+		return proof.Statement{}, err
+	case p.horizon != nil:
+		return proof.Statement{}, fleet.ErrDropped
+	case len(p.receipts) == 0:
+		return proof.Statement{}, fleet.ErrNotFound
+	default:
+		return p.receipts[0].Statement, nil
+	}
+}
+
+func (f fleetClient) Now(ctx context.Context) (time.Time, error) {
+	id, err := f.client.NewID(ctx)
+	return id.Time(), err
+}

@@ -1,0 +1,89 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// reportOnLater reports on another version than the rollout's.
+func (w *waveRig) reportOnLater(i int, head ledgerlock.Head) {
+	name := w.plan.Objects[i]
+	w.agents.putTo(fleet.ReportMarker(name+"/status", name), name)
+	w.agents.putTo(name+"/status", string(fleet.AddToReport(nil, name, fleet.Outcome{Status: fleet.Applied, Version: head.Version, ID: w.newID(), Hash: head.Hash})))
+}
+
+func (w *waveRig) stopAtAFailedCanary() {
+	running := w.newClient().rollout(w.plan)
+	w.report(0, fleet.Failed)
+	w.ends(running, "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
+}
+
+func TestARolloutThatHasHadWavesKeepsThem(t *testing.T) {
+	for _, prefix := range []string{object, object + "0"} {
+		w := newWaveRig(t, 4)
+		rest := w.plan
+		rest.Waves = nil
+		if w.plan.Prefix = prefix; prefix != object {
+			w.plan.Objects = w.plan.Objects[:1]
+		}
+		w.stopAtAFailedCanary()
+		_, err := w.newClient().rollout(rest).wait()
+		must.Fail(t, err, "went in waves")
+		w.plan = rest
+		must.Equal(t, w.committed(), 1)
+	}
+}
+
+func TestWavesCountTheCanariesOfOtherRuns(t *testing.T) {
+	w := newWaveRig(t, 4)
+	w.stopAtAFailedCanary()
+	for _, prefix := range []string{object, object + "3"} {
+		other := w.plan
+		other.Prefix, other.Objects = prefix, w.plan.Objects[3:]
+		n := must.Get(w.newClient().rollout(other).wait())
+		must.Equal(t, fmt.Sprint(n.Committed, n.Failed, " ", n.Stopped), "0 1 failed")
+	}
+}
+
+func TestAHotfixDoesNotExcuseASilentCanary(t *testing.T) {
+	w := newWaveRig(t, 4)
+	running := w.newClient().rollout(w.plan)
+	w.report(0, fleet.Applied)
+	w.report(1, fleet.Applied)
+	const stopped = "3 committed, 2 applied, 0 failed, 1 silent, stopped: silent"
+	w.ends(running, stopped)
+	hotfix := w.agents.putTo(w.plan.Objects[2], "hotfix").Receipt.Head()
+	w.ends(w.newClient().rollout(w.plan), stopped)
+	w.reportOnLater(2, ledgerlock.Head{Version: hotfix.Version, Hash: ledgerlock.Hash{1}}) // Anyone could say that.
+	w.ends(w.newClient().rollout(w.plan), stopped)
+
+	w.reportOnLater(2, hotfix)
+	running = w.newClient().rollout(w.plan)
+	w.report(3, fleet.Applied)
+	w.ends(running, "4 committed, 3 applied, 0 failed, 1 silent, stopped: ")
+}
+
+func TestWavesKeepToTheRate(t *testing.T) {
+	w := newWaveRig(t, 2)
+	var times []time.Duration
+	w.plan.Waves, w.plan.Rate = []ledgerlock.RolloutWave{{Percent: 100}}, 0.2
+	w.plan.Each = func(ledgerlock.Verdict) { times = append(times, w.Now()) }
+	w.ends(w.newClient().rollout(w.plan), "2 committed, 0 applied, 0 failed, 2 silent, stopped: silent")
+	if took := times[1] - times[0]; took < 4*time.Second {
+		t.Fatalf("two commits that should be 5 s apart took %s", took)
+	}
+}
+
+func TestADryRunDoesNotPromiseCommitsUnderAnIDThatIsTooOld(t *testing.T) {
+	c := newCluster(t, retaining)
+	plan := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object}, Contents: []byte("v1"), DryRun: true}
+	c.fill(1, 5)
+	c.RunFor(4 * keepHistory)
+	n := must.Get(c.newClient().rollout(plan).wait())
+	must.Equal(t, fmt.Sprint(n.Unknown, n.TooOld, n.Unsent), "1 1 0")
+}

@@ -1,0 +1,201 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// regions is a fleet with an admin, and with a profile that may read and write only site/eu/.
+type regions struct {
+	*cluster
+	admin, eu *client
+	id        ledgerlock.ID
+}
+
+var regionObjects = []string{"depot/1", "depot/2", "site/ap/1", "site/eu/1", "site/eu/2", "site/us/1", "site/us/2"}
+
+func newRegions(t *testing.T) *regions {
+	c := newCluster(t)
+	r := &regions{cluster: c, admin: c.newClientOn(adminID, c.NewDisk("state"))}
+	r.eu = r.writerOf("site/eu/")
+	for _, name := range regionObjects {
+		r.admin.putTo(name, "old")
+	}
+	c.RunFor(time.Second)
+	r.id = c.newID()
+	return r
+}
+
+func (r *regions) writerOf(prefix string) *client {
+	return r.newClientOn(pki.Identity{Role: pki.Client, Name: strings.ReplaceAll(prefix, "/", "-") + "team", Write: []string{prefix}}, r.NewDisk("state"))
+}
+
+// plan takes the objects that are named, or else all of regionObjects under the prefix.
+func (r *regions) plan(contents, prefix string, objects ...string) ledgerlock.Rollout {
+	if objects == nil {
+		objects = slices.DeleteFunc(slices.Clone(regionObjects), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	}
+	return ledgerlock.Rollout{ID: r.id, Prefix: prefix, Objects: objects, Contents: []byte(contents), IncludeDeleted: true, Patience: time.Minute}
+}
+
+func (r *regions) commits(k *client, plan ledgerlock.Rollout, want int) {
+	r.t.Helper()
+	n, err := k.rollout(plan).wait()
+	must.Equal(r.t, err, nil)
+	must.Equal(r.t, n.Committed, want)
+}
+
+// refuses requires an error, and that the ID has no more verdicts than it had.
+func (r *regions) refuses(k *client, plan ledgerlock.Rollout, phrase string) {
+	r.t.Helper()
+	verdicts := func() (all string) {
+		for _, name := range plan.Objects {
+			all += get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.admin.Lookup(ctx, name, r.id) }).Outcome.String()
+		}
+		return all
+	}
+	before := verdicts()
+	_, err := k.rollout(plan).wait()
+	must.Fail(r.t, err, phrase)
+	must.Equal(r.t, verdicts(), before)
+}
+
+func (r *regions) contentsOf(name string) string {
+	return string(get(r.admin, func(ctx context.Context) (ledgerlock.Value, error) { return r.admin.Get(ctx, name) }).Contents)
+}
+
+func (r *regions) abort(k *client, prefix string) (ledgerlock.RolloutReport, error) {
+	return begin(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return k.AbortRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: prefix})
+	}).wait()
+}
+
+func (r *regions) revert(k *client, prefix string) (ledgerlock.RolloutReport, error) {
+	back := r.newID()
+	return begin(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return k.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: prefix}, back, 0)
+	}).wait()
+}
+
+const laterThanID = "may have changed after the ID was minted"
+
+func TestARegionalRunKeepsAHotfixThatOnlyAWiderRecordKnows(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
+	r.admin.putTo("site/eu/2", "hotfix")
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+	r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/1"), 1) // Its record now has the hotfix for a starting head.
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+	must.Equal(t, must.Get(r.admin.rollout(r.plan("new", "site/")).wait()).Moved, 1)
+	must.Equal(t, r.contentsOf("site/eu/2"), "hotfix")
+}
+
+func TestALaterWaveKeepsAHotfixThatNoRecordCovers(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
+	r.admin.putTo("depot/1", "hotfix")
+	r.admin.putTo("site/us/1", "hotfix")
+	r.refuses(r.admin, r.plan("new", "depot/"), laterThanID)
+	r.refuses(r.admin, r.plan("new", "site/"), laterThanID)
+	r.commits(r.admin, r.plan("new", "site/ap/"), 1) // This records the neighbours, with the hotfix.
+	r.refuses(r.admin, r.plan("new", "site/us/"), laterThanID)
+	r.commits(r.admin, r.plan("new", "site/us/", "site/us/2"), 1)
+	r.id = r.newID()
+	r.commits(r.admin, r.plan("new", "depot/"), 2)
+}
+
+func TestAnIDThatWasMintedEarlyClosesNothing(t *testing.T) {
+	r := newRegions(t)
+	r.RunFor(time.Second)
+	r.admin.putTo("site/eu/2", "changed before any run")
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1) // An admin can see that no run has begun.
+	r.commits(r.admin, r.plan("new", "site/eu/", "site/eu/1"), 1)
+	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
+}
+
+func TestNoRunIsOlderThanItsID(t *testing.T) {
+	r := newRegions(t)
+	r.id = proof.NewID(r.id.Time().Add(5 * time.Minute))
+	r.refuses(r.admin, r.plan("new", "site/", "site/us/1"), "ahead of the authority's clock")
+	r.id = proof.NewID(r.newID().Time().Add(5 * time.Second))
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
+	r.admin.putTo("site/eu/2", "hotfix")
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+}
+
+func TestARegionalAbortOrRevertSaysThatItIsPartial(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("bad", "site/", "site/eu/1", "site/us/1"), 2)
+	report, err := r.abort(r.eu, "site/")
+	must.Equal(t, fmt.Sprint(errors.Is(err, ledgerlock.ErrPartial), report.Aborted, " ", states(report)), "true false committed closed")
+	report, err = r.revert(r.eu, "site/")
+	must.Equal(t, fmt.Sprint(errors.Is(err, ledgerlock.ErrPartial), report.Aborted, " ", states(report)), "true false reverted")
+	must.Equal(t, must.Get(r.abort(r.eu, "site/eu/")).Aborted, true)
+}
+
+func TestARegionalRunCommitsNothingAfterAWiderAbort(t *testing.T) {
+	for _, regionBegan := range []bool{false, true} {
+		r := newRegions(t)
+		r.commits(r.admin, r.plan("bad", "site/", "site/us/1"), 1)
+		if regionBegan {
+			r.commits(r.eu, r.plan("bad", "site/eu/", "site/eu/1"), 1)
+		}
+		must.Get(r.abort(r.admin, "site/"))
+		r.admin.putTo("site/eu/3", "a new appliance")
+		r.admin.putTo("site/new/1", "a new region")
+		for _, name := range []string{"site/eu/3", "site/eu/absent", "site/ap/absent", "site/new/1"} {
+			prefix := name[:strings.LastIndex(name, "/")+1]
+			n, _ := r.writerOf(prefix).rollout(r.plan("bad", prefix, name)).wait()
+			must.Equal(t, fmt.Sprint(name, " ", n.Committed), name+" 0")
+		}
+	}
+}
+
+func TestOneClosedIDDoesNotStopARegion(t *testing.T) {
+	r := newRegions(t)
+	get(r.eu, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.eu.Resolve(ctx, "site/eu/1", r.id) })
+	r.commits(r.eu, r.plan("new", "site/eu/"), 1)
+}
+
+func TestARevertUndoesEveryRunOfItsID(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("common", "site/us/"), 2)
+	r.commits(r.admin, r.plan("for one", "site/ap/"), 1)
+	r.commits(r.eu, r.plan("for eu", "site/eu/", "site/eu/1"), 1)
+	wide := r.plan("common", "site/", "site/us/1", "site/us/3")
+	wide.Match = "site/us/*"
+	r.commits(r.admin, wide, 2)
+	shown := get(r.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return r.admin.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: "site/"})
+	})
+	must.Equal(t, states(shown), "committed committed pending committed committed committed")
+	must.Equal(t, states(must.Get(r.revert(r.admin, "site/"))), "reverted reverted reverted reverted created")
+	for _, name := range regionObjects {
+		must.Equal(t, r.contentsOf(name), "old")
+	}
+}
+
+func TestALaterRunMakesAnObjectThatWasDeletedBeforeTheFirst(t *testing.T) {
+	r := newRegions(t)
+	remove := func(name string) {
+		get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.admin.Delete(ctx, name) })
+	}
+	remove("site/eu/2")
+	remove("site/us/1")
+	r.commits(r.admin, r.plan("new", "site/eu/", "site/eu/1"), 1)
+	remove("site/us/2")
+	r.commits(r.admin, r.plan("new", "site/eu/"), 2)
+	n := must.Get(r.admin.rollout(r.plan("new", "site/us/")).wait())
+	must.Equal(t, fmt.Sprint(n.Committed, n.Moved, " ", r.contentsOf("site/us/1")), "1 1 new")
+}

@@ -1,0 +1,37 @@
+# A regional profile's run overwrote a hotfix that the rollout's record knew of
+
+Status: fixed
+
+## Who found it
+
+Independent testing of the rollouts and the agent.
+
+## How it showed
+
+An admin began a rollout under `site/`. A hotfix went to `site/eu/2/config`. A profile that may write only `site/eu/` carried the ID on under that prefix, replaced the hotfix, and exited 0.
+
+## Cause
+
+A record that a run could not read was taken for proof that no run had begun. So the run recorded the present heads as the starting ones.
+
+## Fix
+
+A starting head is now certain only if it comes from a run that could read every object, and found no record of the ID. Other records are marked as presumed (`internal/client/fleet/presumed.go`).
+Before it stores anything, a run reads the receipt of each presumed head that it would replace, and refuses if that is not older than the ID.
+
+- Counting such an object as moved was rejected. An ID may be minted days early, and a closure is for ever. After a refusal, a new ID goes through.
+- The mark is needed because a run records more objects than it names. Without it, a canary run would pass the hotfix off as a starting head for the next run.
+- A first run waits until the cluster's clock has reached its ID's date. Otherwise a fast clock could date the ID after a hotfix.
+- After an accepted loss, all IDs have one date that lies ahead of the clock. So the head's own ID must be older too.
+
+The record keeps format 1. Records of the second release have no mark and stay trusted, so its rollouts finish. Its clients get no new protection.
+
+## Test
+
+`scenario.TestARegionalRunKeepsAHotfixThatOnlyAWiderRecordKnows`, `TestAnIDThatWasMintedEarlyClosesNothing`, `TestNoRunIsOlderThanItsID` and `TestARolloutWithARecordOfTheSecondReleaseFinishes`.
+Three older fixtures minted their ID before they made their objects, under a profile that can't read everything. They now mint it afterwards.
+
+## Cost
+
+Each run that has something to commit lists all that its profile may read. A run on presumed heads also reads one receipt for each object. The time was not measured.
+A profile that may not read every object is now refused if one of its objects changes between the minting of the ID and the first run.
