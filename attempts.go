@@ -76,6 +76,7 @@ const (
 	kindPrepare
 	kindSubmit
 	kindUpdate
+	kindDeleteOnce
 	kindRead
 )
 
@@ -128,7 +129,7 @@ func (w *write) resume(r result) action {
 		return w.fail(r.err)
 	case r.saved != nil:
 		return w.send(r.saved)
-	case w.kind == kindUpdate, len(w.plain) > maxBlindRetry:
+	case w.kind == kindUpdate, w.kind == kindDeleteOnce, len(w.plain) > maxBlindRetry:
 		return action{do: doTask, task: (*write).lookUpID, then: (*write).next}
 	}
 	return w.attempt()
@@ -165,6 +166,8 @@ func (w *write) attempt() action {
 		return w.send(w.prepared)
 	case kindUpdate:
 		return action{do: doTask, task: (*write).compute, then: (*write).computed}
+	case kindDeleteOnce:
+		return action{do: doTask, task: (*write).findContents, then: (*write).computed}
 	case kindCommit:
 		// There is no second attempt, so a fence that went with another head won't do.
 		w.stale = w.view.head.Version != w.expected.Version
@@ -309,10 +312,7 @@ func (w *write) resolved(r result) action {
 func (w *write) conclude() action {
 	f := w.last
 	w.verdict = w.report(f.verdictOn(w.mine))
-	// A receipt comes without hints only if it was just made, which spares the usual commit a hash of its contents.
-	if f.Reason != proof.Resolved && (w.hinted || f.Kind != proof.Receipt) {
-		w.verdict.Earlier = w.sent == nil || f.Binding != w.sent.binding() && f.Binding != w.provisional.replaced
-	}
+	w.verdict.Earlier = f.Reason != proof.Resolved && w.isEarlier(f)
 	if w.verdict.Outcome == Closed {
 		w.verdict.Cause = w.cause
 	}
@@ -322,8 +322,23 @@ func (w *write) conclude() action {
 	return action{}
 }
 
+// isEarlier reports whether a verdict was made for a request that is not this call's own.
+func (w *write) isEarlier(f *fact) bool {
+	switch {
+	case w.kind == kindSubmit:
+		return f.Binding != w.prepared.binding()
+	case w.made == 0 || w.sent == nil:
+		return true
+	case f.Kind == proof.Receipt && !w.hinted: // It was just made, which spares the usual commit a hash of its contents.
+		return false
+	}
+	return f.Binding != w.sent.binding() && f.Binding != w.provisional.replaced
+}
+
 func (w *write) fail(err error) action {
-	w.verdict, w.err = w.failed(err)
+	if w.verdict, w.err = w.failed(err); w.cause == nil && errors.Is(err, ErrTooOld) {
+		w.err = nil // An earlier call may have committed the ID, though a look-up has kept this one from sending anything.
+	}
 	return action{}
 }
 

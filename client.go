@@ -33,6 +33,7 @@ type Client struct {
 	takesDeletions atomic.Bool
 
 	sharesState bool // The directory is another client's to close.
+	deletesOnce bool // A Delete follows only a version with contents.
 }
 
 // New returns a client. It connects, and opens its state directory, when a call first needs them.
@@ -50,7 +51,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial)}
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
-	c.restore = p.Credentials.Restore()
+	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	if s.EagerMoves {
 		c.pool.MoveEagerly()
@@ -114,10 +115,10 @@ func (c *Client) DefaultStateDir() (string, error) {
 func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool) }
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
-// An error says nothing about any verdict.
+// An error says nothing about any verdict. It may mean that [Client.InDoubt] will return an intent whose verdict was told.
 func (c *Client) Close() error {
 	if c.pool.Close(); c.sharesState {
 		return nil
 	}
-	return c.state.Close()
+	return c.state.CloseWith(ErrClientClosed)
 }

@@ -4,51 +4,96 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
+// doubtPoll is how often InDoubt looks whether a call has ended.
+const doubtPoll = 10 * time.Millisecond
+
 // InDoubt returns the unsettled requests in the intent store that would commit these contents to the object, oldest first.
 // A caller that keeps no IDs can use it to tell a repeat from a new change. It sends none of them.
 //
+// It returns only a program's requests, and not those of the ledgerlock command or a rollout. If a call with these contents
+// is under way, in any process that shares the state directory, it first waits to see whether that call is told its verdict.
+//
 // It asks the cluster only if the object has intents of that size, whose digests can't be compared without the object's keys.
-// If that fails, the error matches [ErrUnknown], and is a [*VerdictError] with the ID of the newest of them.
+// If that fails, or the wait does, the error matches [ErrUnknown]. It is a [*VerdictError] with no ID.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
-	k, alike, err := c.unsettled(ctx, object, func(r *Request) bool {
-		return r.contents.digest != proof.DeletionDigest && len(r.parse().Ciphertext) == len(contents)+seal.Overhead
+	return c.inDoubt(ctx, object, func(k *call, r *Request) (bool, error) {
+		if r.contents.digest == proof.DeletionDigest || len(r.parse().Ciphertext) != len(contents)+seal.Overhead {
+			return false, nil
+		}
+		if err := k.freshen(ctx); err != nil {
+			return false, err
+		}
+		return r.contents.digest == k.view.keys.Secret.Salt(object, r.ID()).Digest(contents), nil
 	})
-	if err != nil || len(alike) == 0 {
-		return nil, err
-	}
-	if err := k.freshen(ctx); err != nil {
-		cause := fmt.Errorf("cannot tell whether this repeats that earlier commit: %w", err)
-		return nil, Verdict{Object: object, ID: alike[len(alike)-1].ID(), Cause: cause}.Err()
-	}
-	return slices.DeleteFunc(alike, func(r *Request) bool {
-		return r.contents.digest != k.view.keys.Secret.Salt(object, r.ID()).Digest(contents)
-	}), nil
 }
 
-// unsettled returns the wanted ones among an object's unsettled requests, and never that of an Update.
-func (c *Client) unsettled(ctx context.Context, object string, wanted func(*Request) bool) (k call, found []*Request, err error) {
-	if k, err = c.beginWrite(ctx, object); err != nil {
-		return k, nil, err
-	}
-	ids, err := k.intents.Unsettled(ctx, object)
+// inDoubt returns the wanted ones among the caller's unsettled requests for an object, and never that of an Update.
+// It waits only for the calls that it finds at first. One that begins later can't be what the caller is repeating.
+func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, *Request) (bool, error)) ([]*Request, error) {
+	k, err := c.beginWrite(ctx, object)
 	if err != nil {
-		return k, nil, err
+		return nil, err
 	}
-	for _, id := range ids {
-		saved, err := k.saved(ctx, id)
-		if err != nil {
-			return k, nil, err
+	var awaited []ID
+	for first := true; ; first = false {
+		doubts, err := k.doubts(ctx)
+		var found []*Request
+		var underWay []ID
+		for i := 0; i < len(doubts) && err == nil; i++ {
+			d, matches := doubts[i], false
+			if d.UnderWay && !first && !slices.Contains(awaited, d.ID) {
+				continue
+			}
+			var r *Request
+			if r, err = k.saved(ctx, d.ID); r == nil || !r.contents.change.IsZero() {
+				continue
+			}
+			if matches, err = wanted(&k, r); err != nil {
+				return nil, cannotTell(object, d.ID, err)
+			} else if matches && d.UnderWay {
+				underWay = append(underWay, d.ID)
+			} else if matches {
+				found = append(found, r)
+			}
 		}
-		if saved != nil && saved.contents.change.IsZero() && wanted(saved) {
-			found = append(found, saved)
+		switch {
+		case err != nil && !first:
+			return nil, cannotTell(object, awaited[0], err)
+		case err != nil:
+			return nil, err
+		case len(underWay) == 0:
+			return found, nil
+		}
+		if awaited = underWay; !host.Sleep(ctx, k.rt, doubtPoll) {
+			return nil, cannotTell(object, awaited[0], fmt.Errorf("it is still under way: %w", context.Cause(ctx)))
 		}
 	}
-	return k, found, nil
+}
+
+// doubts returns the object's intents that may be the caller's. A store of the caller's has no others.
+func (k *call) doubts(ctx context.Context) (doubts []intent.Doubt, _ error) {
+	if k.usesDirectory() {
+		return k.state.Doubts(ctx, k.object)
+	}
+	ids, err := k.intents.Unsettled(ctx, k.object)
+	for _, id := range slices.SortedFunc(slices.Values(ids), ID.Compare) {
+		doubts = append(doubts, intent.Doubt{ID: id, UnderWay: k.state.IsUnderWay(k.object, id)})
+	}
+	return doubts, err
+}
+
+// cannotTell gives its verdict no ID. The earlier one may be of other contents, whose verdict would be taken for the caller's.
+func cannotTell(object string, earlier ID, err error) error {
+	v := Verdict{Object: object, Cause: fmt.Errorf("cannot tell whether this repeats an earlier change: %w", err)}
+	return fmt.Errorf("%w (that change, which may be another, has the ID %s)", v.Err(), earlier)
 }
 
 // Expected returns the version that the request would follow. It is required if the change is closed at any other,

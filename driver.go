@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // driver carries out a write's actions, and decides nothing. It has no goroutine or timer of its own: its owner, a blocking
@@ -22,6 +23,8 @@ type driver struct {
 	wake host.Notifier
 	// shared is set if the owner looks after other writes too, so that whatever waits needs a goroutine.
 	shared bool
+	// underWay is set from the first save to the end. Meanwhile InDoubt gives the intent to nobody.
+	underWay bool
 
 	action  action
 	started bool // The action is under way, as one of these:
@@ -61,6 +64,10 @@ func (d *driver) advance() (wait time.Duration, ended bool) {
 		}
 		d.action = d.action.then(d.write, r)
 	}
+	if d.underWay {
+		d.underWay = false
+		d.state.End(d.object, d.id)
+	}
 	return 0, true
 }
 
@@ -80,7 +87,7 @@ func (d *driver) perform() (result, time.Duration) {
 		return d.save()
 	case doSettle:
 		if d.usesDirectory() {
-			d.bufferHeld = !d.state.Drop(d.object, d.id)
+			d.bufferHeld = !d.state.Conclude(d.object, d.id, d.last.Kind == proof.Receipt)
 			return result{}, 0
 		}
 		return d.block(func() result { d.intents.Settle(d.object, d.id); return result{} })
@@ -126,6 +133,15 @@ func (d *driver) block(f func() result) (result, time.Duration) {
 // usesDirectory is false if the intents are in a store of the caller's, whose every method may wait.
 func (c *Client) usesDirectory() bool { return c.intents == IntentStore(c.state) }
 
+// drop lets go of the intent of a verdict that the caller is about to be given.
+func (c *Client) drop(v Verdict) {
+	if c.usesDirectory() {
+		c.state.Conclude(v.Object, v.ID, v.Outcome == Unknown || v.Receipt != nil)
+	} else {
+		c.intents.Settle(v.Object, v.ID)
+	}
+}
+
 func (d *driver) load() (result, time.Duration) {
 	if d.usesDirectory() {
 		if data, ok := d.state.TryLoad(d.object, d.id); ok {
@@ -149,6 +165,10 @@ func (d *driver) save() (result, time.Duration) {
 	if err := d.ctx.Err(); err != nil {
 		return result{err: err}, 0
 	}
+	if !d.underWay {
+		d.underWay = true
+		d.state.Begin(d.object, d.id)
+	}
 	d.fitTurn(d.ctx)
 	d.link = d.pool.NewCall(d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
@@ -162,7 +182,7 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	var err error
 	d.bufferHeld = true
-	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
+	if d.saving, err = d.state.StartOwnSave(d.object, d.id, d.sending.saved, d.kind == kindPutAt, d.wake, d.link); err != nil {
 		return d.saveResult(err), 0
 	}
 	return result{}, link.MaxOwnerSleep

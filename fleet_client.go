@@ -61,7 +61,7 @@ func (f fleetClient) Check(ctx context.Context, object string, id ID, contents [
 	if found != nil {
 		v := found.verdictOn(w.identify(found.secret))
 		if v.Earlier = true; settle {
-			w.intents.Settle(object, id) // A run that was killed left this intent.
+			w.drop(v) // A run that was killed left this intent.
 			w.report(v)
 		}
 		return answerOf(v, nil)

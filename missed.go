@@ -32,7 +32,17 @@ func (s *Session) missedSince(ctx context.Context, applied Head, yield func(Verd
 	notInChain := fmt.Errorf("%w: the chain of %q lacks the version %d that was applied", ErrNotFound, s.object, applied.Version)
 	contradicts := func(h Head) bool { return h.Version == applied.Version && !applied.Hash.IsZero() && h != applied }
 	end := s.Head()
-	if end.Version < applied.Version || contradicts(end) {
+	if end.Version < applied.Version { // The session hears only of its own commits, and not of a Submit's or another writer's.
+		p, err := s.inItsEpoch(&k)(ctx, &pb.Read{From: uint64(applied.Version), Limit: 1})
+		switch {
+		case err != nil:
+			return err
+		case p.head.Version < applied.Version, p.horizon != nil && contradicts(p.horizon.Head), contradicts(p.receipts[0].Head):
+			return notInChain
+		}
+		return nil
+	}
+	if contradicts(end) {
 		return notInChain
 	}
 	_, err = k.walk(ctx, Head{Version: applied.Version}, &end, s.inItsEpoch(&k), func(v Verdict, err error) bool {

@@ -21,7 +21,7 @@ func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, er
 	}
 	v := w.settle(ctx, id, saved)
 	if v.Outcome != Unknown {
-		c.intents.Settle(object, id)
+		c.drop(v)
 	}
 	return w.report(v), nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -75,28 +76,50 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 	}
 }
 
-// settleAll resolves the object's intents. It drops none until it can report them all.
+// maxResolving is how many of an object's intents Open resolves at once.
+const maxResolving = 1024
+
+// settleAll resolves the object's intents, side by side. It drops none until it can report them all.
 func (k *call) settleAll(ctx context.Context) ([]Verdict, error) {
 	ids, err := k.intents.Unsettled(ctx, k.object)
 	if err != nil {
 		return nil, err
 	}
 	verdicts := make([]Verdict, len(ids))
-	for i, id := range ids {
-		saved, err := k.saved(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		verdicts[i] = k.settle(ctx, id, saved)
-		// An ID that the authority won't judge must not keep the object from opening.
-		if cause := verdicts[i].Cause; cause != nil && !errors.Is(cause, ErrTooOld) && !errors.Is(cause, ErrInvalid) {
-			return nil, fmt.Errorf("resolving the intent %s: %w", id, cause)
-		}
+	var next atomic.Int64
+	var failure atomic.Pointer[error]
+	group := host.NewGroup(k.rt)
+	for range min(len(ids), maxResolving) {
+		group.Go(func() {
+			own := k.callOn(k.object, k.known)
+			for i := next.Add(1) - 1; i < int64(len(ids)) && failure.Load() == nil; i = next.Add(1) - 1 {
+				var err error
+				if verdicts[i], err = own.settleIntent(ctx, ids[i]); err != nil {
+					failure.CompareAndSwap(nil, &err)
+				}
+			}
+		})
 	}
-	for _, id := range ids {
-		k.intents.Settle(k.object, id)
+	if group.Wait(); failure.Load() != nil {
+		return nil, *failure.Load()
+	}
+	for _, v := range verdicts {
+		k.drop(v)
 	}
 	return verdicts, nil
+}
+
+func (k *call) settleIntent(ctx context.Context, id ID) (Verdict, error) {
+	saved, err := k.saved(ctx, id)
+	if err != nil {
+		return Verdict{}, err
+	}
+	v := k.settle(ctx, id, saved)
+	// An ID that the authority won't judge must not keep the object from opening.
+	if cause := v.Cause; cause != nil && !errors.Is(cause, ErrTooOld) && !errors.Is(cause, ErrInvalid) {
+		return v, fmt.Errorf("resolving the intent %s: %w", id, cause)
+	}
+	return v, nil
 }
 
 // Generation is the session's writer generation.

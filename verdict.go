@@ -66,7 +66,7 @@ const (
 type Verdict struct {
 	Outcome Outcome `json:"outcome"`
 	Object  string  `json:"object"`
-	ID      ID      `json:"id"`
+	ID      ID      `json:"id,omitzero"` // ID is zero only in an Unknown verdict of a call that has none.
 	// Receipt is set if the outcome is Committed, and Closure if it is Closed. If it is Reused, they are
 	// the verdict of the other contents, and both are nil while those have only been attempted.
 	Receipt *Receipt `json:"receipt,omitempty"`
@@ -216,7 +216,10 @@ func (v Verdict) MarshalJSON() ([]byte, error) {
 }
 
 func (v Verdict) String() string {
-	text := fmt.Sprintf("%s: %q, ID %s", v.Outcome, v.Object, v.ID)
+	text := fmt.Sprintf("%s: %q", v.Outcome, v.Object)
+	if v.ID != (ID{}) {
+		text += ", ID " + v.ID.String()
+	}
 	if v.Rehearsal != "" {
 		text = fmt.Sprintf("REHEARSAL %s: %s", v.Rehearsal, text)
 	}

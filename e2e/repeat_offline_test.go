@@ -8,9 +8,7 @@ func TestARepeatedCommitThatCannotReachTheClusterIsStillUnknown(t *testing.T) {
 	d := newDoubter(t)
 	id := d.doubt(true, "a")
 	d.cluster.each(d.cluster.Nodes(), d.cluster.Kill)
-	if again := d.commit(unknown, "a", "--timeout", "1s").says("same line").verdict("unknown"); again.ID != id {
-		t.Errorf("it names the ID %s, not %s", again.ID, id)
-	}
+	d.commit(unknown, "a", "--timeout", "1s").says("same line", id).isUnknownWithoutID()
 	d.with("other contents").run(failed, "commit", "a", "-", "--timeout", "1s").says("nothing was sent")
 
 	d.cluster.each(d.cluster.Nodes(), d.cluster.restart)

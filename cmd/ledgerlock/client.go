@@ -21,6 +21,7 @@ type clientFlags struct {
 	profile, state string
 	timeout        time.Duration
 	json           bool
+	deletesOnce    bool // The client never deletes what is not there.
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -84,6 +85,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	}
 	var directory *intent.Directory
 	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
+		s.DeletesOnce = f.deletesOnce
 		s.OnState = func(d *intent.Directory) {
 			directory = d
 			d.UseForCommand()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ belongs to other contents). 1 means that this call sent nothing, which says noth
 calls with the ID. Repeating a commit with its --id is always safe.
 
 Without --id, a commit resumes an earlier one of the same contents to the same object, if the state
-directory has one whose verdict was never printed.`,
+directory has one whose verdict was never printed. If that command is still running, this one waits for it.`,
 		Args: arguments("OBJECT", "FILE"),
 	}
 	f, input, naming := addClientFlags(cmd), addContentsFlags(cmd), addChangeFlags(cmd)
@@ -111,6 +112,10 @@ func (c *invocation) send(ch change) (v ledgerlock.Verdict, err error) {
 }
 
 func (c *invocation) concludeCommit(ch change, v ledgerlock.Verdict) error {
+	if v.Outcome == ledgerlock.Closed && errors.Is(v.Cause, ledgerlock.ErrNotFound) && !c.cmd.Flags().Changed("id") {
+		c.directory.Release() // Another deletion has won the race, and this line ends as if it had come afterwards.
+		return v.Cause
+	}
 	if v.Outcome == ledgerlock.Unknown {
 		again := append([]string{"--id", v.ID.String()}, givenFlags(c.cmd, "expect")...)
 		how := ", with the same contents"

@@ -17,7 +17,7 @@ func deleteCommand() *cobra.Command {
 and "list" and "rollout" pass the object by. Its history stays, and a later commit takes the next version number.
 
 The exit codes are those of "commit", and repeating it is as safe. If the object has no version,
-or is deleted already, it sends nothing and exits 1.`,
+or is deleted already, it commits nothing and exits 1.`,
 		Args: arguments("OBJECT"),
 	}
 	f, naming := addClientFlags(cmd), addChangeFlags(cmd)
@@ -27,7 +27,7 @@ or is deleted already, it sends nothing and exits 1.`,
 		if err != nil {
 			return err
 		}
-		ch.deletion = true
+		ch.deletion, f.deletesOnce = true, true
 		return f.withClient(cmd, func(c *invocation) error { return c.change(ch) })
 	}
 	return cmd

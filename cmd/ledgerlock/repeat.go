@@ -10,10 +10,9 @@ import (
 // commitOnce commits a change that has no ID. An intent for its object and contents means that an earlier command
 // never printed its verdict, so this one is a repeat. A new ID is minted only with proof that every such ID is closed.
 func (c *invocation) commitOnce(ch change) error {
-	earlier, err := c.inDoubt(ch)
+	earlier, err := c.claimInDoubt(ch)
 	if doubt, ok := errors.AsType[*ledgerlock.VerdictError](err); ok {
-		// That ID may be of other contents, so the advice to send these with it would be wrong.
-		defer note(c.cmd, "an earlier commit that may be this one has no verdict yet, and this one sent nothing. To keep trying, run the same line again")
+		defer note(c.cmd, "%v\nThis line sent nothing, and has no ID of its own. To keep trying, run the same line again", err)
 		return c.concludeWrite(doubt.Verdict)
 	} else if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
@@ -29,11 +28,15 @@ func (c *invocation) commitOnce(ch change) error {
 	}
 
 	// Sending one of these again could commit it beside another, or on a version that this line rules out.
+	// Each that has committed is a verdict to be printed, so all but the one that this line prints stay for other repeats.
 	var outcome ledgerlock.Verdict
 	var request *ledgerlock.Request // This is the request that has that outcome.
 	for _, r := range earlier {
 		v, _ := c.Resolve(c.ctx, ch.object, r.ID()) // An error is also the cause of an unknown verdict.
 		note(c.cmd, "an earlier %s was in doubt, and is %s", ch.kind(), v)
+		if request != nil && (v.Outcome == ledgerlock.Unknown || v.Outcome == ledgerlock.Committed) {
+			c.directory.Keep(ch.object, request.ID())
+		}
 		if v.Outcome == ledgerlock.Unknown {
 			return c.concludeRepeat(ch, r, v)
 		}
@@ -45,6 +48,21 @@ func (c *invocation) commitOnce(ch change) error {
 		return c.concludeRepeat(ch, request, outcome)
 	}
 	return c.commit(ch)
+}
+
+// claimInDoubt is inDoubt, and sees to it that no other command resumes the same requests.
+func (c *invocation) claimInDoubt(ch change) ([]*ledgerlock.Request, error) {
+	earlier, err := c.inDoubt(ch)
+	if err != nil || len(earlier) == 0 {
+		return nil, err
+	}
+	if err = c.directory.Claim(c.ctx, ch.object); err == nil {
+		earlier, err = c.inDoubt(ch)
+	}
+	if err != nil && !errors.Is(err, ledgerlock.ErrUnknown) {
+		err = ledgerlock.Verdict{Object: ch.object, Cause: fmt.Errorf("an earlier %s is in doubt: %w", ch.kind(), err)}.Err()
+	}
+	return earlier, err
 }
 
 // inDoubt returns the unsettled requests that make the same change.

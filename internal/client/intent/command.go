@@ -3,8 +3,11 @@ package intent
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -12,22 +15,53 @@ import (
 func (d *Directory) UseForCommand() { d.command = true }
 
 // Hold makes Settle keep each intent until Release. If the process ends before that, the next one finds them unsettled.
+// Meanwhile the process saves and settles intents as their owner Command.
 func (d *Directory) Hold() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.holding = true
 }
 
-// Release drops the intents that have been settled since Hold. One that stayed would make a later commit of the
-// same contents look like a repeat, so Close waits longer for the lock than it does for a hint, and says if that fails.
+// Release drops the intents that have been settled since Hold.
 func (d *Directory) Release() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.released = d.released || len(d.held) > 0
-	for _, k := range d.held {
-		d.settle(k)
+	for _, c := range d.held {
+		d.note(c)
 	}
-	d.holding, d.held = false, nil
+	for _, k := range d.ended {
+		d.end(k)
+	}
+	d.holding, d.held, d.ended = false, nil, nil
+}
+
+// Keep has Release leave an intent, whose verdict the command will not print after all.
+func (d *Directory) Keep(object string, id proof.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held = slices.DeleteFunc(d.held, func(c change) bool { return c.key == key{object, id} })
+}
+
+// Claim waits until no other command is resuming intents of the object, and keeps them out until the directory is closed.
+// So two repeats never print one verdict. It comes after Doubts has found some, and they must then be looked for again.
+func (d *Directory) Claim(ctx context.Context, object string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for {
+		lock, err := d.log.dir.LockNumber(fileName, proof.Locate(object))
+		switch {
+		case err == nil:
+			d.claim = lock
+			return nil
+		case host.IsReadOnly(err): // This process can send nothing, so it can only learn verdicts.
+			return nil
+		case !errors.Is(err, host.ErrLocked):
+			return d.describe(err)
+		}
+		if d.wait(ctx, d.rt.NewSignal(), host.Jitter(lockPoll)); ctx.Err() != nil {
+			return fmt.Errorf("another command is resuming it: %w", context.Cause(ctx))
+		}
+	}
 }
 
 // ObjectsOf returns, in order, the objects on which the ID has an intent, or made the newest proven head.

@@ -3,13 +3,14 @@
 // losing any part can't make a verdict wrong.
 //
 // The directory holds one append-only log. Intents are synced before Save returns, and share their syncs.
-// Everything else is written a moment later, without one.
+// Their drops are synced a moment later. Everything else is written a moment later too, without a sync of its own.
 package intent
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,7 @@ type Store interface {
 	Load(ctx context.Context, object string, id proof.ID) ([]byte, error)
 	// Unsettled returns the IDs of an object's stored requests.
 	Unsettled(ctx context.Context, object string) ([]proof.ID, error)
-	// Settle drops a request, if it is there. That need not be durable, and may fail silently.
+	// Settle drops a request, if it is there. One that stays, or comes back after a crash, is taken to be in doubt.
 	Settle(object string, id proof.ID)
 }
 
@@ -66,18 +67,16 @@ type Directory struct {
 	current bool  // The writer holds the lock and has read the log, so nobody else has added to it.
 	blocked error // This says why the writer can't have the lock.
 	closed  bool
+	refusal error // This ends the uses of a closed directory.
+	stale   bool  // The savers or the queue have entries of calls that have given up.
 	// These count the writes that may have put an intent on the disk. They differ while one is under way.
 	writesBegun, writesEnded uint64
 
-	holding  bool  // While this is set, Settle leaves the dropping to Release.
-	held     []key // Settle has been asked to drop these meanwhile.
-	released bool  // Release has dropped an intent.
-}
-
-// change is an intent that was saved or, without a request, settled.
-type change struct {
-	key
-	saved
+	calls   calls
+	holding bool      // While this is set, Settle and End leave their work to Release.
+	held    []change  // Settle has been asked to make these meanwhile.
+	ended   []key     // These calls have ended meanwhile.
+	claim   io.Closer // This is the lock that Claim has taken.
 }
 
 type waiter struct {
@@ -86,6 +85,10 @@ type waiter struct {
 	done   atomic.Bool // Once this is set, err may be read.
 	next   Starter
 	sleeps atomic.Bool // The waiter is asleep, so the writer may start next in place of waking it.
+
+	// The directory's mutex guards these. They spare a search of the lists for each call that gives up.
+	gone      bool // It no longer waits.
+	withdrawn bool // Its intent must not be written.
 }
 
 // Starter is what follows a save. The writer starts it, so that the saver needs waking only for the result:
@@ -109,7 +112,7 @@ func (d *Directory) await(ctx context.Context, list *[]*waiter) error {
 	w := &waiter{wake: signal}
 	d.join(list, w)
 	d.wait(ctx, signal, host.Forever)
-	return d.leave(ctx, list, w)
+	return d.leave(ctx, w)
 }
 
 func (d *Directory) join(list *[]*waiter, w *waiter) {
@@ -120,11 +123,11 @@ func (d *Directory) join(list *[]*waiter, w *waiter) {
 }
 
 // leave returns the writer's answer, or why there is none.
-func (d *Directory) leave(ctx context.Context, list *[]*waiter, w *waiter) error {
+func (d *Directory) leave(ctx context.Context, w *waiter) error {
 	if w.done.Load() {
 		return w.err
 	}
-	*list = slices.DeleteFunc(*list, func(other *waiter) bool { return other == w })
+	w.gone, d.stale = true, true
 	if d.blocked != nil {
 		return fmt.Errorf("%w: %w", d.blocked, context.Cause(ctx))
 	}
@@ -145,7 +148,7 @@ func (d *Directory) Ready(ctx context.Context) error {
 func (d *Directory) refresh(ctx context.Context) error {
 	switch {
 	case d.closed:
-		return errClosed
+		return d.refusal
 	case d.current:
 		return nil
 	}
@@ -174,9 +177,12 @@ type Saving struct {
 // StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
 // or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
 func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
-	s := &Saving{directory: d, key: key{object, id}, waiter: waiter{wake: wake, next: next}}
-	s.waiter.sleeps.Store(next != nil)
-	return s, d.enqueue(s, change{s.key, saved{request, &s.waiter}})
+	return d.startSave(key{object, id}, request, wake, next, func(key) label { return label{} })
+}
+
+// StartOwnSave is StartSave for a call that has begun, and gives the intent its owner. That is this kind of process, or Other.
+func (d *Directory) StartOwnSave(object string, id proof.ID, request []byte, other bool, wake host.Notifier, next Starter) (*Saving, error) {
+	return d.startSave(key{object, id}, request, wake, next, func(k key) label { return d.labelFor(k, other) })
 }
 
 // Poll reports whether the save has ended, as it does with ctx. If not, the saver will be notified when it has.
@@ -189,32 +195,43 @@ func (s *Saving) Poll(ctx context.Context) (ended bool, _ error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err := d.leave(ctx, &d.savers, w)
+	err := d.leave(ctx, w)
 	switch {
 	case err == nil:
 	case d.state.intents[s.key].by != w || d.writesBegun != s.writesBefore:
 		err = fmt.Errorf("%w (%w)", err, ErrMayBeSaved)
 	default:
 		d.state.settle(s.key)
-		d.queue = slices.DeleteFunc(d.queue, func(c change) bool { return c.by == w })
+		w.withdrawn, d.stale = true, true
 	}
 	return true, err
 }
 
-func (d *Directory) enqueue(s *Saving, c change) error {
+// sweep takes the calls that have given up out of the savers and the queue.
+func (d *Directory) sweep() {
+	if d.stale {
+		d.savers = slices.DeleteFunc(d.savers, func(w *waiter) bool { return w.gone })
+		d.queue, d.stale = slices.DeleteFunc(d.queue, change.withdrawn), false
+	}
+}
+
+func (d *Directory) startSave(k key, request []byte, wake host.Notifier, next Starter, labelFor func(key) label) (*Saving, error) {
+	s := &Saving{directory: d, key: k, waiter: waiter{wake: wake, next: next}}
+	s.waiter.sleeps.Store(next != nil)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.closed:
-		return errClosed
-	case d.state.intentBytes+len(c.request) > maxIntentBytes:
-		return fmt.Errorf("the requests without a verdict are at their limit of %d bytes: reconcile their objects", maxIntentBytes)
+		return nil, d.refusal
+	case d.state.intentBytes+len(request) > maxIntentBytes:
+		return nil, fmt.Errorf("the requests without a verdict are at their limit of %d bytes: open or reconcile their objects", maxIntentBytes)
 	}
+	c := change{key: k, saved: saved{request, labelFor(k), &s.waiter}}
 	s.writesBefore = d.writesEnded
 	d.state.save(c.key, c.saved)
 	d.queue = append(d.queue, c)
 	d.join(&d.savers, c.by)
-	return nil
+	return s, nil
 }
 
 // Load implements Store.
@@ -232,40 +249,46 @@ func (d *Directory) TryLoad(object string, id proof.ID) (request []byte, ok bool
 	return slices.Clone(d.state.intents[key{object, id}].request), d.current && !d.closed
 }
 
-// Unsettled implements Store. The IDs rise.
-func (d *Directory) Unsettled(ctx context.Context, object string) (ids []proof.ID, err error) {
+// Unsettled implements Store. The IDs rise. It leaves out those that stay only for an owner of another kind.
+func (d *Directory) Unsettled(ctx context.Context, object string) ([]proof.ID, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err = d.refresh(ctx)
-	for k := range d.state.intents {
-		if k.object == object {
-			ids = append(ids, k.id)
-		}
+	wanted := func(l label) bool { return !l.listed || !d.isAnothers(l) }
+	err := d.refresh(ctx)
+	ids := d.state.idsOf(object, wanted)
+	if err == nil && len(ids) > 0 && d.current { // Their drops may have been set aside since the writer took the lock.
+		err = d.await(ctx, &d.readers)
+		ids = d.state.idsOf(object, wanted)
 	}
-	slices.SortFunc(ids, proof.ID.Compare)
 	return ids, err
 }
 
-// Settle implements Store.
-func (d *Directory) Settle(object string, id proof.ID) { d.Drop(object, id) }
-
-// Drop is Settle, and reports whether the directory has let go of every request that it has made durable under that ID.
-func (d *Directory) Drop(object string, id proof.ID) (dropped bool) {
+// Settle implements Store. It drops an intent whoever owns it.
+func (d *Directory) Settle(object string, id proof.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.holding {
-		d.held = append(d.held, key{object, id})
-	} else {
-		d.settle(key{object, id})
-	}
-	return !d.holding
+	d.conclude(change{key: key{object, id}})
 }
 
-func (d *Directory) settle(k key) {
-	if d.state.settle(k) {
-		d.queue = append(d.queue, change{key: k})
+// conclude reports whether the directory has let go of every request that it has made durable under the change's ID.
+func (d *Directory) conclude(c change) (dropped bool) {
+	if d.holding {
+		d.held = append(d.held, c)
+		return false
+	}
+	if d.note(c) && d.closed { // The verdict came just as the client was closed.
+		_ = d.await(context.Background(), &d.closers) // There is nobody left to tell of a failure.
+	}
+	return !c.left
+}
+
+// note makes a change that nobody waits for, and reports whether it had any effect.
+func (d *Directory) note(c change) (found bool) {
+	if found = d.state.make(c); found {
+		d.queue = append(d.queue, c)
 		d.changed()
 	}
+	return found
 }
 
 func (d *Directory) changed() {
@@ -274,14 +297,24 @@ func (d *Directory) changed() {
 	}
 }
 
-// Close writes what the log lacks. If another process keeps the lock, or the directory is read-only, those hints are dropped.
-func (d *Directory) Close() error {
+// Close writes what the log lacks. If another process keeps the lock, or the directory is read-only, the hints are dropped.
+// It fails if a drop can't be made durable, since that intent will look as if it were in doubt.
+func (d *Directory) Close() error { return d.CloseWith(errClosed) }
+
+// CloseWith is Close with the error for later uses, and for the saves that still wait for the lock.
+func (d *Directory) CloseWith(refusal error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.closed = true
+	d.closed, d.refusal = true, refusal
 	if d.open == nil {
 		return nil
 	}
+	defer func() {
+		if d.unlockSender(); d.claim != nil {
+			_ = d.claim.Close() // The file is empty.
+			d.claim = nil
+		}
+	}()
 	if d.catchUpCursors(); !d.running && !d.unwritten() {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -36,6 +37,8 @@ const (
 	kindNodes                         // a pb.NodeList; no object
 	kindCommandCursor                 // the command's cursor, losses (4 bytes); it follows the object's heads
 	kindHome                          // the address to dial first, if any; its key stands in the object's place
+	kindOwner                         // ID, label: owner (1), listed (1), sender (8); it comes just before its intent
+	kindLeft                          // ID, label of a sender that has left the intent behind
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -71,6 +74,14 @@ func appendRecord(b []byte, k kind, object string, fields ...[]byte) []byte {
 	binary.BigEndian.PutUint32(b[start+4:], uint32(len(b)-start-8))
 	binary.BigEndian.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
 	return b
+}
+
+// recovering passes on only this cluster's intents, and what has become of them. It is for a log whose header is damaged.
+// Its heads may be another cluster's, but each request names its own.
+func (d *Directory) recovering(k kind, object string, fields []byte) {
+	if k == kindOwner || k == kindSettled || k == kindLeft || k == kindIntent && bytes.Contains(fields[min(idSize, len(fields)):], d.cluster[:]) {
+		d.apply(k, object, fields)
+	}
 }
 
 // scan calls apply for each intact record, and returns where the last one ends. It goes on past damage,

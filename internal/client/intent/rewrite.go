@@ -70,6 +70,7 @@ func (d *Directory) finishRewrite() error {
 // replaceLog writes the new log. The caller holds no mutex.
 func (d *Directory) replaceLog(r *rewrite) error {
 	return host.Replace(d.log.dir, fileName, fileName+".tmp", func(f host.File) error {
+		host.LeaveToOwner(d.log.dir, f, fileName)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		b := appendHeader(nil, Format, d.cluster, r.edition)

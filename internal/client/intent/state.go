@@ -17,6 +17,7 @@ const idSize = len(proof.ID{})
 type state struct {
 	intents     map[key]saved
 	intentBytes int
+	announced   change       // This has the label of the last owner's record, until its intent has been read.
 	all         []*Heads     // These have something to store. Their order is fixed.
 	dirty       []dirtyHeads // These differ from the log. The oldest is first.
 	headBytes   int
@@ -32,7 +33,8 @@ type key struct {
 
 type saved struct {
 	request []byte
-	by      *waiter // This is the call that saved the intent, unless another may rely on it too.
+	label
+	by *waiter // This is the call that saved the intent, unless another may rely on it too.
 }
 
 type dirtyHeads struct {
@@ -89,7 +91,16 @@ func (d *Directory) noteCertificate(id uint64, certificate []byte, logged bool) 
 func (d *Directory) apply(k kind, object string, fields []byte) {
 	switch s := &d.state; {
 	case k == kindIntent && len(fields) > idSize:
-		s.save(key{object, proof.ID(fields)}, saved{request: bytes.Clone(fields[idSize:])})
+		c := change{key: key{object, proof.ID(fields)}}
+		if c.label = s.intents[c.key].label; s.announced.key == c.key { // An older release resends it without a label.
+			c.label = s.announced.label
+		}
+		s.save(c.key, saved{request: bytes.Clone(fields[idSize:]), label: c.label})
+		s.announced = change{}
+	case k == kindOwner && len(fields) == idSize+labelSize:
+		s.announced = change{key: key{object, proof.ID(fields)}, saved: saved{label: parseLabel(fields[idSize:])}}
+	case k == kindLeft && len(fields) == idSize+labelSize:
+		s.leave(key{object, proof.ID(fields)}, parseLabel(fields[idSize:]))
 	case k == kindSettled && len(fields) == idSize:
 		s.settle(key{object, proof.ID(fields)})
 	case k == kindHeads && len(fields) >= headsSize:
@@ -109,7 +120,7 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 
 // forgetLog prepares for reading a log that has replaced the one that was read.
 func (s *state) forgetLog() {
-	s.intents, s.intentBytes = nil, 0
+	s.intents, s.intentBytes, s.announced = nil, 0, change{}
 	s.forgetShared()
 }
 
@@ -145,7 +156,7 @@ func (s *state) appendHeads(b []byte, h *Heads) []byte {
 
 func (s *state) appendIntents(b []byte) []byte {
 	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
-		b = appendRecord(b, kindIntent, k.object, k.id[:], s.intents[k].request)
+		b = change{key: k, saved: s.intents[k]}.appendTo(b)
 	}
 	return b
 }

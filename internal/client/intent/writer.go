@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,10 +22,8 @@ const (
 	// headsAfter is how long a busy writer leaves heads that have moved, since they may well move again.
 	headsAfter = 2 * time.Second
 	lockPoll   = 8 * time.Millisecond
-	// hintLockTimeout is how long the writer waits for the lock when no intent does.
+	// hintLockTimeout is how long the writer waits for the lock before it sets its drops aside, and gives up unless an intent waits.
 	hintLockTimeout = 250 * time.Millisecond
-	// releaseLockTimeout takes its place once a command has dropped an intent.
-	releaseLockTimeout = 30 * time.Second
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
@@ -42,7 +41,9 @@ type logFile struct {
 	readOnly error     // This says why the file is open only for reading.
 	named    bool      // This edition's directory entry is known to be durable.
 	rewrite  *rewrite  // This is nil unless a rewrite is under way.
+	aside    aside     // The state has these records, and the log may lack them.
 	wroteAt  time.Duration
+	kept     int      // The last flush, if it failed, left so many changes in the queue.
 	spare    []change // This is the queue's other buffer.
 	records  []byte
 }
@@ -56,6 +57,11 @@ func (d *Directory) startWriter() {
 
 func (d *Directory) unwritten() bool {
 	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged) && d.loaded.Load()
+}
+
+// owes reports whether the queue has a drop that nothing on the disk has.
+func (d *Directory) owes() bool {
+	return slices.ContainsFunc(d.queue, func(c change) bool { return c.owed() && !c.left })
 }
 
 // unlocked runs f, which may wait, without the mutex.
@@ -110,15 +116,19 @@ func (d *Directory) runWriter() {
 		if len(d.savers) == 0 {
 			d.unlock()
 		}
-		if len(d.savers)+len(d.readers) == 0 && (err != nil || !d.unwritten()) {
+		// After a failure, only a drop that has come since is worth another try.
+		if len(d.savers)+len(d.readers) == 0 && (err != nil && len(d.queue) <= d.log.kept || !d.unwritten()) {
 			break
 		}
 	}
-	if (errors.Is(err, host.ErrLocked) || host.IsReadOnly(err)) && !d.released { // Only hints are lost.
+	if d.owes() {
+		err = fmt.Errorf("cannot record that a verdict was told, so the same change may later be taken for a repeat: %w", err)
+	} else if d.queue = nil; errors.Is(err, host.ErrLocked) || host.IsReadOnly(err) { // Only hints are lost.
 		err = nil
 	}
+	d.unlockSender()
 	answer(take(&d.closers), err)
-	d.running, d.queue, d.log.spare, d.log.records = false, nil, nil, nil
+	d.running, d.log.spare, d.log.records = false, nil, nil
 }
 
 func (d *Directory) serveReaders() {
@@ -140,17 +150,36 @@ func (d *Directory) describe(err error) error {
 // flush writes the queue, and answers those who wait for it.
 func (d *Directory) flush(withHeads bool) error {
 	err := d.lock()
+	if d.sweep(); err == nil && len(d.savers) > 0 {
+		err = d.lockSender()
+	}
 	savers, batch := take(&d.savers), d.queue
 	d.queue = d.log.spare[:0]
 	if d.log.spare = batch; err == nil {
-		err = d.write(batch, len(savers) > 0, withHeads)
+		err = d.write(batch, len(batch)+len(d.log.aside.names) > 0, withHeads)
+	}
+	if err != nil {
+		d.keepDrops(batch)
 	}
 	clear(batch)
-	err = d.describe(err)
+	if err = d.describe(err); d.closed && len(savers) > 0 && errors.Is(err, host.ErrLocked) {
+		err = fmt.Errorf("%w: %w", d.refusal, err)
+	}
 	return d.unlocked(func() error {
 		answer(savers, err)
 		return err
 	})
+}
+
+// keepDrops puts the drops of a batch that has failed back in the queue, unless they can be set aside. Its saves have failed for good.
+func (d *Directory) keepDrops(batch []change) {
+	d.queue = append(slices.DeleteFunc(slices.Clone(batch), func(c change) bool { return !c.owed() }), d.queue...)
+	if d.log.kept = len(d.queue); d.setAside() == nil {
+		d.log.kept = 0
+		for len(d.queue) > 0 && d.queue[0].request == nil && d.queue[0].aside {
+			d.queue = d.queue[1:]
+		}
+	}
 }
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
@@ -181,24 +210,26 @@ func (d *Directory) lock() error {
 		if d.blocked = nil; err == nil {
 			break
 		}
-		if l.lock = nil; !errors.Is(err, host.ErrLocked) || len(d.savers) == 0 && d.rt.Elapsed()-start > d.lockTimeout() {
+		l.lock = nil
+		d.sweep()
+		late := d.rt.Elapsed()-start > hintLockTimeout
+		if !errors.Is(err, host.ErrLocked) || late && (len(d.savers) == 0 || d.closed) {
 			return err
+		}
+		if late {
+			_ = d.setAside() // The drops stay in the queue.
+			start = d.rt.Elapsed()
 		}
 		d.blocked = d.describe(err)
 		d.serveReaders()
 		d.pause(host.Jitter(lockPoll))
 	}
-	if err := d.read(); err != nil {
-		return err
+	if !d.current {
+		if err := d.read(); err != nil {
+			return err
+		}
 	}
 	return l.readOnly
-}
-
-func (d *Directory) lockTimeout() time.Duration {
-	if d.released {
-		return releaseLockTimeout
-	}
-	return hintLockTimeout
 }
 
 func (d *Directory) unlock() {
@@ -221,17 +252,19 @@ func (l *logFile) closeFile() {
 
 // read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
 func (d *Directory) read() error {
-	if d.current {
-		return nil
-	}
-	l := &d.log
+	l, current := &d.log, d.current
 	var tail []byte
 	var replaced bool
 	err := d.unlocked(func() (err error) {
-		if err = d.openDir(); err == nil {
-			tail, replaced, err = d.readTail()
-		} else if host.IsReadOnly(err) {
+		if err = d.openDir(); host.IsReadOnly(err) || noSpace(err) {
 			return nil // A directory that can't be made has nothing to read.
+		} else if err == nil {
+			l.aside, err = readAside(l.dir)
+		}
+		if current { // Nobody else has added to the log.
+			return err
+		} else if err == nil {
+			tail, replaced, err = d.readTail()
 		}
 		if l.lock == nil || err != nil {
 			l.closeFile()
@@ -244,18 +277,21 @@ func (d *Directory) read() error {
 	if replaced {
 		d.state.forgetLog()
 	}
-	intact := scan(tail, d.apply)
+	apply := d.apply
+	if l.edition == 0 {
+		apply = d.recovering
+	}
+	intact := scan(tail, apply)
 	d.trim()
-	if replaced || intact > 0 {
+	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
+		d.sweep()
 		for _, c := range d.queue {
-			if c.request == nil {
-				d.state.settle(c.key)
-			} else {
-				d.state.save(c.key, c.saved)
-			}
+			d.state.make(c)
 		}
 	}
-	l.end, l.torn = l.end+int64(intact), intact < len(tail)
+	if !current {
+		l.end, l.torn = l.end+int64(intact), intact < len(tail)
+	}
 	d.current = l.lock != nil
 	d.loaded.Store(true)
 	return nil
@@ -285,12 +321,12 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 		return nil, false, err
 	}
 	edition, err := parseHeader(&header, d.cluster)
-	if edition == 0 {
+	if err != nil || size < int64(headerSize) {
 		l.edition = 0
 		return nil, false, err
 	}
 	from := l.end
-	if replaced = edition != l.edition || size < l.end; replaced {
+	if replaced = edition != 0 && (edition != l.edition || size < l.end); replaced || edition == 0 {
 		from = int64(headerSize)
 	}
 	if tail = make([]byte, size-from); len(tail) > 0 {
@@ -318,7 +354,7 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 		if !withHeads {
 			now -= headsAfter
 		}
-		if l.records = l.records[:0]; r == nil { // Heads that move during a rewrite wait for the new log.
+		if l.records = append(l.records[:0], l.aside.records...); r == nil { // Heads that move during a rewrite wait for the new log.
 			l.records = d.state.appendDirty(l.records, now)
 		}
 		err = d.unlocked(func() (err error) {
@@ -331,7 +367,9 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	} else {
 		d.writesEnded++
 	}
-	l.failed = err != nil
+	if l.failed = err != nil; !l.failed {
+		l.removeAside()
+	}
 	return err
 }
 
@@ -355,10 +393,7 @@ func (d *Directory) tolerated() int64 {
 func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ error) {
 	firstEnds := 0
 	for _, c := range batch {
-		if c.request == nil {
-			l.records = appendRecord(l.records, kindSettled, c.object, c.id[:])
-		} else {
-			l.records = appendRecord(l.records, kindIntent, c.object, c.id[:], c.request)
+		if l.records = c.appendTo(l.records); c.request != nil {
 			firstEnds = cmp.Or(firstEnds, len(l.records))
 		}
 	}

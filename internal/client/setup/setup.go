@@ -23,6 +23,8 @@ type Client struct {
 	SharedState *intent.Directory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
+	// DeletesOnce makes Delete give up, with ErrNotFound, if the object has no version or is deleted already.
+	DeletesOnce bool
 	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.
 	EagerMoves bool
 }

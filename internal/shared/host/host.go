@@ -67,6 +67,9 @@ type Dir interface {
 	SyncDir() error
 	// Lock takes the directory for this process until the result is closed, or fails with ErrLocked.
 	Lock() (io.Closer, error)
+	// LockNumber is Lock for one of many locks that go with a file, which need not exist. Its numbers should be random.
+	// It also fails if this process has that lock already.
+	LockNumber(beside string, n uint64) (io.Closer, error)
 	// String names the directory in messages.
 	String() string
 }

@@ -49,6 +49,7 @@ type Disk struct {
 	stalls    int
 	stalled   []*task
 	holder    *Process // of the lock
+	numbers   map[numberLock]*Process
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.

@@ -1,0 +1,217 @@
+package intent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A caller that keeps no IDs takes an intent with its contents for its own earlier call, which ended untold.
+// So each verdict must reach one caller, of the kind that sent the request. These rules see to that:
+//   - An intent has an owner, who alone finds it by its contents, and alone drops it if it may have committed.
+//   - While a call may still tell the verdict, its process holds the lock that the intent names as its sender.
+//     It lets go of that only once the drop is durable. Nobody else is given such an intent.
+//   - A drop is never given up. If the log can't take it, it is set aside (aside.go), or Close fails.
+
+// Owner is a kind of caller.
+type Owner byte
+
+// The owners. The log stores their numbers.
+const (
+	// Anyone stands for an owner that is not known.
+	Anyone Owner = iota
+	// Program is a user of the library.
+	Program
+	// Command is a commit or delete line.
+	Command
+	// Other is a caller that never looks for its intents by their contents, such as a rollout, the gateway or an agent.
+	Other
+)
+
+// calls are the writes of this process that may still tell a verdict.
+type calls struct {
+	open   map[key]int
+	sender uint64    // This is 0 from when the lock is let go until the next save, so that no number is locked twice.
+	lock   io.Closer // The writer takes this before it writes an intent that names it.
+}
+
+// caller is the kind that this process is.
+func (d *Directory) caller() Owner {
+	switch {
+	case !d.command:
+		return Program
+	case d.holding:
+		return Command
+	}
+	return Other
+}
+
+// isAnothers reports whether an intent waits for a caller of another kind.
+func (d *Directory) isAnothers(l label) bool {
+	return (l.owner == Program || l.owner == Command) && l.owner != d.caller()
+}
+
+// labelFor returns the label of an intent that this process saves. One that is sent again keeps its owner.
+func (d *Directory) labelFor(k key, other bool) label {
+	l := label{owner: d.caller()}
+	if old, found := d.state.intents[k]; found {
+		l.owner = old.owner
+	} else if other {
+		l.owner = Other
+	}
+	if l.owner != Other {
+		if d.calls.sender == 0 {
+			d.calls.sender = host.Random() | 1
+		}
+		l.sender = d.calls.sender
+	}
+	return l
+}
+
+// Begin notes a call that is about to save a request, here or in another store. It is under way until End.
+func (d *Directory) Begin(object string, id proof.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.calls.open == nil {
+		d.calls.open = map[key]int{}
+	}
+	d.calls.open[key{object, id}]++
+}
+
+// End notes that a call has ended. If its intent is still there, that is now in doubt.
+func (d *Directory) End(object string, id proof.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if k := (key{object, id}); d.holding {
+		d.ended = append(d.ended, k)
+	} else {
+		d.end(k)
+	}
+}
+
+func (d *Directory) end(k key) {
+	if d.calls.open[k]--; d.calls.open[k] > 0 {
+		return
+	}
+	delete(d.calls.open, k)
+	if sender := d.calls.sender; sender != 0 && d.state.intents[k].sender == sender && !d.closed {
+		d.note(change{key: k, saved: saved{label: label{sender: sender}}, left: true})
+	}
+	if !d.running && !d.closed {
+		d.unlockSender()
+	}
+}
+
+// IsUnderWay reports whether a call of this process has begun with the ID, and has not ended.
+func (d *Directory) IsUnderWay(object string, id proof.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.calls.open[key{object, id}] > 0
+}
+
+// Conclude is Settle for a request whose verdict the caller is about to be given. Unless it is proven never to commit,
+// the intent stays for an owner of another kind, who would otherwise make the change again.
+// It reports whether the directory has let go of every request that it has made durable under that ID.
+func (d *Directory) Conclude(object string, id proof.ID, mayHaveCommitted bool) (dropped bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c := change{key: key{object, id}}
+	if mayHaveCommitted && d.isAnothers(d.state.intents[c.key].label) {
+		c.left, c.label = true, label{listed: true, sender: d.calls.sender}
+	}
+	return d.conclude(c)
+}
+
+// lockSender is for the writer, before it writes intents.
+func (d *Directory) lockSender() (err error) {
+	if c := &d.calls; c.sender != 0 && c.lock == nil {
+		c.lock, err = d.log.dir.LockNumber(fileName, c.sender)
+	}
+	return err
+}
+
+// unlockSender lets go of the lock, if no call is under way and all their drops are durable.
+func (d *Directory) unlockSender() {
+	if c := &d.calls; d.closed || len(c.open) == 0 && !d.owes() {
+		if c.lock != nil {
+			_ = c.lock.Close() // The file is empty.
+		}
+		c.sender, c.lock = 0, nil
+	}
+}
+
+// Doubt is an intent that may be the caller's own.
+type Doubt struct {
+	ID proof.ID
+	// UnderWay is set if a call, of any process, may still tell the verdict and drop the intent.
+	UnderWay bool
+}
+
+// Doubts returns an object's intents that this kind of caller owns, or that have no known owner. The IDs rise.
+func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.refresh(ctx); err != nil {
+		return nil, err
+	}
+	caller := Program
+	if d.command {
+		caller = Command
+	}
+	own := func(l label) bool { return cmp.Or(l.owner, caller) == caller }
+	gone := map[uint64]bool{}
+	for _, id := range d.state.idsOf(object, own) {
+		gone[d.state.intents[key{object, id}].sender] = true
+	}
+	if len(gone) == 0 {
+		return nil, nil
+	}
+	for _, sender := range slices.Sorted(maps.Keys(gone)) {
+		if gone[sender], err = d.isGone(sender); err != nil {
+			return nil, d.describe(err)
+		}
+	}
+	// A sender that is gone has written all that it ever will, but perhaps only just now.
+	if err := d.await(ctx, &d.readers); err != nil {
+		return nil, err
+	}
+	for _, id := range d.state.idsOf(object, own) {
+		k := key{object, id}
+		sender := d.state.intents[k].sender
+		doubts = append(doubts, Doubt{id, d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender]})
+	}
+	return doubts, nil
+}
+
+func (d *Directory) isGone(sender uint64) (bool, error) {
+	if sender == 0 || sender == d.calls.sender {
+		return sender == 0, nil
+	}
+	lock, err := d.log.dir.LockNumber(fileName, sender)
+	switch {
+	case errors.Is(err, host.ErrLocked):
+		return false, nil
+	case host.IsReadOnly(err): // This process can send nothing, so it can only learn verdicts.
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	return true, lock.Close()
+}
+
+// idsOf returns the IDs of the wanted ones among an object's intents, in order.
+func (s *state) idsOf(object string, wanted func(label) bool) (ids []proof.ID) {
+	for k, v := range s.intents {
+		if k.object == object && wanted(v.label) {
+			ids = append(ids, k.id)
+		}
+	}
+	slices.SortFunc(ids, proof.ID.Compare)
+	return ids
+}

@@ -1,0 +1,16 @@
+package host
+
+import (
+	"errors"
+
+	"golang.org/x/sys/windows"
+)
+
+func (f osFile) lockByte(offset int64) error {
+	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
+	err := windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, &windows.Overlapped{Offset: uint32(offset), OffsetHigh: uint32(offset >> 32)})
+	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		return ErrLocked
+	}
+	return err
+}

@@ -1,0 +1,27 @@
+# A repeated line committed twice after a program had opened the object
+
+Status: fixed
+
+## Found by
+
+Independent testing of the library and its commands.
+
+## How it showed
+
+A `commit` ended `unknown`. A program on the same state directory then called `Open`, and the repeated line made a second version. The same happened to a program that uses `InDoubt`, after `reconcile`.
+
+## Cause
+
+Whoever learned a verdict dropped the intent, though its sender had not been told. `Resolve`, and a write with that ID, did so too.
+
+## Fix
+
+An intent that may have committed is dropped only by [its owner's kind](parallel-expect-commits-both-win.md). Any other caller marks it as listed, so that `Open` and `reconcile` report it once, as before. A closed one is dropped by anyone, since a repeat may safely take a new ID.
+
+## Test
+
+`ledgerlock.TestAnIntentStaysForTheKindOfCallerThatSentIt`.
+
+## Cost
+
+`reconcile` no longer removes a program's committed intent. It stays until that program opens the object, or resolves or repeats the ID.
