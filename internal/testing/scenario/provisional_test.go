@@ -104,7 +104,7 @@ func TestProvisionalRequestHeldAcrossRotations(t *testing.T) {
 				}
 				if v := c.ends(held, test.want); v.Outcome == ledgerlock.Committed {
 					must.Equal(t, v.Receipt.KeyGeneration, active)
-					must.Equal(t, v.Earlier, false)
+					must.Equal(t, v.Earlier, crashes) // After a crash, the request is one that the earlier call sealed.
 					c.holds(2)
 				}
 			})
