@@ -108,7 +108,7 @@ func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(St
 		}
 	}
 	sweep.holds(earlier)
-	answered := func(a Answer, err error) { done(revertStatus(e, obstacle, a, err)) }
+	answered := func(a Answer, err error) { done(revertStatus(e, s.head(e.Object), obstacle, a, err)) }
 	switch {
 	case obstacle != "":
 		answered(s.Client.Resolve(ctx, e.Object, s.id))
@@ -121,7 +121,8 @@ func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(St
 	}
 }
 
-func revertStatus(e entry, obstacle State, a Answer, err error) Status {
+// revertStatus takes the listed head too, since a closure has the head as of the run that made it.
+func revertStatus(e entry, head proof.Version, obstacle State, a Answer, err error) Status {
 	switch cause := cmp.Or(err, a.Cause); {
 	case cause != nil:
 		return Status{Object: e.Object, State: Unknown, Cause: cause}
@@ -129,7 +130,7 @@ func revertStatus(e entry, obstacle State, a Answer, err error) Status {
 		return Status{Object: e.Object, State: Reverted, Version: a.Version}
 	case a.State != Closed:
 		return Status{Object: e.Object, State: Reused}
-	case a.Version > e.Start:
+	case max(a.Version, head) > e.Start:
 		return Status{Object: e.Object, State: Moved}
 	}
 	return Status{Object: e.Object, State: cmp.Or(obstacle, Closed)}

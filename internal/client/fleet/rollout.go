@@ -209,6 +209,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.lookEverywhere(ctx); err != nil {
 		return err
 	}
+	if r.contradictedElsewhere() {
+		return errContentsChanged
+	}
 	if err := r.checkPresumed(ctx); err != nil {
 		return err
 	}

@@ -53,7 +53,8 @@ type Status struct {
 
 	hash    proof.Hash // This is that of the version.
 	deleted bool       // The object was deleted when the reports were counted.
-	skipped bool       // Its agent had reported on a later version.
+	heard   bool       // An agent of the object had reported on that version, or on a later one.
+	lagging bool       // An agent of the object had reported only on earlier ones.
 }
 
 func (q Query) ticker(stage string, total int) func(done int) {

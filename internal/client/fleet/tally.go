@@ -21,7 +21,9 @@ type reportOn struct{ report, object string }
 type reading struct {
 	version proof.Version
 	Outcome
-	skipped bool // It does not mention that version, but proves that its agent has dealt with a later one.
+	// other is set if it does not mention that version, but proves that its agent has dealt with this one.
+	other  proof.Version
+	shared bool // The source was shared when it was read.
 }
 
 // source is a report that a listing has found.
@@ -29,12 +31,13 @@ type source struct {
 	reportOn
 	version proof.Version
 	about   *Status
+	shared  bool // Another report is about the same object.
 }
 
 func (f Fleet) newTally() *tally { return &tally{f, map[reportOn]reading{}} }
 
 // count fills in what has been reported for each of the objects that are Committed.
-// If several agents follow one object, it has failed if any of them says so.
+// If several agents follow one object, it has failed if any of them says so, and is otherwise silent while any of them is.
 func (t *tally) count(ctx context.Context, statuses []Status, progress func(stage string, done, total int)) error {
 	sources, err := t.find(ctx, statuses)
 	if err != nil {
@@ -42,7 +45,7 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 	}
 	var changed []source
 	for _, s := range sources {
-		if t.known[s.reportOn].version != s.version {
+		if known := t.known[s.reportOn]; known.version != s.version || s.shared && !known.shared {
 			changed = append(changed, s)
 		}
 	}
@@ -56,13 +59,20 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 		return err
 	}
 	for i, s := range changed {
+		readings[i].shared = s.shared
 		t.known[s.reportOn] = readings[i]
 	}
 	for _, s := range sources {
 		said, status := t.known[s.reportOn], s.about
-		status.skipped = status.skipped || said.skipped
+		status.heard = status.heard || said.Status == Applied || said.Status == Failed || said.other > status.Version
+		status.lagging = status.lagging || said.other > 0 && said.other < status.Version
 		if said.Status == Failed && status.Report != Failed || said.Status == Applied && status.Report == Silent {
 			status.Report, status.ReportObject, status.Error = said.Status, s.report, said.Error
+		}
+	}
+	for _, s := range sources {
+		if status := s.about; status.Report == Applied && status.lagging {
+			status.Report, status.ReportObject, status.Error = Silent, "", ""
 		}
 	}
 	return nil
@@ -73,18 +83,20 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 	byName, byKey := map[string]*Status{}, map[string]*Status{}
 	for i := range statuses {
 		if s := &statuses[i]; s.State == Committed {
-			s.Report, s.ReportObject, s.Error, s.skipped = Silent, "", "", false
+			s.Report, s.ReportObject, s.Error, s.heard, s.lagging = Silent, "", "", false, false
 			byName[s.Object], byKey[reportKey(s.Object)] = s, s
 		}
 	}
 	if len(byName) == 0 {
 		return nil, nil
 	}
+	followers := map[*Status]int{}
 	var last Head // This is the last ordinary object.
 	err = t.list(ctx, "", func(head Head) {
 		report, key, isMarker := cutMarker(head.Object)
 		if s := byKey[key]; isMarker && s != nil && report == last.Object {
-			sources = append(sources, source{reportOn{report, s.Object}, last.Version, s})
+			sources = append(sources, source{reportOn{report, s.Object}, last.Version, s, false})
+			followers[s]++
 		} else if !proof.IsRolloutRecord(head.Object) {
 			last = head
 		}
@@ -92,6 +104,9 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 			s.deleted = head.Deleted
 		}
 	})
+	for i := range sources {
+		sources[i].shared = followers[sources[i].about] > 1
+	}
 	return sources, err
 }
 
@@ -112,12 +127,30 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 			return reading{version: s.version, Outcome: o}, nil
 		}
 	}
-	if len(outcomes) == 0 || outcomes[0].Version <= s.about.Version {
+	// An earlier version matters only beside another agent's report, since the object is silent otherwise.
+	if len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.Version && !s.shared {
 		return reading{version: s.version}, nil
 	}
-	later, err := t.Client.Receipt(ctx, s.object, outcomes[0].Version)
-	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDropped) {
+	switch genuine, err := t.isGenuine(ctx, s, outcomes[0]); {
+	case err != nil:
 		return reading{}, fatal(err)
+	case genuine:
+		return reading{version: s.version, other: outcomes[0].Version}, nil
 	}
-	return reading{version: s.version, skipped: err == nil && later.Head.Hash == outcomes[0].Hash}, nil
+	return reading{version: s.version}, nil
+}
+
+// isGenuine reports whether an outcome has its version's hash, which only a reader of the object can know.
+func (t *tally) isGenuine(ctx context.Context, s source, o Outcome) (bool, error) {
+	version := o.Version
+	if version+1 == s.about.Version { // A retention may have dropped that one, but the next names its hash.
+		version++
+	}
+	receipt, err := t.Client.Receipt(ctx, s.object, version)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
+		return false, nil
+	} else if version != o.Version {
+		return err == nil && receipt.Previous == o.Hash, err
+	}
+	return err == nil && receipt.Head.Hash == o.Hash, err
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -48,6 +49,19 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 		return errAbortedElsewhere
 	}
 	return nil
+}
+
+// contradictedElsewhere reports whether the run would take the ID to a new prefix, with other contents than the runs
+// before. One record that agrees is enough, since another may be an appliance's. Those of the first run count first.
+func (r *run) contradictedElsewhere() bool {
+	if !slices.ContainsFunc(r.homes, func(home string) bool { return !r.everywhere.recorded(home) }) {
+		return false
+	}
+	runs := slices.DeleteFunc(slices.Collect(maps.Values(r.everywhere.records)), func(other *record) bool { return other.change == change{} })
+	if first := slices.DeleteFunc(slices.Clone(runs), func(other *record) bool { return other.presumed }); len(first) > 0 {
+		runs = first
+	}
+	return len(runs) > 0 && !slices.ContainsFunc(runs, func(other *record) bool { return other.agrees(r.change, r.entries) })
 }
 
 // earlierUses sorts the objects under a home by the ID's verdict for this run's contents. The empty state is for none.

@@ -91,7 +91,7 @@ type waves struct {
 	tally    *tally
 	earlier  []Status // These are the committed objects that only other runs name.
 	statuses []Status // These are all the committed objects, as of the last count.
-	skipped  int      // This counts the silent among them that have reported on a later version.
+	reports  int      // This counts those of them of which an agent has been heard.
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
@@ -159,18 +159,18 @@ func (w *waves) await(ctx context.Context) error {
 	c := &w.counts
 	c.Wave, c.Waiting = w.waveOf(w.reached())+1, true
 	defer func() { c.Waiting = false }()
-	for heard, reports := w.Runtime.Elapsed(), 0; ; {
+	for heard, news := w.Runtime.Elapsed(), 0; ; {
 		began := w.Runtime.Elapsed()
 		awaited, err := w.count(ctx)
 		if err != nil {
 			return err
 		}
 		now := w.Runtime.Elapsed()
-		if c.Applied+c.Failed+w.skipped > reports {
-			heard, reports = now, c.Applied+c.Failed+w.skipped
+		if sum := w.reports + c.Applied + c.Failed; sum > news { // An object's second agent is news too.
+			heard, news = now, sum
 		}
 		if awaited == 0 || w.IdleTimeout > 0 && began-heard > w.IdleTimeout {
-			if reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
+			if w.reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
 				c.Stopped = StopSilent
 				return errStopped
 			}
@@ -196,13 +196,12 @@ func (w *waves) count(ctx context.Context) (awaited int, err error) {
 		return 0, fmt.Errorf("reading the reports: %w", err)
 	}
 	byReport := map[State]int{}
-	w.skipped = 0
+	w.reports = 0
 	for _, s := range statuses {
-		switch byReport[s.Report]++; {
-		case s.Report != Silent:
-		case s.skipped:
-			w.skipped++
-		case !s.deleted:
+		if byReport[s.Report]++; s.heard {
+			w.reports++
+		}
+		if s.Report == Silent && !s.deleted && (!s.heard || s.lagging) {
 			awaited++
 		}
 	}

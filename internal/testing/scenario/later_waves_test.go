@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -66,6 +67,25 @@ func TestAHotfixDoesNotExcuseASilentCanary(t *testing.T) {
 	running = w.newClient().rollout(w.plan)
 	w.report(3, fleet.Applied)
 	w.ends(running, "4 committed, 3 applied, 0 failed, 1 silent, stopped: ")
+}
+
+func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
+	w := newWaveRig(t, 2)
+	name := w.plan.Objects[0]
+	reportOnOld := func(report string, hash ledgerlock.Hash) {
+		w.agents.putTo(fleet.ReportMarker(report, name), name)
+		w.agents.putTo(report, string(fleet.AddToReport(nil, name, fleet.Outcome{Status: fleet.Applied, Version: 1, ID: w.newID(), Hash: hash})))
+	}
+	reportOnOld(name+"/second", get(w.agents, func(ctx context.Context) (ledgerlock.Head, error) { return w.agents.Head(ctx, name) }).Hash)
+	reportOnOld(name+"/forged", ledgerlock.Hash{1})
+	running := w.newClient().rollout(w.plan)
+	w.report(0, fleet.Applied)
+	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+
+	w.reportAs(name+"/second", 0, fleet.Applied, w.receipt(0).Hash)
+	running = w.newClient().rollout(w.plan)
+	w.report(1, fleet.Applied)
+	w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
 }
 
 func TestWavesKeepToTheRate(t *testing.T) {

@@ -171,7 +171,6 @@ func TestOneClosedIDDoesNotStopARegion(t *testing.T) {
 func TestARevertUndoesEveryRunOfItsID(t *testing.T) {
 	r := newRegions(t)
 	r.commits(r.admin, r.plan("common", "site/us/"), 2)
-	r.commits(r.admin, r.plan("for one", "site/ap/"), 1)
 	r.commits(r.eu, r.plan("for eu", "site/eu/", "site/eu/1"), 1)
 	wide := r.plan("common", "site/", "site/us/1", "site/us/3")
 	wide.Match = "site/us/*"
@@ -179,10 +178,33 @@ func TestARevertUndoesEveryRunOfItsID(t *testing.T) {
 	shown := get(r.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
 		return r.admin.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: "site/"})
 	})
-	must.Equal(t, states(shown), "committed committed pending committed committed committed")
-	must.Equal(t, states(must.Get(r.revert(r.admin, "site/"))), "reverted reverted reverted reverted created")
+	must.Equal(t, states(shown), "committed pending committed committed committed")
+	must.Equal(t, states(must.Get(r.revert(r.admin, "site/"))), "reverted reverted reverted created")
 	for _, name := range regionObjects {
 		must.Equal(t, r.contentsOf(name), "old")
+	}
+}
+
+func TestAnIDTakesNoOtherContentsToItsNextPrefix(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/us/"), 2)
+	r.commits(r.eu, r.plan("edited", "site/eu/"), 2) // This profile can't know.
+	for _, prefix := range []string{"site/ap/", "site/", "depot/"} {
+		n := must.Get(r.admin.rollout(r.plan("edited", prefix)).wait())
+		must.Equal(t, fmt.Sprint(prefix, " ", n.ContentsChanged, n.Committed-n.Earlier), prefix+" true 0")
+	}
+	r.commits(r.admin, r.plan("new", "depot/"), 2)
+}
+
+func TestARepeatedRevertSeesThatAnObjectHasBeenMended(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("bad", "site/", "site/made"), 1)
+	back := r.newID()
+	for _, want := range []string{"created", "moved"} {
+		must.Equal(t, states(get(r.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+			return r.admin.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: "site/"}, back, 0)
+		})), want)
+		r.admin.putTo("site/made", "mended")
 	}
 }
 
