@@ -41,5 +41,4 @@ From level 1 on, a node also stops by itself when its map names a level above it
 Raise `pb.Level`. Admit a request whose entry applies differently only if the map's `LevelInUse` has reached the new level. Never read the level while applying: replicas learn of maps at different times.
 The entry itself must say that it is of the new kind. A build of level 1 accepts the Raft purpose of point 3, so level 2 needs one of its own.
 
-One gap remains. A node that is put back in the seconds between its last report and the first use keeps the connections that it opened meanwhile.
-The command narrows that to a moment, by asking every node just before.
+A node that was put back after its last report used to keep the connections that it had opened meanwhile. [They are now closed](bugs/downgraded-node-applies-differently.md) when the level rises.

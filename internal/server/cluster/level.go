@@ -86,6 +86,15 @@ func (c *Cluster) FollowLevel(old, latest *pb.ClusterMap, mark func(level uint32
 	}
 }
 
+// LearnLevel gets the map of a node that has the level in use, unless this one has it too. It reports whether it now has.
+// A node must know of the level before it takes entries of the new kind, or it could pass them on to an older release.
+func (c *Cluster) LearnLevel(from uint32) bool {
+	if p := c.member(from); p != nil && c.Map().LevelInUse() == 0 {
+		p.exchangeMaps(func() bool { return false })
+	}
+	return c.Map().LevelInUse() > 0
+}
+
 // flagDowngrade gives a node that is shut out for its level that as its problem. The status may be nil.
 func flagDowngrade(status *pb.NodeStatus, m *pb.ClusterMap) {
 	if status != nil && status.Level < m.LevelInUse() {

@@ -30,6 +30,7 @@ func (n *node) accept(stream transport.Stream) {
 		err = n.cluster.ServeMap(conn)
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
+	case hello.Purpose == pb.Hello_LEVELED_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
 	case hello.Purpose == pb.Hello_REQUESTS:
 		if err = c.Serve(n.frontend, stream, hello); err == nil {
 			return
@@ -55,7 +56,11 @@ func (n *node) removed() bool { return n.router.Peer(n.ID) == nil }
 
 // dismissRemoved closes the connections from nodes that have been removed. If this is one of them, it closes all
 // and stops listening, so that clients and load balancers treat it as switched off.
+// When the level in use rises, every node has to connect again, so that accept can turn away those below it.
 func (n *node) dismissRemoved(old *pb.ClusterMap) {
+	if n.Map().LevelInUse() > old.LevelInUse() {
+		n.clients.CloseIf(func(c *access.Client) bool { return c.Who.Role == pki.Node })
+	}
 	for _, was := range old.GetNodes() {
 		if n.router.Peer(was.Id) != nil {
 			continue

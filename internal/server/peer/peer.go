@@ -51,6 +51,7 @@ func New(env *nodeenv.Env, info *pb.NodeInfo, handler Handler, verifier *proof.V
 
 // link is one connection to a peer.
 type link struct {
+	purpose pb.Hello_Purpose
 	conn    *transport.Conn // This is nil unless the link is up.
 	dialing bool            // A goroutine is dialing, or reading from conn.
 	dialed  time.Duration   // This is when that goroutine began.
@@ -77,7 +78,7 @@ func (p *Peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*transpor
 	if l.dialing || e.Runtime.Elapsed() < l.notYet || e.Ctx.Err() != nil {
 		return
 	}
-	l.dialing, l.dialed = true, e.Runtime.Elapsed()
+	l.dialing, l.dialed, l.purpose = true, e.Runtime.Elapsed(), purpose
 	e.Runtime.Go(func() {
 		conn, release, err := e.DialNode(p.NodeInfo, purpose)
 		if err == nil {
@@ -160,9 +161,14 @@ func (p *Peer) SendRaft(group uint32, m *raftpb.Message) {
 		return
 	}
 	p.mu.Lock()
-	conn := p.raft.conn
-	if conn == nil {
-		if p.connect(&p.raft, raftPurpose(p.env.Map()), p.watchRaft); len(p.early) < maxEarly {
+	conn, purpose := p.raft.conn, raftPurpose(p.env.Map())
+	if p.raft.dialing && p.raft.purpose != purpose { // The link is from before the level was in use, so it may lead to an older release.
+		if conn != nil {
+			conn.Close()
+		}
+		conn = nil
+	} else if conn == nil {
+		if p.connect(&p.raft, purpose, p.watchRaft); len(p.early) < maxEarly {
 			p.early = append(p.early, f)
 		}
 	} else {
