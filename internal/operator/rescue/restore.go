@@ -21,9 +21,9 @@ import (
 // Its date is provisional, and ledger.Spacing must pass before it starts.
 func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.ClusterMap, error) {
 	old := b.Map
-	if now.UnixMilli() < b.TakenMs {
-		return nil, fmt.Errorf("this machine's clock is behind the backup's date, %s", time.UnixMilli(b.TakenMs).UTC().Format(time.RFC3339))
-	}
+	// A date never falls, so one from a fast clock would outlast it. This one is only a least date, and the nodes raise it to
+	// the cluster's time. Earlier releases dated a backup by the admin's clock, which may have been fast too.
+	least := min(b.TakenMs, now.UnixMilli())
 	m := &pb.ClusterMap{Version: old.Version + 1, Anchors: machines.Anchors, Settings: old.Settings.CloneVT(), Values: slices.Clone(old.Values)}
 	for _, n := range slices.Concat(old.FormerNodes, old.Nodes) {
 		m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name})
@@ -43,11 +43,11 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	latest, floor := control.LatestLoss(old)
 	s := m.Settings
 	s.Provisional, s.LeastGeneration = true, max(b.KeyGeneration, s.LeastGeneration)+ledger.GenerationGap
-	date := ledger.Dated(max(ledger.EpochAt(now.UnixMilli()), latest+1))
+	date := ledger.Dated(max(ledger.EpochAt(least), latest+1))
 	control.Redate(m, date)
 	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
 	s.Development = machines.Settings.Development
-	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(now.UnixMilli(), floor)), KeyGeneration: s.LeastGeneration}
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(least, floor)), KeyGeneration: s.LeastGeneration}
 
 	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
 	for i, part := range b.Parts {

@@ -20,6 +20,8 @@ import (
 //     Each start or break has the cluster dated anew. It goes by the latest of its own clock and those of the
 //     control group's nodes, so no single slow clock can vouch for an old date. It leaves out a clock that is ahead
 //     of the cluster's time, so no single fast one can move the date into the future.
+//   - A node serves nothing while the date is ahead of the cluster's time. A later restore could not get its floor past
+//     the IDs that were decided under such a date.
 //   - The first write makes the date final, through a node that could serve reads.
 //
 // And a shard serves only once it has logged the map's date.
@@ -43,13 +45,13 @@ func NewDating(c *Cluster, t *Timekeeper) *Dating {
 }
 
 // EpochPending is why a call is turned away after EpochNotFinal.
-const EpochPending = "the restored cluster is taking its date, which needs the control group"
+const EpochPending = "the restored cluster is taking its date, which needs the control group, and clocks that are not behind its backup"
 
 // Run runs until the cluster's date is final.
 func (d *Dating) Run() {
 	longestBreak := max(ledger.Spacing, 6*d.Election).Milliseconds()
 	var since, last int64 // The unbroken touch spans these times.
-	clocks := new(survey)
+	clocks, warned := new(survey), false
 	for change := new(pb.MapChange); d.Ctx.Err() == nil && d.Map().Settings.Provisional; {
 		answered, ok := d.Runtime.NewSignal(), false
 		asked := d.Runtime.Now().UnixMilli()
@@ -66,6 +68,11 @@ func (d *Dating) Run() {
 			lag, heard := d.lag(clocks)
 			switch epoch := ledger.EpochAt(since + lag); {
 			case !heard || now-since < ledger.Spacing.Milliseconds():
+			case d.Map().Settings.FirstEpoch > ledger.EpochAt(now+lag):
+				if !warned {
+					d.Logger.Warn("the restored cluster waits, because its time is behind its date: set the clocks, or restore again on a machine whose clock is right")
+				}
+				warned = true
 			case epoch <= d.Map().Settings.FirstEpoch:
 				d.trustedUntil.Store(last + longestBreak)
 				change.FinalDate = d.wanted.Load()

@@ -1,0 +1,56 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+func TestAFastClockAtOneRestoreGivesNoSecondVerdictAtTheNext(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	d := c.newDesk()
+	b := d.backUp(false)
+	first := c.writeFolders(d, b)
+	ahead := must.Get(rescue.Restored(b, first.layout, machine.Epoch.Add(c.Now()+time.Hour)))
+	first.layout.Settings, first.layout.Shards, first.layout.Values = ahead.Settings, ahead.Shards, ahead.Values
+	c.switchTo(first)
+	committed, _ := c.decide()
+	second := c.writeFolders(d, b)
+	c.switchTo(second)
+	c.fill(2, 2) // This makes the date final.
+	each(second.nodes, func(s *server) { s.Skew = 65 * time.Minute })
+	c.RunFor(patience)
+	for _, id := range committed {
+		must.Equal(t, c.send(applianceID, c.a, resolveRequest(id)).wait().GetStatus(), pb.Reply_TOO_OLD)
+	}
+}
+
+// Earlier releases dated a backup by the admin's clock.
+func TestABackupThatIsDatedAheadIsRestored(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	d := c.newDesk()
+	b := d.backUp(false)
+	b.TakenMs += (24 * time.Hour).Milliseconds()
+	c.switchTo(c.writeFolders(d, b))
+	committed, k := c.decide()
+	c.switchTo(c.writeFolders(d, b))
+	c.hasLost(committed, k)
+}
+
+// Such a cluster could not put its floor past what the old one, or another restore, has decided.
+func TestARestoredClusterWaitsWhileItsTimeIsBehindItsBackup(t *testing.T) {
+	c, restore := backedUp(t)
+	f := restore()
+	each(f.nodes, func(s *server) { s.Skew = -time.Hour })
+	c.switchTo(f)
+	c.ends(c.newClient().put("v2"), "unknown")
+	each(f.nodes, func(s *server) { s.Skew = 0 })
+	c.RunFor(patience)
+	c.fill(2, 2)
+}
