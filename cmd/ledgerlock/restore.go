@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -63,13 +64,15 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if cmd.Flags().Changed("history-retention") {
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
-			r, err := deploy.PrepareRestore(profile, folder.ReadOnly(*from), options)
+			r, err := deploy.PrepareRestore(c.ctx, profile, folder.ReadOnly(*from), options)
 			if err != nil {
 				return err
 			}
 			consequences := rehearsalConsequences
 			if !options.Rehearsal {
-				if names := rescuer.Survivors(c.ctx, r.Backup); len(names) > 0 {
+				if names := rescuer.Survivors(c.ctx, r.Backup); c.ctx.Err() != nil {
+					return context.Cause(c.ctx)
+				} else if len(names) > 0 {
 					return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
 						strings.Join(names, ", "))
 				}
@@ -83,7 +86,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
 				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
 			}
-			if err := r.Write(layout.dir, t); err != nil {
+			if err := r.Write(c.ctx, layout.dir, t); err != nil {
 				return err
 			}
 			return layout.report(cmd, f, t)

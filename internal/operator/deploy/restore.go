@@ -3,6 +3,7 @@ package deploy
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ type RestoreOptions struct {
 }
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
-func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
+func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
 	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
@@ -154,7 +155,7 @@ func PrepareRestore(admin *profile.Profile, from host.Dir, o RestoreOptions) (r 
 	}
 	for _, part := range r.Backup.Parts {
 		census, err := rescue.Verify(from, part)
-		if err != nil {
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return nil, err
 		}
 		r.Censuses = append(r.Censuses, census)
@@ -216,7 +217,8 @@ func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error 
 
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
-func (r *Restore) Write(dir string, t *topology.Topology) error {
+// If ctx ends before the backup has been copied, it leaves nothing.
+func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) error {
 	t.Tag(r.tag)
 	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster
@@ -228,7 +230,8 @@ func (r *Restore) Write(dir string, t *topology.Topology) error {
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
 			for _, m := range shard.Members {
-				if err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id); err != nil {
+				err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id)
+				if err = cmp.Or(context.Cause(ctx), err); err != nil {
 					return c, err
 				}
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
@@ -84,27 +85,47 @@ func errOldName(name string) error {
 
 // Survivors returns the names of the nodes that still run, at a backup's addresses or at the admin's, which may be newer.
 // They must be stopped for good before it is restored: with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
+// An address at which a node can't be ruled out stands in place of a name.
 func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	addresses := slices.Clone(a.Addresses)
 	for _, node := range b.Map.Nodes {
 		addresses = append(addresses, node.Address)
 	}
 	slices.Sort(addresses)
-	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
-	const probeTimeout = 20 * time.Second
 	var mu sync.Mutex
 	dials := host.NewGroup(a.Runtime)
 	for _, address := range slices.Compact(addresses) {
 		dials.Go(func() {
-			if stream, err := a.Network.Dial(ctx, address, pki.Node, probeTimeout); err == nil {
-				_ = stream.Close() // Nothing was sent.
+			if name := a.survivorAt(ctx, address); name != "" {
 				mu.Lock()
 				defer mu.Unlock()
-				names = append(names, stream.Peer().Name)
+				names = append(names, name)
 			}
 		})
 	}
 	dials.Wait()
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// survivorAt names what may be a node of the cluster at an address, or returns nothing.
+func (a *Admin) survivorAt(ctx context.Context, address string) string {
+	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
+	const probeTimeout = 20 * time.Second
+	stream, err := a.dialer.Plain().Dial(ctx, address, pki.Node, probeTimeout)
+	if err == nil {
+		_ = stream.Close() // Nothing was sent.
+		return stream.Peer().Name
+	}
+	switch failed, accepted := errors.AsType[*transport.HandshakeError](err); {
+	case ctx.Err() != nil:
+		return "any node at " + address
+	case accepted && failed.Presented != nil: // The profile may be from before a change of the CA.
+		if who, err := pki.IdentityOf(failed.Presented); err == nil && who.Role == pki.Node && a.CA.Kindred(failed.Presented) {
+			return fmt.Sprintf("%q at %s (under another CA than this profile's)", who.Name, address)
+		}
+	case accepted && errors.Is(err, context.DeadlineExceeded):
+		return "what listens at " + address + " (it does not answer, like a paused node)"
+	}
+	return ""
 }

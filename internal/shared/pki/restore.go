@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/x509"
 	"crypto/x509/pkix"
 	"path/filepath"
 	"regexp"
@@ -46,6 +47,11 @@ func NewRehearsalIssuer(cluster ClusterID, tag string, now time.Time) (*Issuer, 
 
 // Rehearsal is the tag of the rehearsal that the CA was made for. It is empty for a real cluster.
 func (ca *CA) Rehearsal() string { return tagIn(&ca.Certificate.Subject, rehearsalMark) }
+
+// Kindred reports whether a certificate says that it is of this cluster, under any of its CAs, and not of another rehearsal. It verifies nothing.
+func (ca *CA) Kindred(cert *x509.Certificate) bool {
+	return cert.Issuer.SerialNumber == ca.Cluster.String() && tagIn(&cert.Issuer, rehearsalMark) == ca.Rehearsal()
+}
 
 // Restore is the tag of the restored cluster in which an admin was enrolled. It is empty for anyone else.
 func (c *Credentials) Restore() string { return tagIn(&c.Certificate.Subject, restoreMark) }

@@ -67,6 +67,9 @@ func (p *AdaptiveDialer) Dial(ctx context.Context, address string, role pki.Role
 	return p.measure(ctx, h, address, role, timeout)
 }
 
+// Plain returns the network underneath, whose dials keep to their time-outs, and say how far they got.
+func (p *AdaptiveDialer) Plain() Network { return p.network }
+
 // measure dials, and records how long the answer took.
 func (p *AdaptiveDialer) measure(ctx context.Context, h *dialHistory, address string, role pki.Role, timeout time.Duration) (Stream, error) {
 	p.mu.Lock()

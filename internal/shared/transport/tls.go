@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -14,6 +15,16 @@ import (
 
 // ErrCertificate means that one end refused the other's certificate. Trying again won't help.
 var ErrCertificate = errors.New("wrong certificate")
+
+// HandshakeError is why a dial failed after the other end had accepted the connection.
+type HandshakeError struct {
+	Err error
+	// Presented is the other end's certificate, unverified, or nil if it sent none.
+	Presented *x509.Certificate
+}
+
+func (e *HandshakeError) Error() string { return e.Err.Error() }
+func (e *HandshakeError) Unwrap() error { return e.Err }
 
 // DialFunc makes the connection under TLS.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -71,8 +82,10 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		return nil, err
 	}
 	s := &tlsStream{raw: &corked{Conn: raw}, own: t.Credentials, dialedUnder: t.Credentials.CA.Current(), distant: suitLink(raw)}
+	var presented *x509.Certificate
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
-		if s.peer, err = t.Credentials.Current().CA.Check(state.PeerCertificates[0]); err != nil {
+		presented = state.PeerCertificates[0]
+		if s.peer, err = t.Credentials.Current().CA.Check(presented); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
 		}
 		if s.peer.Role != role {
@@ -87,7 +100,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		err = s.HandshakeContext(ctx)
 	}
 	if s.raw.turn.end(); err != nil {
-		return nil, errors.Join(err, ignoreClosed(raw.Close()))
+		return nil, &HandshakeError{errors.Join(err, ignoreClosed(raw.Close())), presented}
 	}
 	return s, nil
 }

@@ -1,0 +1,23 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func TestARestoreFindsOldNodesUnderAnotherCA(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, backup, safe := c.admin(), t.TempDir(), t.TempDir()
+	admin.run(ok, "backup", "create", backup)
+	for _, name := range []string{"admin.toml", "ca.key"} {
+		check(t, os.WriteFile(filepath.Join(safe, name), read(c.Path(name)), 0o600))
+	}
+	admin.run(ok, "keys", "ca", "rotate")
+	admin.run(ok, "keys", "ca", "retire")
+	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
+	newShell(t, filepath.Join(safe, "admin.toml")).run(failed, restore...).says("still run", "node-1", "node-2", "node-3")
+}
