@@ -25,6 +25,7 @@ type LossError struct {
 	// KeptUnknown is set, and Kept is zero, if a history retention has since dropped that version.
 	KeptUnknown bool
 	// Uncertain is set if it has dropped so much that the shard can't tell whether Lost itself came through.
+	// It is also set, with KeptUnknown, if the proof of Lost is from a CA that the cluster can no longer verify.
 	Uncertain bool
 	// Epoch is the shard's new one.
 	Epoch uint32
@@ -41,7 +42,7 @@ func (e *LossError) Error() string {
 func (e *LossError) Summary() string {
 	switch {
 	case e.Uncertain:
-		return fmt.Sprintf("an admin has accepted a loss that may have taken version %d of %q (the history that would tell has been dropped)", e.Lost.Version, e.Object)
+		return fmt.Sprintf("an admin has accepted a loss that may have taken version %d of %q (the history or the CA that would tell is gone)", e.Lost.Version, e.Object)
 	case e.KeptUnknown:
 		return fmt.Sprintf("an admin has accepted the loss of version %d of %q (perhaps with earlier ones)", e.Lost.Version, e.Object)
 	}

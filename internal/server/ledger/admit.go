@@ -72,7 +72,7 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv)
 	case *pb.Request_Open:
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))
 	case *pb.Request_Evidence:
-		s, err := l.checkEvidence(call.Evidence, env)
+		s, verified, err := l.checkEvidence(call.Evidence, env)
 		if err == nil && s.Object != request.Object {
 			err = errors.New("the evidence is about another object")
 		}
@@ -80,7 +80,7 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv)
 			return nil, err
 		}
 		logged.SeenEpoch = s.Epoch
-		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: loggedEvidence(call.Evidence, &s)}
+		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: loggedEvidence(call.Evidence, &s, verified)}
 		return logged, nil
 	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split:
 		return logged, nil

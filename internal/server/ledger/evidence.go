@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/x509"
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -47,7 +48,7 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 }
 
 // judgeDropped judges another epoch's proof of a head whose version has been dropped.
-// A position can't show a rollback that nobody has noticed: that is a limit of a retention, with or without a loss.
+// A position can show that it was lost, but not that it was kept: after a rollback that nobody noticed, two histories share positions.
 func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
 	if next, err := d.ledger.store.ByVersion(d.object, evidence.Head.Version+1); err != nil || next.Kind != 0 {
 		return inChainIf(next.Previous == evidence.Head.Hash), err
@@ -56,7 +57,7 @@ func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
 	case cut.GetForked():
 		return inDoubt, nil
 	case cut != nil && evidence.ComparePosition(&proof.Statement{Epoch: cut.Epoch, Shard: cut.Shard, Index: cut.Index}) <= 0:
-		return inChain, nil
+		return inDoubt, nil
 	case evidence.Kind == proof.Receipt:
 		return notInChain, nil
 	case evidence.Epoch > d.shard.Epoch:
@@ -82,6 +83,9 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 		return nil
 	}
 	if request.SeenEpoch < d.shard.Epoch {
+		if len(request.GetEvidence().Signature) == 0 { // Admit could not verify it, so the version may never have existed.
+			seen = inDoubt
+		}
 		return d.lost(proof.HeadOf(request.Seen), request.SeenEpoch, seen)
 	}
 	shard := d.shard.CloneVT()
@@ -91,19 +95,27 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 }
 
 // checkEvidence returns the statement in a client's proof. A CA that has replaced another may not list the signer of an honest
-// client's proof, and that client must still learn of a loss. So there, one of an earlier epoch is taken on trust: it can't halt the shard.
-func (l *Ledger) checkEvidence(p *pb.Proof, env *AdmitEnv) (proof.Statement, error) {
-	s, err := env.Verifier.VerifyExported(p)
-	if err != nil && env.Verifier.CA().Current().Former != nil {
-		if claimed, malformed := proof.Parse(p.GetStatement(), env.Cluster); malformed == nil && claimed.Epoch < l.state.Load().Epoch {
-			return claimed, nil
-		}
+// client's proof, and that client must still learn of a loss. So a proof of an earlier epoch, which can't halt the shard, may be from
+// the former CA. One from a CA before that can't be verified, and is admitted only if it says that it is of this cluster.
+func (l *Ledger) checkEvidence(p *pb.Proof, env *AdmitEnv) (s proof.Statement, verified bool, err error) {
+	ca := env.Verifier.CA().Current()
+	if s, err = env.Verifier.VerifyExported(p); err == nil || ca.Former == nil {
+		return s, err == nil, err
 	}
-	return s, err
+	claimed, malformed := proof.Parse(p.GetStatement(), env.Cluster)
+	cert, unreadable := x509.ParseCertificate(p.GetCertificate())
+	if malformed == nil && unreadable == nil && claimed.Epoch < l.state.Load().Epoch && ca.Kindred(cert) {
+		return claimed, env.Verifier.SignedUnderFormer(p, cert), nil
+	}
+	return s, false, err
 }
 
 // loggedEvidence is an admitted proof as it enters the log. Only its statement is judged. The rest is for an admin to inspect.
-func loggedEvidence(p *pb.Proof, s *proof.Statement) *pb.Proof {
+// One that was not verified has no signature there.
+func loggedEvidence(p *pb.Proof, s *proof.Statement, verified bool) *pb.Proof {
+	if !verified {
+		return &pb.Proof{Statement: s.AppendBody(nil)}
+	}
 	return &pb.Proof{
 		Statement: s.AppendBody(nil), Leaf: p.Leaf, Leaves: p.Leaves, Path: p.Path, Root: p.Root,
 		Signature: p.Signature, Signer: p.Signer, Certificate: p.Certificate, Format: p.Format,

@@ -124,8 +124,8 @@ func TestADroppedHeadFromBeforeALossIsJudgedByItsProof(t *testing.T) {
 			request.SeenEpoch = 1
 			must.Equal(t, s.ask(request) != "DIVERGED", true)
 		}
-		must.Equal(t, s.judged(kept), "no verdict")
-		must.Equal(t, s.judged(readAt(kept, cut)), "no verdict")
+		must.Equal(t, s.judged(kept), "perhaps lost, v0") // A version that an unnoticed rollback took looks the same.
+		must.Equal(t, s.judged(readAt(kept, cut)), "perhaps lost, v0")
 		must.Equal(t, s.judged(lost), "lost, v0")
 		must.Equal(t, s.judged(readAt(kept, cut+1)), "perhaps lost, v0")
 		must.Equal(t, s.judged(readAt(last, cut+1)), "lost, v0") // the oldest receipt has its hash
@@ -148,6 +148,8 @@ func TestAPositionProvesNothingInALogThatWasRolledBack(t *testing.T) {
 		s.releaseAt(1)
 		s.goOn(3, 4)
 		s.dropHistory()
+		must.Equal(t, s.judged(forked), "perhaps lost, v0")
+		forked.Index += 1000
 		must.Equal(t, s.judged(forked), "perhaps lost, v0")
 	})
 }

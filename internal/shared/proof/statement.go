@@ -33,7 +33,7 @@ const (
 	Loss
 	// BareLoss is a Loss with no head: a retention has dropped the last version that came through.
 	BareLoss
-	// PossibleLoss is a BareLoss of a version that may have come through after all. The shard can no longer tell.
+	// PossibleLoss is a BareLoss of a version that may have come through after all. The shard can no longer tell, or can't verify the proof of it.
 	PossibleLoss
 )
 

@@ -163,5 +163,17 @@ func (v *Verifier) VerifyExported(p *pb.Proof) (Statement, error) {
 	return v.verify(p, by)
 }
 
+// SignedUnderFormer reports whether a proof is sound, and its certificate is a signer's from the CA that was replaced last.
+// That CA's key may be a thief's, so such a proof must change nothing.
+func (v *Verifier) SignedUnderFormer(p *pb.Proof, cert *x509.Certificate) bool {
+	holder, err := pki.IdentityOf(cert)
+	key, ok := cert.PublicKey.(ed25519.PublicKey)
+	if isSigner := err == nil && ok && holder.Role == pki.Signer; !isSigner || !v.ca.Current().FormerIssued(cert) {
+		return false
+	}
+	_, err = v.verify(p, &signer{key: key})
+	return err == nil
+}
+
 // CA is the one whose signers it accepts.
 func (v *Verifier) CA() *pki.CA { return v.ca }

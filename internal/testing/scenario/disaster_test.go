@@ -212,6 +212,9 @@ func TestARetentionHidesNoLossAndInventsNone(t *testing.T) {
 	loss := lost.loss()
 	must.Equal(t, loss.Lost.Version == 2 && loss.KeptUnknown && loss.Kept.Version == 0 && !loss.Uncertain, true)
 	must.Equal(t, late.loss().Uncertain, true)
+	doubted := kept.loss() // Nothing is left to tell its version from one that an unnoticed rollback took.
+	must.Equal(t, doubted.Uncertain, true)
+	kept.acknowledge(doubted)
 	c.ends(kept.put("v5"), "v5")
 	lost.acknowledge(loss)
 	c.ends(lost.put("v6"), "v6")
@@ -312,9 +315,9 @@ func TestAWatchShowsNoLostVersionOnceItsClientHasHeardFromTheNewEpoch(t *testing
 }
 
 // The client's version 2 went with a rollback that nobody noticed. A retention then leaves only the head.
-// Once that is version 4, nothing is left to compare the client's with, and its position passes for a kept one.
+// Once that is version 4, nothing is left to compare the client's with, so the shard can only say that it may be lost.
 func TestALossShowsAnUnnoticedRollbackOnlyUntilTheNextVersionIsDropped(t *testing.T) {
-	for head, want := range map[int]error{3: ledgerlock.ErrLost, 4: nil} {
+	for head, want := range map[int]error{3: ledgerlock.ErrLost, 4: ledgerlock.ErrLost} {
 		c := newCluster(t, controlOnA, retaining)
 		k, d := c.connected(), c.newDesk()
 		restoreAll := saveAll(c.servers())
