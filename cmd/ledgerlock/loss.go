@@ -86,7 +86,7 @@ func describePlan(p *rescue.Plan) string {
 	}
 	kept := p.Part.Log.LastIndex
 	fmt.Fprintf(&b, "Shard %d does not serve: %s\n\n%s\n", p.Shard, p.Problem, &t)
-	fmt.Fprintf(&b, "The backup was begun at %s, and ends at entry %d of shard %d.\n", date(time.UnixMilli(p.Backup.TakenMs)), kept, p.Part.Shard.Id)
+	fmt.Fprintf(&b, "The backup was begun at %s, and ends at entry %d of shard %d.\n", date(time.UnixMilli(p.Backup.TakenMs)), kept, p.Part.LogOf().Id)
 	if p.Census.NewestMillis != 0 {
 		fmt.Fprintf(&b, "It has every verdict up to %s, and at least %d versions of %d objects.\n",
 			date(time.UnixMilli(p.Census.NewestMillis)), p.Census.Receipts, p.Census.Objects)

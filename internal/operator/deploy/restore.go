@@ -228,7 +228,7 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		r.registrar.CarryOver(c.clusterMap)
 		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
-			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Loss.Shard })]
+			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.First == shard.First })]
 			for _, m := range shard.Members {
 				err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id)
 				if err = cmp.Or(context.Cause(ctx), err); err != nil {

@@ -44,7 +44,7 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 		switch {
 		case !v.shard(control.Group).GetServing():
 			waitingFor = "the control group"
-		case shard == nil || shard.Loss.Shard != p.Part.Shard.Id || shard.Loss.Index != p.Part.Log.LastIndex:
+		case shard == nil || shard.Loss.Shard != p.Part.LogOf().Id || shard.Loss.Index != p.Part.Log.LastIndex:
 			return nil, cmp.Or(refused, errors.New("another admin has replaced the shard meanwhile"))
 		case v.shard(shard.Id).GetServing():
 			return shard, nil
