@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -149,8 +150,8 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	for _, node := range loss.OldNodes {
 		if v.answers(node) {
 			silent[node] = 0
-		} else if silent[node]++; silent[node] >= silentLooks && m.Node(node) != nil && !outvoted(loss, isDeleted) {
-			failure := a.deleteAs(ctx, m, m.Node(node))
+		} else if silent[node]++; silent[node] >= silentLooks && !outvoted(loss, isDeleted) {
+			failure := a.deleteFor(ctx, m, node)
 			deleted[node], err = failure == nil, errors.Join(err, failure)
 		}
 	}
@@ -184,6 +185,33 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	}
 	_, err = a.pool.ChangeMap(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
+}
+
+// deleteFor is deleteAs for a node that may have been removed since. The map then no longer names its anchors,
+// so every set is tried. Only its own has its record, and the others never let it join.
+func (a *Admin) deleteFor(ctx context.Context, m *pb.ClusterMap, id uint32) error {
+	if node := m.Node(id); node != nil {
+		return a.deleteAs(ctx, m, node)
+	}
+	former := m.FormerNodes[slices.IndexFunc(m.FormerNodes, func(n *pb.NodeInfo) bool { return n.Id == id })]
+	sets := map[string][]string{}
+	for _, anchor := range m.Anchors {
+		sets[anchor.Set] = append(sets[anchor.Set], anchor.Name)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tries, failures := host.NewGroup(a.Runtime), make([]error, len(sets))
+	for i, set := range slices.Sorted(maps.Keys(sets)) {
+		tries.Go(func() {
+			if failures[i] = a.deleteAs(ctx, m, &pb.NodeInfo{Id: id, Name: former.Name, Anchors: sets[set]}); failures[i] == nil {
+				stop()
+			}
+		})
+	}
+	if tries.Wait(); slices.Contains(failures, nil) {
+		return nil
+	}
+	return fmt.Errorf("%s has been removed, and no set of anchors has taken its replica's deletion: %w", former.Name, cmp.Or(failures...))
 }
 
 // deleteAs does what a node that is gone would: it claims the node's anchors, and has them store that its replicas
