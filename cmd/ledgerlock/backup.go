@@ -16,7 +16,8 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	return parentCommand("backup", "Take or verify a backup, or seed a node's repair with one", backupCreateCommand(), backupVerifyCommand(), backupSeedCommand())
+	return parentCommand("backup", "Take, verify or combine backups, or seed a node's repair with one",
+		backupCreateCommand(), backupVerifyCommand(), backupCombineCommand(), backupSeedCommand())
 }
 
 // rescue runs work with an admin. The time-out starts afresh whenever that makes progress.
@@ -65,6 +66,10 @@ type partReport struct {
 	Unread       []string `json:"unread,omitempty"`
 }
 
+func reportPart(part *pb.Part, c rescue.Census) partReport {
+	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part)}
+}
+
 // verifyBackup checks a backup, and prints what it holds.
 func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 	b, err := rescue.Load(dir)
@@ -77,10 +82,10 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
 	for _, part := range b.Parts {
 		c, failure := rescue.Verify(dir, part)
-		p := partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, part.Unread}
+		p := reportPart(part, c)
 		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
 		if gaps += describeGaps(part, c); !part.Current && p.Index == 0 {
-			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d.\n", p.Shard)
+			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d. If another backup has that, see `backup combine --help`.\n", p.Shard)
 		}
 		t.row(p.Shard, p.Index, upTo(p.Objects, p.LoggedObjects), upTo(p.Receipts, p.LoggedCommits), p.Closures, p.Bytes,
 			map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
@@ -103,10 +108,19 @@ func describeGaps(part *pb.Part, c rescue.Census) (lines string) {
 	if c.Lost > 0 {
 		lines = fmt.Sprintf("DAMAGED: shard %d lacks the contents of %s, which no replica could read.\n", part.Shard.GetId(), plural(c.Lost, "version"))
 	}
-	for _, unread := range part.Unread {
+	for _, unread := range unreadOf(part) {
 		lines += fmt.Sprintf("NOT READ: a copy of shard %d that may hold more: %s\n", part.Shard.GetId(), unread)
 	}
 	return lines
+}
+
+// unreadOf lists all that may hold more of a shard than its part does.
+func unreadOf(part *pb.Part) []string {
+	if part.Reached == 0 {
+		return part.Unread
+	}
+	return append(slices.Clone(part.Unread), fmt.Sprintf("its replicas had entries %d to %d, which are damaged, gone, or not known to be committed",
+		part.Log.GetLastIndex()+1, part.Reached))
 }
 
 // upTo is a count, to which the log may add.
@@ -148,6 +162,28 @@ func backupVerifyCommand() *cobra.Command {
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.verifyBackup(cmd, folder.ReadOnly(args[0]))
+	}
+	return cmd
+}
+
+func backupCombineCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "combine DIR SALVAGE BACKUP",
+		Short: "Fill a salvage's gaps from another backup, offline",
+		Long: `Write a new backup that has, for each shard, the part of two others that reaches further. Use it before a restore,
+if a salvage has less of some shard than your last backup. Neither of the two is changed.`,
+		Args: arguments("DIR", "SALVAGE", "BACKUP"),
+	}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir, err := host.OpenDir(args[0])
+		if err != nil {
+			return err
+		}
+		if err := rescue.Combine(dir, folder.ReadOnly(args[1]), folder.ReadOnly(args[2])); err != nil {
+			return err
+		}
+		return f.verifyBackup(cmd, dir)
 	}
 	return cmd
 }

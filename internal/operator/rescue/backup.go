@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -28,22 +26,28 @@ type Scope struct {
 
 // Backup copies a committed prefix of each shard's log into an empty directory, while the cluster runs.
 // Unless it is salvaged, that holds every verdict that was given before the call.
-func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Backup, err error) {
-	if names, err := dir.List(); err != nil || len(names) > 0 {
-		return nil, cmp.Or(err, fmt.Errorf("%s is not empty, and a backup replaces nothing", dir))
+func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (*pb.Backup, error) {
+	lock, err := lockEmpty(dir)
+	if err != nil {
+		return nil, err
 	}
-	for {
-		if b, err = a.copyAll(ctx, dir, scope); err == nil {
+	defer lock.Close()
+	for sameMap, version := 0, uint64(0); ; {
+		b := &pb.Backup{Rehearsal: a.CA.Rehearsal() != ""}
+		err := a.copyAll(ctx, dir, scope, b)
+		if !errors.Is(err, errReshaped) {
+			if err != nil {
+				return nil, err
+			}
 			return b, nil
 		}
-		names, _ := dir.List()
-		for _, name := range names {
-			_ = dir.Remove(name) // Without a manifest, what is left is no backup.
+		if sameMap++; b.Map.Version != version {
+			sameMap, version = 0, b.Map.Version
 		}
-		if errors.Is(err, errReshaped) {
-			err = a.pause(ctx, "the end of a split")
+		if scope.Salvage && sameMap >= silentLooks {
+			return nil, fmt.Errorf("%w, or the nodes that answer have an older map: start one that knows of the split", err)
 		}
-		if err != nil {
+		if err := a.pause(ctx, "the end of a split"); err != nil {
 			return nil, err
 		}
 	}
@@ -51,17 +55,32 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Ba
 
 var errReshaped = errors.New("the shard was split or replaced while it was copied")
 
-func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.Backup, err error) {
-	b = &pb.Backup{TakenMs: a.Runtime.Now().UnixMilli(), Rehearsal: a.CA.Rehearsal() != ""}
+// copyAll fills in a manifest, and saves it. If it fails, it removes the files that it has written.
+func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Backup) (err error) {
 	v, shards, err := a.ready(ctx, scope)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, mustBeEmpty(dir)); err != nil { // An earlier release takes no lock, and may have written there during the wait.
+		return err
 	}
-	b.Map, b.KeyGeneration = v.Map, v.KeyGeneration
+	var written []string
+	defer removeOnError(dir, &written, &err)
+	b.TakenMs, b.Map, b.KeyGeneration = v.timeMillis(a.Runtime.Now()), v.Map, v.KeyGeneration
+	nothingRead := 0
 	for _, shard := range shards {
-		part, err := a.copyShard(ctx, dir, v, shard, scope.Salvage)
+		written = append(written, backup.PartName(shard.Id))
+		part, err := a.newCopier(dir, v, shard.Id, shard).copyShard(ctx, scope.Salvage)
+		if errors.As(err, new(unreadableError)) {
+			// The other shards must not be lost with this one.
+			if nothingRead++; nothingRead < len(shards) {
+				part, err = a.newCopier(dir, v, shard.Id, shard).saveNothing(err)
+			} else {
+				err = fmt.Errorf("%w. Bring one back, or go on from an earlier backup", err)
+			}
+		}
 		if err != nil {
-			return nil, fmt.Errorf("shard %d: %w", shard.Id, err)
+			return fmt.Errorf("shard %d: %w", shard.Id, err)
+		}
+		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last {
+			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
 		}
 		b.Parts = append(b.Parts, part)
 		for _, m := range shard.Members {
@@ -69,10 +88,26 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope) (b *pb.B
 		}
 	}
 	if v, err = a.lookAt(ctx, shards...); err != nil {
-		return nil, err
+		return err
 	}
-	b.RootKey = v.Keyring.GetRoot()
-	return b, backup.SaveManifest(dir, b)
+	b.RootKey, written = v.Keyring.GetRoot(), append(written, backup.Manifest)
+	return backup.SaveManifest(dir, b)
+}
+
+// timeMillis returns the admin's time if that agrees with the cluster's, and otherwise the cluster's when the nodes reported.
+func (v view) timeMillis(own time.Time) int64 {
+	var clocks []int64
+	for _, node := range v.Nodes {
+		if node.ClockMs != 0 {
+			clocks = append(clocks, node.ClockMs-node.ClockSkewMs)
+		}
+	}
+	if slices.Sort(clocks); len(clocks) > 0 {
+		if median := clocks[(len(clocks)-1)/2]; own.Sub(time.UnixMilli(median)).Abs() > clock.Tolerance {
+			return median
+		}
+	}
+	return own.UnixMilli()
 }
 
 // doubt says why a shard's part might lack verdicts, or nothing.
@@ -89,11 +124,11 @@ func (v view) doubt(shard uint32) string {
 }
 
 // owners returns the shards, each with the range that it owns. A child may own its own before the map says so.
-func (v view) owners() (shards []*pb.ShardInfo) {
+func (a *Admin) owners(ctx context.Context, v view, salvage bool) (shards []*pb.ShardInfo) {
 	for _, s := range v.Map.Shards[1:] {
 		if !s.Unborn {
 			shards = append(shards, s.CloneVT())
-		} else if slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return v.replica(m.Node, s.Id).GetJoined() }) {
+		} else if slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return v.replica(m.Node, s.Id).GetJoined() }) || salvage && a.hasLog(ctx, v, s) {
 			parent := shards[len(shards)-1]
 			parent.Origin, parent.Last = parent.AsMade(), s.First-1
 			shards = append(shards, s.CloneVT())
@@ -110,7 +145,7 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 		} else if err != nil {
 			return v, nil, err
 		}
-		shards := v.owners()
+		shards := a.owners(ctx, v, scope.Salvage && scope.Shard == 0)
 		if scope.Shard != 0 { // The shard is taken with the range that an accepted loss would give its successor.
 			shards = slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Id != scope.Shard })
 		}
@@ -180,106 +215,55 @@ func (a *Admin) offers(ctx context.Context, m *pb.ClusterMap, shard *pb.ShardInf
 	return offers
 }
 
-func (a *Admin) copyShard(ctx context.Context, dir host.Dir, v view, shard *pb.ShardInfo, salvage bool) (*pb.Part, error) {
-	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: v.Map.Settings.FirstEpoch, Shard: shard}
-	for now, silent, failures := v, 0, 0; ; {
-		offers, failure := a.offers(ctx, now.Map, now.Map.Shard(shard.Id)), errors.New("its leader does not answer")
-		// The node that has committed an entry since the backup began knows of all before, if it still leads.
-		led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard.Id).GetLeader() })
-		if led >= 0 {
-			for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // The leader is the busiest, so it comes last.
-				part.Current, part.Halted = v.doubt(shard.Id) == "", false
-				var saved *pb.Part
-				var others *mender
-				if salvage {
-					others = a.newMender(shard.Id, offers, o)
-				}
-				if saved, failure = a.copyFrom(ctx, dir, o, part, offers[led].Commit, others); !errors.As(failure, new(sourceError)) {
-					return saved, failure
-				}
-			}
-		}
-		if salvage {
-			offers = a.withAsides(ctx, now, now.Map.Shard(shard.Id), offers)
-		}
-		if salvage && len(offers) > 0 {
-			var saved *pb.Part
-			if saved, failure = a.salvageBest(ctx, dir, v, part, offers, failures >= silentLooks); !errors.As(failure, new(sourceError)) {
-				return saved, failure
-			}
-			failures++
-		}
-		if len(offers) > 0 {
-			silent = 0
-		} else if silent, failure = silent+1, now.whyNoOffer(shard); salvage && silent >= silentLooks {
-			return nil, fmt.Errorf("%w. Bring one back, or go on from an earlier backup", failure)
-		}
-		host.Sleep(ctx, a.Runtime, a.election)
-		var err error
-		if now, err = a.lookAt(ctx, shard); err != nil {
-			return nil, fmt.Errorf("it can't be copied (%w): %w", failure, err)
-		}
-	}
-}
-
-func (v view) whyNoOffer(shard *pb.ShardInfo) error {
-	var causes []string
-	for _, m := range shard.Members {
-		problem := cmp.Or(v.replica(m.Node, shard.Id).GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem(), "it sends nothing")
-		causes = append(causes, v.Map.Node(m.Node).GetName()+": "+problem)
-	}
-	return fmt.Errorf("no replica of it offers a log (%s)", link.Printable(strings.Join(causes, "; ")))
-}
-
-// sourceError is one replica's failure. Another may do.
-type sourceError struct{ error }
-
-// copyFrom saves a replica's log as far as it is known to be committed. An entry beyond that may have been replaced
-// by one that closed its IDs, and must never be applied. Damaged contents fail the copy, unless there are others to mend them with.
-func (a *Admin) copyFrom(ctx context.Context, dir host.Dir, source offer, part *pb.Part, committed uint64, others *mender) (*pb.Part, error) {
-	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
-	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
-	p, log, err := a.ask(ctx, source.node, request)
-	if err != nil {
-		return nil, failed(err)
-	}
-	defer p.close()
-	if log.Commit < committed {
-		return nil, failed(errors.New("it is behind"))
-	}
-	// The term of the last entry is in the manifest only, since it is not known yet.
-	part.Log = &pb.Offer{Commit: log.Commit, LastIndex: log.Commit, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}
-	term, size, values := log.StoreTerm, 0, map[string][]byte{}
-	saved, err := backup.SavePart(dir, backup.PartName(part.Shard.Id), part, func(frame *pb.Transfer) error {
-		if err := p.receive(frame); err != nil {
-			return failed(err)
-		}
+// copyShard copies a shard through its leader. A salvage does without one, and fails with an unreadableError if nothing is left.
+func (c *copier) copyShard(ctx context.Context, salvage bool) (*pb.Part, error) {
+	shard, search := c.part.Shard, search{copier: c}
+	for now, mended := c.start, 0; ; {
+		current := now.Map.Shard(shard.Id)
+		offers := c.offers(ctx, now.Map, current)
+		saved, failure := c.copyLed(ctx, now, offers, salvage)
+		// Contents that no replica can read must not keep all the rest from being backed up.
+		allDamaged := len(offers) == len(current.Members) && !slices.ContainsFunc(offers, func(o offer) bool { return !c.damaged[o.node.Id] })
 		switch {
-		case frame.Damaged && others == nil:
-			return failed(errors.New("its store is damaged; --salvage takes what is left"))
-		case frame.Damaged:
-			return failed(errors.New("its store is damaged"))
-		case others != nil:
-			others.mend(ctx, frame.Rows)
-			p.alive()
+		case !errors.As(failure, new(sourceError)):
+		case salvage:
+			saved, failure = search.salvage(ctx, now, offers)
+		case allDamaged && mended == silentLooks:
+			return nil, fmt.Errorf("every replica's store is damaged; --salvage takes what is left: %w", failure)
+		case allDamaged:
+			mended++
+			saved, failure = c.copyLed(ctx, now, offers, true)
 		}
-		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
-		for _, e := range frame.Entries {
-			term = e.Term
+		if !errors.As(failure, new(sourceError)) {
+			return saved, failure
 		}
-		for _, row := range frame.Rows {
-			store.NoteValue(values, row)
+		host.Sleep(ctx, c.Runtime, c.election)
+		var err error
+		if now, err = c.lookAt(ctx, shard); err != nil && salvage {
+			return nil, fmt.Errorf("it can't be copied (%w): %w", failure, err)
+		} else if err != nil {
+			return nil, fmt.Errorf("it can't be copied (%w; --salvage takes what is left): %w", failure, err)
 		}
-		size += p.Received()
-		a.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, source))
-		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
-	if s := ledger.StateIn(values); s != nil && s.Last < part.Shard.Last && s.Heir == 0 {
-		return nil, errReshaped
+}
+
+// copyLed copies all that a shard's leader has committed, from any replica that has as much.
+func (c *copier) copyLed(ctx context.Context, now view, offers []offer, pastDamage bool) (saved *pb.Part, failure error) {
+	shard := c.part.Shard.Id
+	// The node that has committed an entry since the backup began knows of all before, if it still leads.
+	led := slices.IndexFunc(offers, func(o offer) bool { return o.Leading && o.node.Id == now.shard(shard).GetLeader() })
+	if led < 0 {
+		return nil, sourceError{errors.New("its leader does not answer")}
 	}
-	saved.Log.LastTerm = term
-	return saved, nil
+	for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // The leader is the busiest, so it comes last.
+		c.part.Current, c.part.Halted = c.start.doubt(shard) == "", false
+		var others *mender
+		if pastDamage {
+			others = c.newMender(now, shard, offers, o)
+		}
+		if saved, failure = c.copyFrom(ctx, o, offers[led].Commit, others, ending{}); !errors.As(failure, new(sourceError)) {
+			break
+		}
+	}
+	return saved, failure
 }

@@ -1,7 +1,6 @@
 package rescue
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -77,7 +76,11 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
 	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
-	if p.Part, err = a.partFor(b, v.Map, cmp.Or(lost, newShard)); err != nil {
+	target := cmp.Or(lost, newShard)
+	p.Part = partFor(b, target)
+	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {
+		return nil, errUncovered(target)
+	} else if err != nil {
 		return nil, err
 	}
 	if p.Begun && (p.Part.LogOf().Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
@@ -85,6 +88,9 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	}
 	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
 		return p, err
+	}
+	if !p.Census.holds(p.Part, target) {
+		return nil, errUncovered(target)
 	}
 	if p.Begun && v.shard(newShard.Id).GetServing() {
 		return p, nil
@@ -110,17 +116,8 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	return p, err
 }
 
-// partFor returns the part that covers a shard's range: its own, or that of a shard that it came from.
-func (a *Admin) partFor(b *pb.Backup, m *pb.ClusterMap, shard *pb.ShardInfo) (*pb.Part, error) {
-	for _, part := range b.Parts {
-		if !bytes.Equal(part.Cluster, a.CA.Cluster[:]) || part.FirstEpoch != m.Settings.FirstEpoch || b.Rehearsal != (a.CA.Rehearsal() != "") {
-			return nil, errors.New("the backup is of another cluster, or of this one before it was restored")
-		}
-		if part.Shard.GetFirst() <= shard.First && shard.Last <= part.Shard.GetLast() {
-			return part, nil
-		}
-	}
-	return nil, fmt.Errorf("no part of the backup covers the range of shard %d", shard.Id)
+func errUncovered(shard *pb.ShardInfo) error {
+	return fmt.Errorf("no part of the backup covers the range of shard %d", shard.Id)
 }
 
 // lossOf describes an epoch that starts from a part.

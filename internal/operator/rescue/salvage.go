@@ -7,15 +7,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A salvage reads every copy of a shard: each replica's store, and the damaged ones that it has put aside. It takes
-// the one that reaches furthest, and gets contents that are damaged there from the others.
+// the one that reaches furthest, adds the committed entries that any log has beyond it (replica/remains.go), and gets
+// contents that are damaged there from the others (mender.go). It names each copy that it could not read.
 
 // maxAsides bounds how many stores one replica is asked for, besides its own.
 const maxAsides = 16
@@ -30,8 +31,10 @@ func (o offer) String() string {
 
 // withAsides adds, to the replicas' offers, those of their stores that are aside.
 func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, offers []offer) []offer {
+	offers = slices.Clone(offers)
 	for _, member := range shard.Members {
-		for aside, node := uint32(1), v.Map.Node(member.Node); aside <= maxAsides && v.answers(member.Node); aside++ {
+		answers := v.answers(member.Node) || slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == member.Node })
+		for aside, node := uint32(1), v.Map.Node(member.Node); aside <= maxAsides && answers; aside++ {
 			p, log, err := a.ask(ctx, node, &pb.TransferRequest{Promise: committedTo(shard.Id, math.MaxUint64), Aside: aside})
 			if err != nil {
 				break
@@ -46,24 +49,96 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 	return offers
 }
 
+// hasLog reports whether any disk has a log of a shard that is being split off. None has before its parent has given the range up.
+func (a *Admin) hasLog(ctx context.Context, v view, child *pb.ShardInfo) bool {
+	return slices.ContainsFunc(a.withAsides(ctx, v, child, a.offers(ctx, v.Map, child)), func(o offer) bool { return o.Commit > 0 })
+}
+
+// silent names the replicas that have made no offer, each with the reason.
+func (v view) silent(shard *pb.ShardInfo, offers []offer) (causes []string) {
+	for _, m := range shard.Members {
+		if !slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == m.Node && o.Aside == 0 }) {
+			problem := cmp.Or(v.replica(m.Node, shard.Id).GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem(), "it sends nothing")
+			causes = append(causes, link.Printable(v.Map.Node(m.Node).GetName()+": "+problem))
+		}
+	}
+	return causes
+}
+
+// unreadableError means that a salvage has given up on a shard.
+type unreadableError struct{ error }
+
+// search is the salvage of a shard that has no leader.
+type search struct {
+	*copier
+	silences, failures int // These count the looks at which no copy was offered, and those at which none could be read.
+}
+
+// salvage saves the best that is on offer at one look. It fails with a sourceError as long as another look may help.
+func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *pb.Part, err error) {
+	shard := now.Map.Shard(s.part.Shard.Id)
+	s.Progress(fmt.Sprintf("shard %d: comparing its copies", shard.Id))
+	if copies := s.withAsides(ctx, now, shard, offers); len(copies) > 0 {
+		saved, err = s.salvageBest(ctx, now, copies, s.failures >= silentLooks)
+		if s.failures++; !errors.As(err, new(sourceError)) || s.failures < 2*silentLooks {
+			return saved, err
+		}
+	} else {
+		err = sourceError{fmt.Errorf("no replica of it offers a log (%s)", strings.Join(now.silent(shard, nil), "; "))}
+		if s.silences++; s.silences < silentLooks {
+			return nil, err
+		}
+	}
+	return s.salvageAncestor(ctx, now, unreadableError{err})
+}
+
+// salvageAncestor takes a shard's range from the stores of a shard that it was split from, if one is from before the end of that split.
+func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadableError) (*pb.Part, error) {
+	shard := s.part.Shard
+	for child := shard; child.Parent != 0 && now.Map.Shard(child.Parent) != nil; {
+		from := now.Map.Shard(child.Parent)
+		c := s.newCopier(s.dir, s.start, shard.Id, from)
+		for copies := s.withAsides(ctx, now, from, s.offers(ctx, now.Map, from)); len(copies) > 0; copies = copies[1:] {
+			saved, err := c.salvageBest(ctx, now, copies, false)
+			if errors.As(err, new(sourceError)) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			saved.Shard, saved.Source, saved.Halted, saved.Reached = shard, from, false, 0
+			saved.Unread = []string{fmt.Sprintf("%v. It is taken from shard %d, which has nothing that followed the split", cause, from.Id)}
+			census, err := verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: looking for it in shard %d", shard.Id, from.Id)) })
+			if err == nil && saved.Log.LastIndex > 0 && census.holds(saved, shard) {
+				return saved, nil
+			}
+		}
+		child = from
+	}
+	return nil, cmp.Or(context.Cause(ctx), error(cause))
+}
+
 // salvageBest saves the best of some copies. Only if it may settle for less does it go on to those that end earlier.
-func (a *Admin) salvageBest(ctx context.Context, dir host.Dir, v view, part *pb.Part, copies []offer, settle bool) (*pb.Part, error) {
-	var unread []string
+func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, settle bool) (*pb.Part, error) {
+	shard := now.Map.Shard(c.part.Shard.Id)
+	unread := now.silent(shard, copies)
 	for _, o := range copies {
 		if o.Unreadable != "" {
 			unread = append(unread, link.Printable(fmt.Sprintf("%s: %s", o, o.Unreadable)))
 		}
 	}
-	failure := error(sourceError{errors.New("no store of it opens")})
+	failure := error(sourceError{fmt.Errorf("no store of it opens (%s)", strings.Join(unread, "; "))})
 	var failed []offer
 	reasons := map[offer]error{}
 	for _, o := range copies {
 		if o.Aside != 0 && o.Unreadable != "" || o.Commit < copies[0].Commit && !settle {
 			continue
 		}
-		was := v.replica(o.node.Id, part.Shard.Id)
-		part.Current, part.Halted = false, was.GetFigures().GetHalted() && o.Commit >= was.GetApplied()
-		saved, err := a.copyFrom(ctx, dir, o, part, o.Commit, a.newMender(part.Shard.Id, copies, o))
+		was := c.start.replica(o.node.Id, shard.Id)
+		c.part.Current, c.part.Halted = false, was.GetFigures().GetHalted() && o.Commit >= was.GetApplied()
+		remains, logsUnread := c.gatherRemains(ctx, shard.Id, copies, o.Commit)
+		var end ending
+		end.entries, end.recorded = remains.Committed()
+		saved, err := c.copyFrom(ctx, o, o.Commit, c.newMender(now, shard.Id, copies, o), end)
 		if errors.As(err, new(sourceError)) {
 			failure, failed, reasons[o] = err, append(failed, o), err
 			continue
@@ -75,49 +150,52 @@ func (a *Admin) salvageBest(ctx context.Context, dir host.Dir, v view, part *pb.
 				unread = append(unread, link.Printable(fmt.Sprintf("%v (it reaches entry %d)", reasons[better], better.Commit)))
 			}
 		}
-		saved.Unread = unread
+		saved.Unread = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unread, logsUnread, saved.Unread))))
+		saved.Reached = reached(saved, copies, remains.Ends())
 		return saved, nil
 	}
 	return nil, failure
 }
 
-// mender gets the contents that one copy lacks from the others.
-type mender struct {
-	*Admin
-	shard  uint32
-	others []offer // These peers have not failed to answer.
-}
-
-func (a *Admin) newMender(shard uint32, copies []offer, source offer) *mender {
-	return &mender{a, shard, slices.DeleteFunc(slices.Clone(copies), func(o offer) bool { return o == source || o.Unreadable != "" })}
-}
-
-// mend replaces the placeholders among a frame's rows, where it can.
-func (m *mender) mend(ctx context.Context, rows []*pb.Transfer_Row) {
-	for _, row := range rows {
-		for i := 0; i < len(m.others); i++ {
-			chunk, lost := store.Lost(row)
-			if !lost {
-				break
+// gatherRemains fetches what the replicas have left of their logs after an entry, and names those that fail to send it.
+func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer, after uint64) (remains *replica.Remains, unread []string) {
+	remains = replica.NewRemains(after)
+	fetch := func(o offer) error {
+		p, err := c.dial(ctx, o.node, pb.Hello_TRANSFER)
+		if err != nil {
+			return err
+		}
+		defer p.close()
+		p.Send(&pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Applied: after, Pieces: true})
+		for frame := new(pb.Transfer); !frame.End; remains.Add(frame) {
+			frame = new(pb.Transfer)
+			if err := p.receive(frame); err != nil {
+				return err
 			}
-			contents, err := m.fetch(ctx, m.others[i], chunk)
-			if err != nil {
-				m.others, i = slices.Delete(m.others, i, i+1), i-1
-			}
-			store.Replace(row, contents)
+			c.Progress(fmt.Sprintf("shard %d: reading the log of %s", shard, o))
+		}
+		return nil
+	}
+	for _, o := range copies {
+		if o.Aside != 0 {
+			continue
+		}
+		if err := fetch(o); err != nil {
+			unread = append(unread, link.Printable(fmt.Sprintf("the end of the log of %s: %v", o, err)))
 		}
 	}
+	return remains, unread
 }
 
-func (m *mender) fetch(ctx context.Context, from offer, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
-	p, err := m.dial(ctx, from.node, pb.Hello_TRANSFER)
-	if err != nil {
-		return nil, err
+// reached returns the last entry that a replica has had or promised, if that is beyond a part and may have been committed. Otherwise it returns 0.
+func reached(part *pb.Part, copies []offer, ends []*pb.Promise) (last uint64) {
+	for _, o := range copies {
+		ends = append(ends, o.Unkept)
 	}
-	defer p.close()
-	m.Progress(fmt.Sprintf("shard %d: asking %s for damaged contents", m.shard, from))
-	p.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: m.shard}, Chunk: uint64(chunk), Aside: from.Aside})
-	var frame pb.Transfer
-	err = p.receive(&frame)
-	return frame.Rows, err
+	for _, end := range ends {
+		if end.GetLastIndex() > part.Log.LastIndex && end.LastTerm >= part.Log.LastTerm && !part.Halted {
+			last = max(last, end.LastIndex)
+		}
+	}
+	return last
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -27,7 +28,8 @@ func Load(dir host.Dir) (*pb.Backup, error) {
 	if err == nil {
 		err = errors.Join(r.Read(b), r.Close())
 	}
-	if err == nil && (len(b.Parts) == 0 || b.Map.GetSettings() == nil) {
+	if err == nil && (len(b.Parts) == 0 || b.Map.GetSettings() == nil || len(b.Map.Shards) == 0 ||
+		slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Shard == nil || p.Log == nil })) {
 		err = backup.ErrDamaged
 	}
 	if err != nil {
@@ -43,6 +45,9 @@ type Census struct {
 	LoggedCommits, LoggedObjects int
 
 	loggedKeyrings []*pb.Keyring // Those entries install these.
+	// Those entries split off these children, each from the hash given, and end the splits of these.
+	loggedSplits map[uint32]uint64
+	endedSplits  []uint32
 	// While the census is being taken, these are each named object's stored version, and what the logged commits expect.
 	named    map[string]proof.Version
 	expected map[objectVersion]bool
@@ -62,6 +67,11 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		}
 		if keyring := request.GetInstallKeys(); keyring != nil {
 			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
+		}
+		if split := request.GetSplit(); split.GetDone() {
+			c.endedSplits = append(c.endedSplits, split.Child)
+		} else if split != nil {
+			c.loggedSplits[split.Child] = split.First
 		}
 		if commit := request.GetCommit(); commit != nil {
 			c.countCommit(objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
@@ -89,7 +99,7 @@ func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, pa
 
 func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
-	census.named, census.expected = map[string]proof.Version{}, map[objectVersion]bool{}
+	census.named, census.expected, census.loggedSplits = map[string]proof.Version{}, map[objectVersion]bool{}, map[uint32]uint64{}
 	defer func() {
 		if census.named, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
@@ -161,11 +171,15 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 
 // Seed puts a part where a node's replica of a shard looks for one. The node may be running.
 func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
+	return copyPart(from, part, log, backup.SeedName(shard))
+}
+
+func copyPart(from host.Dir, part *pb.Part, to host.Dir, name string) error {
 	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	_, err = backup.SavePart(log, backup.SeedName(shard), header, func(frame *pb.Transfer) error { return r.Read(frame) })
+	_, err = backup.SavePart(to, name, header, func(frame *pb.Transfer) error { return r.Read(frame) })
 	return err
 }

@@ -32,5 +32,8 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.
 	}
+	if request.Pieces && conn.Peer().Role == pki.Admin {
+		return r.ServeRemains(h.Ctx, conn, request)
+	}
 	return r.Serve(h.Ctx, conn, request)
 }

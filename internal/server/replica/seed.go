@@ -51,6 +51,9 @@ func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part)
 	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {
 		return sourceError{errForeignSeed}
 	}
+	if !inherited { // The group lives on, and judges for itself what no replica had recorded as committed.
+		log.Commit -= part.Inferred
+	}
 	r.unkept.Store(nil)
 	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", file.Read)
 	if err != nil {

@@ -1,0 +1,110 @@
+package rescue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// loaded is a backup with its manifest.
+type loaded struct {
+	*pb.Backup
+	dir host.Dir
+}
+
+// Combine writes a backup that has, for each shard, the part of two backups that reaches further. It has the newer map.
+// A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
+func Combine(dir, one, other host.Dir) (err error) {
+	newer, older := loaded{dir: one}, loaded{dir: other}
+	if newer.Backup, err = Load(one); err != nil {
+		return err
+	}
+	if older.Backup, err = Load(other); err != nil {
+		return err
+	}
+	if cmp.Or(cmp.Compare(newer.Map.Version, older.Map.Version), cmp.Compare(newer.TakenMs, older.TakenMs)) < 0 {
+		newer, older = older, newer
+	}
+	lock, err := lockEmpty(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var written []string
+	defer removeOnError(dir, &written, &err)
+	b := newer.CloneVT()
+	b.Parts, b.KeyGeneration = nil, max(newer.KeyGeneration, older.KeyGeneration)
+	for _, shard := range newer.shards() {
+		from, part, err := further(newer, older, shard)
+		if err != nil {
+			return err
+		} else if part == nil {
+			continue
+		}
+		written = append(written, backup.PartName(shard.Id))
+		if err := copyPart(from.dir, part, dir, backup.PartName(shard.Id)); err != nil {
+			return err
+		}
+		if from.Backup == older.Backup {
+			part = standIn(part, shard, newer.partOf(shard))
+		}
+		b.Parts = append(b.Parts, part)
+	}
+	written = append(written, backup.Manifest)
+	return backup.SaveManifest(dir, b)
+}
+
+func (b loaded) partOf(shard *pb.ShardInfo) *pb.Part {
+	if i := slices.IndexFunc(b.Parts, func(p *pb.Part) bool { return p.Shard.Id == shard.Id }); i >= 0 {
+		return b.Parts[i]
+	}
+	return nil
+}
+
+// shards returns those of the backup's map, in the order of their ranges, each with the range that its part was taken with.
+func (b loaded) shards() (shards []*pb.ShardInfo) {
+	for _, s := range b.Map.Shards[1:] {
+		if part := b.partOf(s); part != nil {
+			shards = append(shards, part.Shard)
+		} else if !s.Unborn {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+// further returns the part that a shard should go on from, or nil if neither backup has one.
+func further(newer, older loaded, shard *pb.ShardInfo) (loaded, *pb.Part, error) {
+	own, other := newer.partOf(shard), partFor(older.Backup, shard)
+	if other == nil {
+		return newer, own, nil
+	}
+	err := checkDescent(older.Backup, other, newer.Parts[0].Cluster, newer.Rehearsal, newer.Map, shard)
+	if errors.Is(err, errForeign) {
+		return newer, nil, fmt.Errorf("%s does not go with %s: %w", older.dir, newer.dir, err)
+	}
+	if err != nil || own != nil && own.Log.LastIndex >= other.Log.LastIndex {
+		return newer, own, nil
+	}
+	census, err := Verify(older.dir, other)
+	if err != nil || !census.holds(other, shard) {
+		return newer, own, err
+	}
+	return older, other, nil
+}
+
+// standIn labels an older backup's part as a shard's. It keeps the gaps of the part that it replaces, which may be nil.
+func standIn(older *pb.Part, shard *pb.ShardInfo, replaced *pb.Part) *pb.Part {
+	part := older.CloneVT()
+	part.Shard, part.Source, part.Current = shard, older.LogOf(), false
+	part.Unread = append(part.Unread, replaced.GetUnread()...)
+	if replaced.GetReached() > part.Log.LastIndex {
+		part.Reached = max(part.Reached, replaced.Reached)
+	}
+	return part
+}

@@ -1,0 +1,124 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// copier writes one shard's file.
+type copier struct {
+	*Admin
+	dir   host.Dir
+	name  string
+	start view     // This is the cluster when the backup began.
+	part  *pb.Part // This is the file's first frame.
+	// begun counts the copies that each source has begun to send, and damaged has the nodes whose copy has met damage.
+	begun   map[string]int
+	damaged map[uint32]bool
+}
+
+// newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
+func (a *Admin) newCopier(dir host.Dir, start view, shard uint32, from *pb.ShardInfo) *copier {
+	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: start.Map.Settings.FirstEpoch, Shard: from}
+	return &copier{a, dir, backup.PartName(shard), start, part, map[string]int{}, map[uint32]bool{}}
+}
+
+// sourceError is one replica's failure. Another may do.
+type sourceError struct{ error }
+
+// ending is the committed entries that follow a source's own, from any replica's log.
+type ending struct {
+	entries  []*pb.Transfer_Entry
+	recorded uint64 // No replica has recorded that those after this index are committed.
+}
+
+// copyFrom saves a replica's log as far as it knows that to be committed, and then the rest of an ending. Any other entry may have
+// been replaced by one that closed its IDs, and must never be applied. Damaged contents fail the copy, unless there are others to mend them with.
+func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, others *mender, end ending) (*pb.Part, error) {
+	part := c.part
+	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
+	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
+	p, log, err := c.ask(ctx, source.node, request)
+	if err != nil {
+		return nil, failed(err)
+	}
+	defer p.close()
+	if log.Commit < committed {
+		return nil, failed(errors.New("it is behind"))
+	}
+	c.begun[source.String()]++
+	rest := slices.DeleteFunc(slices.Clone(end.entries), func(e *pb.Transfer_Entry) bool { return e.Index <= log.Commit })
+	last := log.Commit + uint64(len(rest))
+	// The term of the last entry is in the manifest only, since it is not known yet.
+	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-max(log.Commit, end.recorded)
+	term, size, values := log.StoreTerm, 0, map[string][]byte{}
+	receive := func(frame *pb.Transfer) error {
+		if err := p.receive(frame); err != nil {
+			return failed(err)
+		}
+		switch c.damaged[source.node.Id] = c.damaged[source.node.Id] || frame.Damaged; {
+		case frame.Damaged:
+			return failed(errors.New("its store is damaged"))
+		case others != nil:
+			others.mend(ctx, frame.Rows)
+			p.alive()
+		}
+		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
+		for _, row := range frame.Rows {
+			store.NoteValue(values, row)
+		}
+		// Copying the same again and again must not put off the time-out for ever.
+		if size += p.Received(); c.begun[source.String()] <= silentLooks || others != nil {
+			c.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, source))
+		}
+		return nil
+	}
+	received := false
+	saved, err := backup.SavePart(c.dir, c.name, part, func(frame *pb.Transfer) error {
+		if received {
+			frame.Entries, rest = rest[:1], rest[1:]
+		} else if err := receive(frame); err != nil {
+			return err
+		}
+		received = received || frame.End
+		frame.End = received && len(rest) == 0
+		for _, e := range frame.Entries {
+			term = e.Term
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s := ledger.StateIn(values); s != nil && s.Last < part.Shard.Last {
+		if s.Heir == 0 {
+			return nil, errReshaped
+		}
+		if c.start.Map.Shard(s.Heir) == nil {
+			saved.Unread = append(saved.Unread, fmt.Sprintf("shard %d, which has been split from it, and which the map lacks", s.Heir))
+		}
+	}
+	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
+	return saved, nil
+}
+
+// saveNothing writes the file of a shard of which nothing could be read.
+func (c *copier) saveNothing(cause error) (*pb.Part, error) {
+	c.part.Log = new(pb.Offer)
+	saved, err := backup.SavePart(c.dir, c.name, c.part, func(frame *pb.Transfer) error {
+		frame.End = true
+		return nil
+	})
+	if err == nil {
+		saved.Unread = []string{cause.Error()}
+	}
+	return saved, err
+}

@@ -1,0 +1,74 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// mender gets the contents that one copy lacks from the others.
+type mender struct {
+	*Admin
+	shard  uint32
+	find   func(context.Context) // This fills in the next two, when contents first turn out to be damaged. It is nil from then on.
+	others []offer               // These peers have not failed to answer.
+	silent []string              // These have, each for the reason given.
+	lacks  bool                  // Some contents were found nowhere.
+}
+
+func (a *Admin) newMender(v view, shard uint32, copies []offer, source offer) *mender {
+	m := &mender{Admin: a, shard: shard}
+	m.find = func(ctx context.Context) {
+		own := slices.DeleteFunc(slices.Clone(copies), func(o offer) bool { return o.Aside != 0 })
+		m.silent = v.silent(v.Map.Shard(shard), own)
+		m.others = slices.DeleteFunc(a.withAsides(ctx, v, v.Map.Shard(shard), own), func(o offer) bool {
+			return o.node.Id == source.node.Id && o.Aside == source.Aside || o.Unreadable != ""
+		})
+	}
+	return m
+}
+
+// mend replaces the placeholders among a frame's rows, where it can.
+func (m *mender) mend(ctx context.Context, rows []*pb.Transfer_Row) {
+	for _, row := range rows {
+		chunk, lost := store.Lost(row)
+		if lost && m.find != nil {
+			m.find(ctx)
+			m.find = nil
+		}
+		for i := 0; lost && i < len(m.others); i++ {
+			contents, err := m.fetch(ctx, m.others[i], chunk)
+			if err != nil {
+				m.silent = append(m.silent, link.Printable(fmt.Sprintf("%s: %v", m.others[i], err)))
+				m.others, i = slices.Delete(m.others, i, i+1), i-1
+			}
+			lost = !store.Replace(row, contents)
+		}
+		m.lacks = m.lacks || lost
+	}
+}
+
+// unread names the copies that may have contents which were found nowhere else. The mender may be nil.
+func (m *mender) unread() []string {
+	if m == nil || !m.lacks {
+		return nil
+	}
+	return m.silent
+}
+
+func (m *mender) fetch(ctx context.Context, from offer, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
+	p, err := m.dial(ctx, from.node, pb.Hello_TRANSFER)
+	if err != nil {
+		return nil, err
+	}
+	defer p.close()
+	m.Progress(fmt.Sprintf("shard %d: asking %s for damaged contents", m.shard, from))
+	p.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: m.shard}, Chunk: uint64(chunk), Aside: from.Aside})
+	var frame pb.Transfer
+	err = p.receive(&frame)
+	return frame.Rows, err
+}
