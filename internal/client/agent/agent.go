@@ -22,7 +22,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -71,14 +70,20 @@ type agent struct {
 	Config
 	cluster  string
 	target   target
+	claim    claim
 	records  *records
 	follower *follower
 	reporter *reporter
 
 	candidate *offer // This is a newer version that has yet to pass the check.
 	checks    retry  // This paces the checks of the candidate.
-	steps     retry  // This paces the steps of the record's version.
+	writes    retry  // This paces the writes of the record's version.
+	steps     retry  // This paces the steps that follow its write.
 	reported  bool   // The reporter knows that the record's version is done.
+
+	checkRunner, hookRunner runner
+	rewritten               bool // The file has been written since the hook last began.
+	hookEdits               bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
 
 	keeping
 	unwritten *offer  // This is the record's version, from when it passes the check until the file has it.
@@ -103,10 +108,14 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	a.File = a.target.path
-	if a.records, err = openRecords(c.StateDir, a.File); err != nil {
+	if a.records, err = openRecords(c.StateDir, a.target); err != nil {
 		return err
 	}
 	defer a.records.close()
+	if err := a.claim.hold(a.File); err != nil {
+		return err
+	}
+	defer a.claim.release()
 	if err := a.resume(); err != nil {
 		return err
 	}
@@ -116,7 +125,7 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
 	f := &follower{
-		Config: a.Config, proofs: filepath.Join(a.records.path, "proofs"),
+		Config: a.Config, proofs: a.records.proofs(),
 		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan offer, 1),
 	}
 	if err := f.newClient(); err != nil {
@@ -132,10 +141,21 @@ func Run(ctx context.Context, c Config) (err error) {
 	childEnded := make(chan os.Signal, 1)
 	notifyOfChildren(childEnded)
 	defer signal.Stop(childEnded)
+	var recalled chan ledgerlock.Value // This is set once the record's version is needed, because the head fails its check.
 	for ctx.Err() == nil {
 		a.attempt(&a.checks, a.admit)
+		if last := a.record.Version; a.checks.pause > 0 && a.contents == nil && last.Version > 0 && recalled == nil {
+			recalled = make(chan ledgerlock.Value, 1)
+			following.Go(func() { f.recall(ctx, last, recalled) })
+		}
+		if len(recalled) > 0 {
+			if value := <-recalled; a.contents == nil && value.Head() == a.record.Head {
+				a.contents = value.Contents
+			}
+		}
 		if ctx.Err() == nil {
-			a.attempt(&a.steps, a.converge)
+			a.lookAfterFile()
+			a.attempt(&a.steps, a.finish)
 		}
 		switch value, found := awaitValue(ctx, f.newest, childEnded, lookEvery); {
 		case !found:
@@ -215,7 +235,8 @@ func (a *agent) admit() error {
 	if a.dropWithdrawn(); a.candidate == nil {
 		return nil
 	}
-	value, v := a.candidate.Value, a.versionOf(a.candidate.Value)
+	candidate := a.candidate
+	value, v := candidate.Value, a.versionOf(candidate.Value)
 	if v.Head == a.record.Head && a.contents != nil {
 		a.candidate = nil
 		return nil
@@ -228,8 +249,8 @@ func (a *agent) admit() error {
 	if a.unwritten == nil {
 		a.before = a.keeping
 	}
-	a.unwritten = a.candidate
-	a.candidate, a.contents, a.placed, a.steps, a.reported = nil, value.Contents, false, retry{}, false
+	a.unwritten, a.writes, a.steps = candidate, retry{}, retry{}
+	a.candidate, a.contents, a.placed, a.reported = nil, value.Contents, false, false
 	a.record = record{Version: v, Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
 	return nil
 }
@@ -240,7 +261,7 @@ func (a *agent) dropWithdrawn() {
 		a.candidate = nil
 	}
 	if a.follower.hasWithdrawn(a.unwritten) {
-		a.keeping, a.before, a.unwritten, a.steps = a.before, keeping{}, nil, retry{}
+		a.keeping, a.before, a.unwritten, a.writes, a.steps = a.before, keeping{}, nil, retry{}, retry{}
 		a.target.seen = nil // A write that failed may have come as far as the file.
 	}
 }
@@ -257,25 +278,44 @@ func (c *Config) versionOf(value ledgerlock.Value) Version {
 	return Version{c.Object, c.File, r.Head(), r.Previous, value.Verdict.ID, r.Epoch}
 }
 
-// converge takes whichever of the four steps are still to be taken.
-func (a *agent) converge() error {
-	if a.dropWithdrawn(); a.contents == nil {
-		return nil
+// lookAfterFile takes the first two steps, if they are needed. It is also called while a check or a hook runs.
+func (a *agent) lookAfterFile() {
+	if a.dropWithdrawn(); a.contents != nil {
+		a.attempt(&a.writes, a.write)
 	}
+}
+
+func (a *agent) write() error {
 	r := &a.record
 	if a.target.followLinks() {
 		a.Note("%s now leads to %s", a.target.named, a.target.path)
 	}
 	a.File, r.File = a.target.path, a.target.path
-	if !a.placed || a.target.touched() {
-		if err := a.place(); err != nil {
-			return a.failed(r.Version, "write", fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err))
-		}
+	err := a.claim.hold(a.File)
+	if err == nil && (!a.placed || a.target.touched()) {
+		err = a.place()
 	}
+	if err != nil {
+		return a.failed(r.Version, "write", fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err))
+	}
+	a.hookEdits = false
 	a.target.noteAccess()
+	return nil
+}
+
+// finish takes the last two steps, if they are needed and the file is in place.
+func (a *agent) finish() error {
+	if a.contents == nil || !a.placed || a.writes.pause > 0 {
+		return nil
+	}
+	r := &a.record
 	if !r.Done {
+		a.rewritten = false
 		if err := a.runHook(r.Version); err != nil {
+			a.hookEdits = a.target.touched()
 			return a.failed(r.Version, "hook", fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err))
+		} else if a.rewritten || !a.placed {
+			return nil
 		}
 		a.step("hooked")
 		r.Done = true
@@ -315,7 +355,9 @@ func (a *agent) place() error {
 	if err := a.target.replace(a.contents, a.step); err != nil {
 		return err
 	}
-	a.placed, a.unwritten, a.before = true, nil, keeping{}
+	if a.placed, a.rewritten, a.unwritten, a.before = true, true, nil, (keeping{}); !a.hookEdits {
+		a.steps.due = time.Time{}
+	}
 	a.Installed(r.Version)
 	return nil
 }

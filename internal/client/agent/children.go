@@ -24,8 +24,16 @@ const relayScript = `cat || cat >&2 || while read -r line; do :; done`
 // If its input ends first, the agent has died, and the command must not go on beside the next agent's.
 const watchdogScript = `read -r pid && { read -r ended || kill -s KILL -- "-$pid" "$pid"; }`
 
-// runScript runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
-func runScript(cmd *exec.Cmd, output io.Writer, timeout time.Duration) error {
+// killGrace is how long a command may take to go once it has been killed.
+const killGrace = 2 * time.Second
+
+// run runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
+// It calls meanwhile about once a second.
+func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, meanwhile func()) error {
+	if r.survivor != 0 && survives(r.survivor) {
+		return fmt.Errorf("its last run, with process ID %d, has not ended, and the agent could not kill it", r.survivor)
+	}
+	r.survivor = 0
 	watchdog, err := startWatchdog()
 	if err != nil {
 		return err
@@ -42,22 +50,23 @@ func runScript(cmd *exec.Cmd, output io.Writer, timeout time.Duration) error {
 	defer func() { _ = cmd.Process.Release() }()
 	pid := cmd.Process.Pid
 	_, _ = fmt.Fprintln(watchdog, pid) // A watchdog that has been killed is no reason to fail the command.
-	timer := time.AfterFunc(timeout, func() {
-		_ = syscall.Kill(-pid, syscall.SIGKILL)
-		_ = syscall.Kill(pid, syscall.SIGKILL) // The process may have left its group.
-	})
-	status, err := waitFor(pid)
+	status, err := waitFor(pid, timeout, meanwhile)
+	timedOut := errors.Is(err, errStillRunning)
+	if timedOut && !kill(pid) {
+		r.survivor = pid
+	}
 	_, _ = fmt.Fprintln(watchdog, "ended")
-	timedOut := !timer.Stop()
 	select { // Wait, so that the command's output usually comes before what the agent says about it.
 	case <-copied:
 	case <-time.After(100 * time.Millisecond):
 	}
 	switch {
-	case err != nil || status.ExitStatus() == 0:
-		return err
+	case r.survivor != 0:
+		return fmt.Errorf("it still runs after %s, with process ID %d, and the agent could not kill it", timeout, pid)
 	case timedOut:
 		return fmt.Errorf("it was killed after %s", timeout)
+	case err != nil || status.ExitStatus() == 0:
+		return err
 	case status.Signaled():
 		return fmt.Errorf("signal: %s", status.Signal())
 	}
@@ -113,14 +122,51 @@ func startRelay(output io.Writer) (input *os.File, copied <-chan struct{}, err e
 	return input, done, nil
 }
 
-// waitFor reaps children until that one has ended.
-func waitFor(pid int) (status syscall.WaitStatus, err error) {
-	for {
-		ended, err := syscall.Wait4(-1, &status, 0, nil)
-		if ended == pid || err != nil && !errors.Is(err, syscall.EINTR) {
+var errStillRunning = errors.New("the command is still running")
+
+// waitFor reaps children until that one has ended, or the time-out has passed.
+func waitFor(pid int, timeout time.Duration, meanwhile func()) (status syscall.WaitStatus, err error) {
+	childEnded, ticker, deadline := make(chan os.Signal, 1), time.NewTicker(lookEvery), time.After(timeout)
+	defer ticker.Stop()
+	notifyOfChildren(childEnded)
+	defer signal.Stop(childEnded)
+	for late := false; ; {
+		switch ended, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
+		case ended == pid || err != nil && !errors.Is(err, syscall.EINTR):
 			return status, err
+		case ended != 0:
+			continue
+		case late:
+			return status, errStillRunning
+		}
+		select {
+		case <-childEnded:
+		case <-ticker.C:
+			meanwhile()
+		case <-deadline:
+			late = true
 		}
 	}
+}
+
+// kill ends a command's process group, and reports whether all of it has gone.
+func kill(pid int) bool {
+	_ = syscall.Kill(-pid, syscall.SIGKILL)
+	_ = syscall.Kill(pid, syscall.SIGKILL) // The process may have left its group.
+	for deadline := time.Now().Add(killGrace); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if !survives(pid) && errors.Is(syscall.Kill(-pid, 0), syscall.ESRCH) {
+			return true
+		}
+	}
+	return !survives(pid)
+}
+
+// survives reports whether a command that was killed is still there, or has left a process that the agent may not signal.
+// Any other member of its group is dying, or waits for its parent to reap it.
+func survives(pid int) bool {
+	reap()
+	running, err := syscall.Wait4(pid, nil, syscall.WNOHANG, nil)
+	return err == nil && running == 0 || errors.Is(syscall.Kill(-pid, 0), syscall.EPERM)
 }
 
 // reap collects the children that have ended.

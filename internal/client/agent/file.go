@@ -31,18 +31,28 @@ func findTarget(path string) (t target, err error) {
 }
 
 func resolveLinks(path string) (string, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return filepath.EvalSymlinks(path)
+	const maxLinks = 40
+	for range maxLinks {
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(dir)
+		if err != nil {
+			return "", fmt.Errorf("the directory of %s must exist: %w", path, err)
+		}
+		path = filepath.Join(dir, name)
+		if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeSymlink == 0 {
+			return path, nil // Reading the file reports any error but its absence.
+		}
+		if path, err = os.Readlink(path); err != nil {
+			return "", err
+		} else if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path // Join would take a ".." to undo the link before it.
+		}
 	}
-	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
-	if err != nil {
-		return "", fmt.Errorf("the directory of %s must exist: %w", path, err)
-	}
-	return filepath.Join(dir, filepath.Base(path)), nil
+	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 }
 
 // followLinks reports whether the path has come to lead to another file, which is the target from then on.
-// A link that leads nowhere is taken to mean that the target was deleted.
+// A link into a directory that does not exist changes nothing.
 func (t *target) followLinks() (moved bool) {
 	path, err := resolveLinks(t.named)
 	if moved = err == nil && path != t.path; moved {

@@ -26,6 +26,22 @@ type follower struct {
 	trouble       error        // This is the trouble that was last reported.
 }
 
+// recall fetches the contents of the record's version, which is no longer the head. It gives up only if they are gone.
+func (f *follower) recall(ctx context.Context, v Version, found chan<- ledgerlock.Value) {
+	for pause := time.Second; ctx.Err() == nil; pause = min(2*pause, f.Heartbeat) {
+		value, err := f.client.Load().GetVersion(ctx, f.Object, v.Version)
+		switch {
+		case err == nil && value.Head() == v.Head:
+			found <- value
+			return
+		case err == nil || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped):
+			f.Note("the cluster no longer has version %d, so %s stays as it is until a new version passes the check", v.Version, f.File)
+			return
+		}
+		host.Sleep(ctx, host.Real, host.Jitter(pause))
+	}
+}
+
 // offer is a version for the agent to install, unless it is withdrawn first.
 type offer struct {
 	ledgerlock.Value

@@ -12,11 +12,16 @@ import (
 // maxTail is how much of the end of a failed command's output goes into the report.
 const maxTail = 1 << 10
 
+// runner runs the check or the hook, one run at a time.
+type runner struct {
+	survivor int // This is the process ID of the last run, if it could not be killed. No other run starts until it has ended.
+}
+
 func (a *agent) runHook(v Version) error {
 	if a.Hook == "" {
 		return nil
 	}
-	return a.runCommand(shell(a.Hook), v)
+	return a.runCommand(&a.hookRunner, shell(a.Hook), v)
 }
 
 // commandError is the failure of a check or a hook, with the end of its output.
@@ -26,11 +31,11 @@ type commandError struct {
 }
 
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
-func (a *agent) runCommand(cmd *exec.Cmd, v Version) error {
+func (a *agent) runCommand(r *runner, cmd *exec.Cmd, v Version) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
 	var last tail
-	if err := runScript(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout); err != nil {
+	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, a.lookAfterFile); err != nil {
 		return commandError{err, last.String()}
 	}
 	return nil

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -39,17 +41,60 @@ type records struct {
 	seen  fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
 }
 
-func openRecords(stateDir, file string) (*records, error) {
-	r := &records{path: filepath.Join(stateDir, "agent", fmt.Sprintf("%.12x", sha256.Sum256([]byte(file))))}
+// openRecords names the folder after the path that the user gave, which stays the same when a link on it changes.
+func openRecords(stateDir string, t target) (*records, error) {
+	r, err := lockRecords(filepath.Join(stateDir, "agent", fmt.Sprintf("%.12x", sha256.Sum256([]byte(t.named)))), t.path)
+	if err != nil {
+		return nil, err
+	}
+	folders, err := os.ReadDir(filepath.Dir(r.path))
+	for i := 0; err == nil && i < len(folders); i++ {
+		err = r.takeOver(filepath.Join(filepath.Dir(r.path), folders[i].Name()), t.path)
+	}
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func lockRecords(path, file string) (*records, error) {
+	r := &records{path: path}
 	dir, err := host.OpenDir(r.path)
 	if err == nil {
 		r.lock, err = dir.Lock()
 	}
 	if errors.Is(err, host.ErrLocked) {
-		return nil, fmt.Errorf("another agent already keeps %s", file)
+		return nil, anotherAgent(file)
 	}
 	return r, err
 }
+
+// takeOver moves another folder's record and proofs here, if they are the file's newest.
+// The file may have been named by another path before, and earlier releases named the folder after a link's target.
+func (r *records) takeOver(path, file string) error {
+	if found, _ := (&records{path: path}).load(); path == r.path || found.File != file { // What can't be read is another file's.
+		return nil
+	}
+	other, err := lockRecords(path, file)
+	if err != nil {
+		return err
+	}
+	defer other.close()
+	theirs, err := os.Stat(other.file())
+	if own, missing := os.Stat(r.file()); err != nil || missing == nil && !theirs.ModTime().After(own.ModTime()) {
+		return err
+	}
+	if _, err := os.Stat(other.proofs()); err == nil { // They go first, so that the next start finishes a move that was cut short.
+		if err := errors.Join(os.RemoveAll(r.proofs()), os.Rename(other.proofs(), r.proofs())); err != nil {
+			return err
+		}
+	}
+	return os.Rename(other.file(), r.file())
+}
+
+// proofs is the state directory of the agent's client.
+func (r *records) proofs() string { return filepath.Join(r.path, "proofs") }
 
 func (r *records) close() { _ = r.lock.Close() }
 
@@ -64,13 +109,23 @@ func (r *records) load() (loaded record, err error) {
 		return record{}, err
 	}
 	err = json.Unmarshal(data, &loaded)
-	switch {
+	switch body, _, hasChecksum := bytes.Cut(data, []byte(checksumField)); {
+	case hasChecksum && !bytes.Equal(bytes.TrimSpace(data), withChecksum(body)):
+		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
 	case loaded.Format > format:
 		return record{}, fmt.Errorf("%s has format %d, and this release reads format %d", r.file(), loaded.Format, format)
 	case err != nil || loaded.Version.Version == 0:
 		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
 	}
 	return loaded, nil
+}
+
+// checksumField comes last in a record, and covers the bytes before it. Records of earlier releases have none.
+const checksumField = `,"crc32":`
+
+// withChecksum ends a record's JSON, which is given without its closing brace.
+func withChecksum(body []byte) []byte {
+	return fmt.Appendf(nil, "%s%s%d}", body, checksumField, crc32.ChecksumIEEE(body))
 }
 
 // touched reports whether something else has changed the record since it was saved. The next save then writes it.
@@ -91,7 +146,7 @@ func (r *records) save(next record) error {
 	data, _ := json.Marshal(next)    // The record has no field that can fail to encode.
 	dir, err := host.OpenDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
 	if err == nil {
-		err = host.WriteFile(dir, recordName, append(data, '\n'))
+		err = host.WriteFile(dir, recordName, append(withChecksum(data[:len(data)-1]), '\n'))
 	}
 	if err == nil {
 		r.saved = next

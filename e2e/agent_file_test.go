@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func (a *appliance) fileHolds(want string) {
+	a.t.Helper()
+	eventually(a.t, "the file holds "+want, func() bool { return textOf(a.file) == want })
+}
+
+// record returns the path of the agent's only record, once that says that its version is done.
+func (a *appliance) record() (path string) {
+	a.t.Helper()
+	eventually(a.t, "the version is done", func() bool {
+		path = strings.Join(must(filepath.Glob(filepath.Join(a.state, "agent", "*", "record.json"))), " ")
+		return strings.Contains(textOf(path), `"done":true`)
+	})
+	return path
+}
+
+func TestAgentWritesTheMissingTargetOfALink(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	check(t, os.MkdirAll(filepath.Join(a.disk, "run", "app"), 0o700))
+	for link, target := range map[string]string{"config": "second", "second": "app/../real", "app": "run/app", "loop": "loop"} {
+		check(t, os.Symlink(target, filepath.Join(a.disk, link)))
+	}
+	a.commit("one")
+	a.agent("").willSay("holds version 1")
+	if a.ran("1=one"); textOf(filepath.Join(a.disk, "run", "real")) != "one" {
+		t.Error("the links' target was not written")
+	}
+	a.run(failed, "agent", "config", "--file", filepath.Join(a.disk, "loop")).says("too many levels")
+}
+
+func TestAgentKeepsItsRecordWhenALinkChanges(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	deploy := func(release string) {
+		check(t, os.Mkdir(filepath.Join(a.disk, release), 0o700))
+		check(t, os.Symlink(release, filepath.Join(a.disk, "next")))
+		check(t, os.Rename(filepath.Join(a.disk, "next"), filepath.Join(a.disk, "current")))
+	}
+	deploy("1")
+	a.file = filepath.Join(a.disk, "current", "config")
+	a.commit("one")
+	agent := a.agent("")
+	a.ran("1=one")
+	deploy("2")
+	a.ran("1=one 1=one")
+	folder := filepath.Dir(a.record())
+	agent.terminate()
+
+	// Earlier releases named the folder after the link's target at their start.
+	earlier := fmt.Sprintf("%.12x", sha256.Sum256([]byte(filepath.Join(a.disk, "1", "config"))))
+	check(t, os.Rename(folder, filepath.Join(filepath.Dir(folder), earlier)))
+	a.commit("two")
+	a.agent("").willSay("was last given version 1")
+	a.ran("1=one 1=one 2=two")
+	deploy("3")
+	a.ran("1=one 1=one 2=two 2=two")
+	a.agent("").exits(failed).says("another agent")
+}
+
+func TestASecondAgentIsRefusedWhateverItsStateDirectory(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has the lock")
+	}
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	a.commit("one")
+	first := a.agent("")
+	a.ran("1=one")
+	second := *a
+	second.shell = a.cluster.admin()
+	second.agent("").willSay("another agent").exits(failed)
+	beside := second
+	beside.file, beside.log = a.file+"2", a.log+"2"
+	beside.agent("")
+	beside.ran("1=one")
+	first.terminate()
+	second.agent("")
+	a.ran("1=one 1=one")
+}
+
+func TestAgentFetchesItsLastGoodVersionWhileTheHeadFailsTheCheck(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	flags := []string{"--check", "! grep bad"}
+	a.commit("one")
+	agent := a.agent("", flags...)
+	a.record()
+	agent.terminate()
+	a.commit("never seen", "bad")
+	check(t, os.Remove(a.file))
+	a.agent("", flags...)
+	a.ran("1=one 1=one")
+}
+
+func TestAgentPutsItsFileBackWhileACommandRuns(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	release := filepath.Join(t.TempDir(), "release")
+	a.commit("one")
+	agent := a.agent(fmt.Sprintf("until [ -e '%s' ]; do sleep 0.1; done", release), "--check", "! grep -q two || { echo checking; sleep 600; }")
+	a.ran("1=one")
+	check(t, os.Remove(a.file))
+	a.fileHolds("one")
+	check(t, os.WriteFile(release, nil, 0o600))
+	a.ran("1=one 1=one") // The hook's last run is after the file's last change.
+
+	a.commit("two")
+	agent.willSay("checking")
+	check(t, os.Remove(a.file))
+	a.fileHolds("one")
+}
+
+func TestAgentStartsAfreshAfterAFlippedBitInItsRecord(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	a.commit("one")
+	agent := a.agent("")
+	path := a.record()
+	agent.terminate()
+	check(t, os.WriteFile(path, []byte(strings.Replace(textOf(path), `"version":1`, `"version":9`, 1)), 0o600))
+	a.agent("").willSay("record is damaged")
+	a.ran("1=one 1=one")
+}

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// claim keeps a second agent off a file, whatever its state directory. It is a lock on one byte of the file's directory,
+// which the file's name chooses. So it outlasts each replacement, and leaves nothing for a reader of the directory to find.
+type claim struct {
+	path string
+	dir  *os.File
+}
+
+func anotherAgent(path string) error { return fmt.Errorf("another agent already keeps %s", path) }
+
+// hold moves the claim to a path, or to a directory that has taken the old one's place.
+func (c *claim) hold(path string) error {
+	if c.dir != nil && c.path == path {
+		held, _ := c.dir.Stat() // SameFile is false for either that fails.
+		if now, _ := os.Stat(filepath.Dir(path)); os.SameFile(held, now) {
+			return nil
+		}
+	}
+	c.release()
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	sum := sha256.Sum256([]byte(filepath.Base(path)))
+	if c.path, c.dir = path, dir; isSharedByte(dir, int64(binary.BigEndian.Uint64(sum[:])>>2)) {
+		c.release()
+		return anotherAgent(path)
+	}
+	return nil
+}
+
+func (c *claim) release() {
+	if c.dir != nil {
+		_ = c.dir.Close() // Nothing was written.
+	}
+	*c = claim{}
+}
