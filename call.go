@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -42,6 +43,7 @@ func (c *Client) begin(ctx context.Context, object string) (call, error) {
 	if err := proof.CheckObject(object); err != nil {
 		return call{}, err
 	}
+	c.rightsFor(pki.Identity.CanRead, object) // The node refuses the call if they still don't suffice.
 	return c.callOn(object, c.knownOf(object)), c.state.Ready(ctx)
 }
 
@@ -52,7 +54,7 @@ func (c *Client) callOn(object string, k known) call {
 // beginWrite is begin for a call that may change the object or its fence.
 func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 	k, err := c.begin(ctx, object)
-	if err == nil && !c.identity.CanWrite(object) {
+	if err == nil && !c.rightsFor(pki.Identity.CanWrite, object).CanWrite(object) {
 		err = fmt.Errorf("%w: %s may not write %q", ErrDenied, c.identity, object)
 	}
 	return k, err
@@ -111,24 +113,6 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 	}
 }
 
-// accuse sends the proof of the newest head as evidence. It returns nil if the shard has that head after all.
-func (k *call) accuse(ctx context.Context) error {
-	evidence := k.known.heads.Evidence()
-	if proven, _ := k.known.heads.Get(); evidence == nil && proven != k.seen {
-		return nil // The application has acknowledged the head's loss meanwhile.
-	} else if evidence == nil {
-		return fmt.Errorf("%w: it lacks version %d of %q", ErrRolledBack, k.seen.Version, k.object)
-	}
-	reply, err := k.pool.Call(ctx, &pb.Request{Object: k.object, Call: &pb.Request_Evidence{Evidence: evidence}})
-	if err != nil {
-		return fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
-	}
-	if err := link.StatusError(reply); err != nil {
-		return err
-	}
-	return k.judged(reply, evidence)
-}
-
 // accept verifies a reply's proofs, and takes in its keys and hints.
 func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if err := link.StatusError(reply); err != nil {
@@ -148,6 +132,28 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	if k.oldKey = nil; len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
 		k.oldKey = reply.Contents[0].GetKey()
 	}
+	facts, err := k.verified(reply)
+	if err != nil {
+		return nil, err
+	}
+	if len(facts) > 0 {
+		first := &facts[0]
+		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
+			return nil, errLate
+		}
+		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
+			k.view.head, k.view.fence = first.Head, first.Fence
+		}
+	}
+	if k.hinted, k.turn.taken = reply.Head != nil, reply.Turn; k.hinted {
+		k.view.head, k.view.fence = proof.HeadOf(reply.Head), proof.WriterOf(reply.Fence)
+	}
+	k.known.put(&k.view)
+	return facts, nil
+}
+
+// verified returns what a reply proves, all of it about the object.
+func (k *call) verified(reply *pb.Reply) ([]fact, error) {
 	facts := make([]fact, 0, len(reply.Proofs))
 	for _, p := range reply.Proofs {
 		statement, err := k.verifier.Verify(p)
@@ -164,19 +170,6 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 			return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 		}
 	}
-	if len(facts) > 0 {
-		first := &facts[0]
-		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
-			return nil, errLate
-		}
-		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
-			k.view.head, k.view.fence = first.Head, first.Fence
-		}
-	}
-	if k.hinted, k.turn.taken = reply.Head != nil, reply.Turn; k.hinted {
-		k.view.head, k.view.fence = proof.HeadOf(reply.Head), proof.WriterOf(reply.Fence)
-	}
-	k.known.put(&k.view)
 	return facts, nil
 }
 

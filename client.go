@@ -22,7 +22,11 @@ import (
 type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
-	identity pki.Identity
+	identity pki.Identity // Its role and name never change.
+	// These are the profile's credentials as they were loaded, and the newest identity whose rights the connections have.
+	credentials *pki.Credentials
+	rights      atomic.Pointer[pki.Identity]
+
 	restore  string // This is the tag in the certificate of a restored cluster's admin.
 	verifier *proof.Verifier
 	pool     *link.Pool
@@ -52,6 +56,8 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
+	c.credentials = p.Credentials
+	c.rights.Store(&c.identity)
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	if s.EagerMoves {
 		c.pool.MoveEagerly()

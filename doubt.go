@@ -48,7 +48,7 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 		var found []*Request
 		var underWay []ID
 		for i := 0; i < len(doubts) && err == nil; i++ {
-			d, matches := doubts[i], false
+			d := doubts[i]
 			if d.UnderWay && !first && !slices.Contains(awaited, d.ID) {
 				continue
 			}
@@ -56,7 +56,7 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 			if r, err = k.saved(ctx, d.ID); r == nil || !r.contents.change.IsZero() {
 				continue
 			}
-			if matches, err = wanted(&k, r); err != nil {
+			if matches, err := wanted(&k, r); err != nil {
 				return nil, cannotTell(object, d.ID, err)
 			} else if matches && d.UnderWay {
 				underWay = append(underWay, d.ID)

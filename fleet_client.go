@@ -19,7 +19,7 @@ type fleetClient struct {
 
 func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
 	calls := fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
-	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: c.identity, IdleTimeout: idleTimeout}
+	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: *c.newestRights(), IdleTimeout: idleTimeout}
 }
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
@@ -97,7 +97,7 @@ func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected
 }
 
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	v, err := f.client.Resolve(ctx, object, id)
+	v, err := f.client.resolveID(ctx, object, id, false)
 	v.Earlier = v.Outcome == Committed
 	return answerOf(v, err)
 }

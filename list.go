@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -66,10 +67,11 @@ func (c *Client) listing(ctx context.Context, prefix, after string, kinds *pb.Li
 
 // readable narrows a prefix to those under it that the profile may read. They rise, and none includes another.
 func (c *Client) readable(prefix string) (prefixes []string, err error) {
-	if c.identity.CanRead(prefix) {
+	rights := c.rightsFor(pki.Identity.CanRead, prefix)
+	if rights.CanRead(prefix) {
 		return []string{prefix}, nil
 	}
-	for _, p := range slices.Sorted(slices.Values(slices.Concat(c.identity.Read, c.identity.Write))) {
+	for _, p := range slices.Sorted(slices.Values(slices.Concat(rights.Read, rights.Write))) {
 		if strings.HasPrefix(p, prefix) && (prefixes == nil || !strings.HasPrefix(p, prefixes[len(prefixes)-1])) {
 			prefixes = append(prefixes, p)
 		}

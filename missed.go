@@ -45,6 +45,9 @@ func (s *Session) missedSince(ctx context.Context, applied Head, yield func(Verd
 	if contradicts(end) {
 		return notInChain
 	}
+	if end.Version == applied.Version {
+		return s.checkEpoch(ctx, &k)
+	}
 	_, err = k.walk(ctx, Head{Version: applied.Version}, &end, s.inItsEpoch(&k), func(v Verdict, err error) bool {
 		if err == nil && contradicts(Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}) {
 			yield(Verdict{}, notInChain)
@@ -76,6 +79,11 @@ func (s *Session) missed(ctx context.Context, yield func(Verdict, error) bool) e
 	if err != nil {
 		return err
 	}
+	if s.cursor.Version >= s.openedAt.Version {
+		if err := s.checkEpoch(ctx, &k); err != nil {
+			return err
+		}
+	}
 	finished, err := k.walk(ctx, s.cursor.Head, &s.openedAt, s.inItsEpoch(&k), k.notingGaps(s.cursor, yield))
 	if finished && !s.known.heads.ReportedSince(s.cursor, s.openedAt) {
 		return s.overtaken()
@@ -92,6 +100,12 @@ func (s *Session) inItsEpoch(k *call) reader {
 		}
 		return p, err
 	}
+}
+
+// checkEpoch is for a walk that has nothing to read, and so would not notice a loss.
+func (s *Session) checkEpoch(ctx context.Context, k *call) error {
+	_, err := s.inItsEpoch(k)(ctx, &pb.Read{})
+	return err
 }
 
 func (s *Session) overtaken() error {

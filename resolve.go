@@ -2,6 +2,8 @@ package ledgerlock
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -10,12 +12,22 @@ import (
 // Resolve returns the ID's verdict, and closes the ID if it has none, so that it can never commit.
 // It is Reused if this client's unsettled request for the ID lost to other contents.
 // Like any write, it returns an error only if it sent nothing.
+//
+// A closure on a misspelt object would be read as the verdict of a change that may have committed. So if the object has
+// no version and no intent, and the state directory knows the ID on another, it closes nothing, and returns ErrNotFound.
 func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, error) {
+	return c.resolveID(ctx, object, id, true)
+}
+
+func (c *Client) resolveID(ctx context.Context, object string, id ID, mayBeMisspelt bool) (Verdict, error) {
 	w := c.newWrite(ctx, object, nil, []WriteOption{WithID(id)})
 	if w.err != nil {
 		return w.failed(w.err)
 	}
 	saved, err := w.saved(ctx, id)
+	if err == nil && saved == nil && mayBeMisspelt {
+		err = w.checkSpelling(ctx, id)
+	}
 	if err != nil {
 		return w.failed(err)
 	}
@@ -24,6 +36,22 @@ func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, er
 		c.drop(v)
 	}
 	return w.report(v), nil
+}
+
+// checkSpelling refuses an object that seems to be a slip for another. One ID may be in use on many objects, though.
+func (k *call) checkSpelling(ctx context.Context, id ID) error {
+	if proven, _ := k.known.heads.Get(); proven.Version > 0 {
+		return nil
+	}
+	others, err := k.state.ObjectsOf(ctx, id)
+	if err != nil || len(others) == 0 || slices.Contains(others, k.object) {
+		return err
+	}
+	p, err := k.read(ctx, &pb.Read{})
+	if err == nil && p.head.Version == 0 {
+		err = fmt.Errorf("%w: %q has no version and no intent, and this client knows the ID on %q", ErrNotFound, k.object, others[0])
+	}
+	return err
 }
 
 // settle resolves an ID, whose unsettled request may be nil.

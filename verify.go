@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -79,7 +81,7 @@ func (v *verdictJSON) proven(verifier *proof.Verifier) (Verdict, error) {
 		return Verdict{}, err
 	}
 	proven := f.verdict()
-	if v.Rejected != nil && (f.IsVerdict() || f.Kind == proof.Refusal) {
+	if v.Rejected != nil && *v.Rejected != (rejectedJSON{}) && (f.IsVerdict() || f.Kind == proof.Refusal) {
 		proven = f.verdictOn(contents{v.Rejected.Digest, v.Rejected.Change})
 	}
 	if proven.Outcome == Unknown {
@@ -137,7 +139,7 @@ func flatten(d *json.Decoder, path string, fields map[string]json.Token) error {
 	for d.More() {
 		name, err := d.Token()
 		if err == nil {
-			err = flatten(d, fmt.Sprint(path, ".", name), fields)
+			err = flatten(d, path+"."+pathElement(fmt.Sprint(name)), fields)
 		}
 		if err != nil {
 			return err
@@ -145,4 +147,12 @@ func flatten(d *json.Decoder, path string, fields map[string]json.Token) error {
 	}
 	_, err = d.Token()
 	return err
+}
+
+// pathElement quotes a name that could otherwise pass for the path of a field within another.
+func pathElement(name string) string {
+	if strings.ContainsAny(name, `."`) {
+		return strconv.Quote(name)
+	}
+	return name
 }

@@ -28,6 +28,15 @@ type known struct {
 type lastView struct {
 	mu   sync.Mutex
 	view view
+	lost Head // This is the last head whose loss the application has been told of.
+}
+
+// noteLoss reports whether the application has yet to be told of this loss.
+func (l *lastView) noteLoss(lost Head) (isNew bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isNew, l.lost = l.lost != lost, lost
+	return isNew
 }
 
 func (l *lastView) get() view {

@@ -99,6 +99,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Many objects:", rolloutCommand(), rolloutsCommand(), auditCommand())
 	group("For programs in other languages:", gatewayCommand())
 	root.AddCommand(benchCommand(), versionCommand())
+	useDecimalFlags(root)
 	return root
 }
 

@@ -17,7 +17,8 @@ func reconcileCommand() *cobra.Command {
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
 what committed since this client last knew. Run it after a crash, or a restore from a snapshot.
-A program that shares the state directory is still told of those versions.`,
+A program that shares the state directory is still told of those versions, and of its own intents.
+With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: arguments("OBJECT"),
 	}
 	f := addClientFlags(cmd)
@@ -30,8 +31,21 @@ A program that shares the state directory is still told of those versions.`,
 
 func (c *invocation) reconcile(object string) error {
 	c.directory.Hold()
-	session, err := c.acknowledging(object)
-	if err != nil {
+	acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag)
+	var head ledgerlock.Head
+	if acknowledge {
+		var err error
+		if head, err = c.acknowledging(object); err != nil {
+			return err
+		}
+	}
+	session, err := c.Open(c.ctx, object)
+	if acknowledge && errors.Is(err, ledgerlock.ErrDenied) { // A client that may only read has no writers to fence.
+		if c.json {
+			return nil
+		}
+		return printLine(c.cmd, "%q is at version %d. This profile may only read it, so nothing was fenced or settled.", object, head.Version)
+	} else if err != nil {
 		return err
 	}
 	settled := session.Settled()
@@ -65,16 +79,16 @@ func (c *invocation) reconcile(object string) error {
 	return err
 }
 
-// acknowledging opens an object, after acknowledging any loss if the flag says so.
-func (c *invocation) acknowledging(object string) (*ledgerlock.Session, error) {
-	session, err := c.Open(c.ctx, object)
+// acknowledging returns an object's head, after acknowledging any loss.
+func (c *invocation) acknowledging(object string) (ledgerlock.Head, error) {
+	head, err := c.Head(c.ctx, object)
 	loss, lost := errors.AsType[*ledgerlock.LossError](err)
-	if acknowledge, _ := c.cmd.Flags().GetBool(acknowledgeFlag); !lost || !acknowledge {
-		return session, err
+	if !lost {
+		return head, err
 	}
 	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
-		return nil, err
+		return head, err
 	}
 	note(c.cmd, "acknowledged: %s, and this client had proof of version %d", loss.Summary(), loss.Lost.Version)
-	return c.Open(c.ctx, object)
+	return c.Head(c.ctx, object)
 }

@@ -28,13 +28,21 @@ taken to be misspelt, and nothing is closed.`,
 			return err
 		}
 		return f.withClient(cmd, func(c *invocation) error {
-			if err := c.checkSpelling(args[0], id); err != nil {
+			elsewhere, err := c.knownElsewhere(args[0], id)
+			if err != nil {
 				return err
 			}
 			c.directory.Hold()
 			v, err := c.Resolve(c.ctx, args[0], id)
-			if err != nil {
+			switch {
+			case errors.Is(err, ledgerlock.ErrNotFound):
+				return codeNotFound.errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", args[0], elsewhere)
+			case err != nil && elsewhere != "":
+				return fmt.Errorf("nothing was closed: %w\n%s", err, elsewhere)
+			case err != nil:
 				return err
+			case elsewhere != "":
+				note(cmd, "this verdict is for %q alone. %s", args[0], elsewhere)
 			}
 			if v.Outcome == ledgerlock.Unknown {
 				defer advise(cmd, v, "there is no proof yet. To ask again:\n  %s", suggestResolve(cmd, v))
@@ -43,23 +51,6 @@ taken to be misspelt, and nothing is closed.`,
 		})
 	}
 	return cmd
-}
-
-// checkSpelling refuses to close an ID on an object that seems to be a slip for another, since "closed" would
-// then be read as the verdict of a change that may have committed. One ID may be in use on many objects, though.
-func (c *invocation) checkSpelling(object string, id ledgerlock.ID) error {
-	elsewhere, err := c.knownElsewhere(object, id)
-	if err != nil || elsewhere == "" {
-		return err
-	}
-	switch head, err := c.Head(c.ctx, object); {
-	case err != nil:
-		return fmt.Errorf("nothing was closed: %w\n%s", err, elsewhere)
-	case head.Version == 0:
-		return codeNotFound.errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", object, elsewhere)
-	}
-	note(c.cmd, "this verdict is for %q alone. %s", object, elsewhere)
-	return nil
 }
 
 // knownElsewhere says where the state directory knows an ID, unless that is nowhere, or on this object too.

@@ -37,7 +37,7 @@ func readAside(dir host.Dir) (a aside, _ error) {
 			return aside{}, err
 		}
 		scan(records, func(k kind, object string, fields []byte) {
-			if k == kindSettled || k == kindLeft {
+			if k == kindSettled || k == kindLeft || k == kindHeads {
 				a.records = appendRecord(a.records, k, object, fields)
 			}
 		})

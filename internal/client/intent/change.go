@@ -8,6 +8,8 @@ type change struct {
 	saved
 	left  bool // The intent stays, and the label says who has left it.
 	aside bool // It has been set aside, unless it is a save.
+	// record stands in for all the above if the change is the acknowledgement of a loss, which is no more a hint than a drop is.
+	record []byte
 }
 
 // label says whose an intent is. One that an older release has saved, or copied to a new log, has none.
@@ -37,6 +39,8 @@ func (c change) withdrawn() bool { return c.by != nil && c.by.withdrawn }
 // appendTo appends the change's records. The label comes first, so that no reader finds the intent without it.
 func (c change) appendTo(b []byte) []byte {
 	switch {
+	case c.record != nil:
+		return append(b, c.record...)
 	case c.left:
 		return appendRecord(b, kindLeft, c.object, c.id[:], c.encode())
 	case c.request == nil:
@@ -50,6 +54,8 @@ func (c change) appendTo(b []byte) []byte {
 // make applies a change, and reports whether there was an intent for it.
 func (s *state) make(c change) (found bool) {
 	switch {
+	case c.record != nil:
+		return true
 	case c.left:
 		return s.leave(c.key, c.label)
 	case c.request == nil:

@@ -14,6 +14,9 @@ import (
 // UseForCommand makes this process move the command's cursors, and leave a program's alone. It comes before any other use.
 func (d *Directory) UseForCommand() { d.command = true }
 
+// IsCommand reports whether UseForCommand has been called.
+func (d *Directory) IsCommand() bool { return d.command }
+
 // Hold makes Settle keep each intent until Release. If the process ends before that, the next one finds them unsettled.
 // Meanwhile the process saves and settles intents as their owner Command.
 func (d *Directory) Hold() {
@@ -68,7 +71,9 @@ func (d *Directory) Claim(ctx context.Context, object string) error {
 func (d *Directory) ObjectsOf(ctx context.Context, id proof.ID) (objects []string, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err = d.refresh(ctx)
+	if d.open != nil {
+		err = d.refresh(ctx)
+	}
 	for k := range d.state.intents {
 		if k.id == id {
 			objects = append(objects, k.object)

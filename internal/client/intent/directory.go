@@ -144,6 +144,16 @@ func (d *Directory) Ready(ctx context.Context) error {
 	return d.refresh(ctx)
 }
 
+// Reread takes in all that other processes have written by now. It never waits for the lock.
+func (d *Directory) Reread(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.open == nil || d.closed {
+		return nil
+	}
+	return d.await(ctx, &d.readers)
+}
+
 // refresh takes in what other processes have written.
 func (d *Directory) refresh(ctx context.Context) error {
 	switch {

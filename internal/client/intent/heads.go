@@ -96,14 +96,21 @@ func (h *Heads) Vouch(head proof.Head, epoch uint32) {
 
 // Forget clears the heads after an acknowledged loss, unless that has been done.
 func (h *Heads) Forget(lost proof.Head) {
+	var record []byte
 	h.change(func() bool {
 		if h.proven != lost {
 			return false
 		}
 		h.proven, h.epoch, h.proof, h.cursors = proof.Head{}, 0, nil, cursors{}
 		h.losses++
+		record = appendRecord(nil, kindHeads, h.object, binary.BigEndian.AppendUint32(make([]byte, 2*headSize), h.losses))
 		return true
 	})
+	if d := h.directory; record != nil && d.open != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.note(change{record: record})
+	}
 }
 
 // change runs f with the lock, and has the heads written if it reports that they moved.
@@ -127,19 +134,18 @@ func (h *Heads) change(f func() (moved bool)) {
 	}
 }
 
-// Evidence returns the exported proof of the newest proven head, or nil.
+// Evidence returns the exported proof of the newest proven head, or nil. It lacks its certificate if damage has taken that.
 func (h *Heads) Evidence() *pb.Proof {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := new(pb.Proof)
-	if p.UnmarshalVT(h.proof) != nil {
+	if len(h.proof) == 0 || p.UnmarshalVT(h.proof) != nil {
 		return nil
 	}
-	certificate, ok := h.directory.certificates.Load(p.Signer)
-	if !ok {
-		return nil
+	if certificate, ok := h.directory.certificates.Load(p.Signer); ok {
+		p.Certificate = certificate.([]byte)
 	}
-	p.Certificate, p.Format = certificate.([]byte), proof.Format
+	p.Format = proof.Format
 	return p
 }
 

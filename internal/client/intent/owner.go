@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -190,14 +191,16 @@ func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, 
 }
 
 func (d *Directory) isGone(sender uint64) (bool, error) {
-	if sender == 0 || sender == d.calls.sender {
-		return sender == 0, nil
+	if sender == 0 || sender == d.calls.sender || d.log.dir == nil {
+		return sender == 0 || sender != d.calls.sender, nil
 	}
 	lock, err := d.log.dir.LockNumber(fileName, sender)
 	switch {
 	case errors.Is(err, host.ErrLocked):
 		return false, nil
 	case host.IsReadOnly(err): // This process can send nothing, so it can only learn verdicts.
+		return true, nil
+	case errors.Is(err, fs.ErrNotExist): // The directory has been removed.
 		return true, nil
 	case err != nil:
 		return false, err

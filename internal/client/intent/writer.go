@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -122,7 +121,7 @@ func (d *Directory) runWriter() {
 		}
 	}
 	if d.owes() {
-		err = fmt.Errorf("cannot record that a verdict was told, so the same change may later be taken for a repeat: %w", err)
+		err = fmt.Errorf("cannot record that a verdict was told or a loss acknowledged, so it will be reported again: %w", err)
 	} else if d.queue = nil; errors.Is(err, host.ErrLocked) || host.IsReadOnly(err) { // Only hints are lost.
 		err = nil
 	}
@@ -149,14 +148,12 @@ func (d *Directory) describe(err error) error {
 
 // flush writes the queue, and answers those who wait for it.
 func (d *Directory) flush(withHeads bool) error {
-	err := d.lock()
-	if d.sweep(); err == nil && len(d.savers) > 0 {
-		err = d.lockSender()
-	}
-	savers, batch := take(&d.savers), d.queue
-	d.queue = d.log.spare[:0]
-	if d.log.spare = batch; err == nil {
-		err = d.write(batch, len(batch)+len(d.log.aside.names) > 0, withHeads)
+	savers, batch, err := d.writeQueue(withHeads)
+	if errors.Is(err, fs.ErrNotExist) && d.log.rewrite == nil {
+		d.savers, d.queue, d.stale = append(savers, d.savers...), slices.Concat(batch, d.queue), true
+		clear(batch)
+		_ = d.remake() // The next write meets any error.
+		savers, batch, err = d.writeQueue(withHeads)
 	}
 	if err != nil {
 		d.keepDrops(batch)
@@ -169,6 +166,20 @@ func (d *Directory) flush(withHeads bool) error {
 		answer(savers, err)
 		return err
 	})
+}
+
+// writeQueue takes the queue and those who wait for it, and writes it.
+func (d *Directory) writeQueue(withHeads bool) (savers []*waiter, batch []change, err error) {
+	err = d.lock()
+	if d.sweep(); err == nil && len(d.savers) > 0 {
+		err = d.lockSender()
+	}
+	savers, batch = take(&d.savers), d.queue
+	d.queue = d.log.spare[:0]
+	if d.log.spare = batch; err == nil {
+		err = d.write(batch, len(batch)+len(d.log.aside.names) > 0, withHeads)
+	}
+	return savers, batch, err
 }
 
 // keepDrops puts the drops of a batch that has failed back in the queue, unless they can be set aside. Its saves have failed for good.
@@ -190,11 +201,30 @@ func (d *Directory) gather() {
 	d.log.wroteAt = d.rt.Elapsed()
 }
 
-func (d *Directory) openDir() (err error) {
-	if d.log.dir == nil {
-		d.log.dir, err = d.open()
+// openDir is called without the mutex.
+func (d *Directory) openDir() error {
+	if d.log.dir != nil {
+		return nil
+	}
+	dir, err := d.open()
+	if err == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.log.dir = dir
 	}
 	return err
+}
+
+// remake makes the directory again, after someone has removed it. The locks have gone with it.
+func (d *Directory) remake() error {
+	if d.unlock(); d.calls.lock != nil {
+		_ = d.calls.lock.Close() // The file is empty.
+		d.calls.lock = nil
+	}
+	return d.unlocked(func() error {
+		_, err := d.open()
+		return err
+	})
 }
 
 // lock takes the directory, and reads what others have written meanwhile.
@@ -340,27 +370,25 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 
 // write appends records that the state already has, or rewrites the log from the state.
 func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
-	l, now := &d.log, d.rt.Elapsed()
+	l := &d.log
 	broken := l.edition == 0 || l.torn || l.failed
-	if l.rewrite == nil && (broken || l.end > d.tolerated()) {
+	if l.rewrite == nil && (broken || l.end > d.tolerated() || d.crowdsTheDisk()) {
 		d.startRewrite(!broken && !withHeads && d.busy())
 	}
-	var wroteNoIntent bool
 	d.writesBegun++
-	if r := l.rewrite; r != nil && (r.waiting || broken || withHeads) {
-		err = d.finishRewrite()
-		wroteNoIntent = !r.filled
-	} else {
-		if !withHeads {
-			now -= headsAfter
+	rewrites := l.rewrite != nil && (l.rewrite.waiting || broken || withHeads)
+	wroteNoIntent, err := d.writeOnce(rewrites, batch, durable, withHeads)
+	for tries := 2; noSpace(err) && l.rewrite == nil; tries-- {
+		sound, hasRoom := d.makeRoom()
+		if tries == 0 || !hasRoom && (!sound || !rewrites) {
+			break
 		}
-		if l.records = append(l.records[:0], l.aside.records...); r == nil { // Heads that move during a rewrite wait for the new log.
-			l.records = d.state.appendDirty(l.records, now)
+		if rewrites = hasRoom; rewrites { // Otherwise the batch may fit where a new log did not.
+			d.startRewrite(false)
 		}
-		err = d.unlocked(func() (err error) {
-			wroteNoIntent, err = l.append(batch, durable)
-			return err
-		})
+		var again bool
+		again, err = d.writeOnce(rewrites, batch, durable, withHeads)
+		wroteNoIntent = wroteNoIntent && again
 	}
 	if wroteNoIntent {
 		d.writesBegun--
@@ -373,7 +401,24 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	return err
 }
 
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+func (d *Directory) writeOnce(rewrites bool, batch []change, durable, withHeads bool) (wroteNoIntent bool, err error) {
+	l, r, now := &d.log, d.log.rewrite, d.rt.Elapsed()
+	if rewrites {
+		err = d.finishRewrite()
+		return !r.filled, err
+	}
+	if !withHeads {
+		now -= headsAfter
+	}
+	if l.records = append(l.records[:0], l.aside.records...); r == nil { // Heads that move during a rewrite wait for the new log.
+		l.records = d.state.appendDirty(l.records, now)
+	}
+	err = d.unlocked(func() (err error) {
+		wroteNoIntent, err = l.append(batch, durable)
+		return err
+	})
+	return wroteNoIntent, err
+}
 
 func (d *Directory) busy() bool { return len(d.state.intents) >= host.Crowd }
 

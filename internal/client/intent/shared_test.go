@@ -1,0 +1,91 @@
+package intent
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+func openPath(path string) *Directory {
+	return New(host.Real, cluster, func() (host.Dir, error) { return host.OpenDir(path) })
+}
+
+// saveOwn saves an intent as a call does.
+func saveOwn(d *Directory, n, size int) error {
+	wake := host.Real.NewSignal()
+	d.Begin(object, id(n))
+	s, err := d.StartOwnSave(object, id(n), request(n, size), false, wake, nil)
+	for ended := err != nil; !ended; ended, err = s.Poll(ctx) {
+		wake.Wait(ctx, host.Forever)
+	}
+	return err
+}
+
+func TestADirectoryThatIsRemovedIsMadeAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	d := openPath(path)
+	check(t, saveOwn(d, 0, 1))
+	check(t, os.Rename(path, path+".removed"))
+	for n := 1; n <= 20; n++ { // The writer may keep its lock, and the removed log, until that is due to be rewritten.
+		check(t, saveOwn(d, n, 200<<10))
+		d.Settle(object, id(n))
+	}
+	check(t, saveOwn(d, 21, 1))
+	other := openPath(path)
+	doubts, err := other.Doubts(ctx, object)
+	if check(t, err); len(doubts) != 2 || !doubts[1].UnderWay {
+		t.Errorf("another process finds %v", doubts)
+	}
+	check(t, d.Close())
+	check(t, other.Close())
+}
+
+func TestRootLeavesItsFilesToTheDirectorysOwner(t *testing.T) {
+	const user = 4711
+	path := t.TempDir()
+	if os.Geteuid() != 0 || os.Chown(path, user, user) != nil {
+		t.Skip("only root can give a file away")
+	}
+	d := openPath(path)
+	check(t, saveOwn(d, 1, 1))
+	check(t, d.Close())
+	entries, err := os.ReadDir(path)
+	check(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err != nil || host.OwnerOf(info) != user {
+			t.Errorf("%s is not the user's (%v)", entry.Name(), err)
+		}
+	}
+}
+
+// A search of the lists for each would take a large pipeline seconds.
+func TestASaveThatGivesUpSearchesNoList(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	run(t, w, func(p *machine.Process) {
+		disk := w.NewDisk("state")
+		lock, err := p.Dir(disk).Lock()
+		check(t, err)
+		d, savings := open(p, disk), make([]*Saving, 100)
+		for n := range savings {
+			savings[n], err = d.StartSave(object, id(n), request(n, 1), p.NewSignal(), nil)
+			check(t, err)
+		}
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		for _, s := range savings {
+			if _, err := s.Poll(ended); err == nil {
+				t.Fatal("it was saved without the lock")
+			}
+		}
+		if len(d.savers) != len(savings) || len(d.queue) != len(savings) {
+			t.Errorf("the savers have been through the lists themselves, and left %d and %d entries", len(d.savers), len(d.queue))
+		}
+		check(t, lock.Close())
+		check(t, d.Close())
+		expectUnsettled(t, open(p, disk), "[]")
+	})
+}
