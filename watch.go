@@ -206,6 +206,8 @@ func (w *watch) readOn(ctx context.Context) error {
 	}
 	p, err := w.readWithin(ctx, pageTimeout, read)
 	switch {
+	case w.newest && errors.Is(err, ErrDamaged): // The next version will do.
+		return outage{err}
 	case err != nil:
 		return err
 	case p.head.Version <= w.at.Version:

@@ -15,6 +15,7 @@ var (
 	ErrDenied     = errors.New("permission denied")
 	ErrTooOld     = errors.New("the ID is too old to tell")
 	ErrOverQuota  = errors.New("over quota")
+	ErrDamaged    = errors.New("the contents are damaged on every replica")
 	ErrRolledBack = errors.New("the shard has been rolled back")
 )
 
@@ -34,6 +35,8 @@ func StatusError(reply *pb.Reply) error {
 		kind = ErrRolledBack
 	case pb.Reply_OVER_QUOTA:
 		kind = ErrOverQuota
+	case pb.Reply_DAMAGED:
+		kind = ErrDamaged
 	default:
 		kind = fmt.Errorf("the node answered %s", reply.Status)
 	}

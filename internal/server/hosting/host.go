@@ -33,6 +33,8 @@ type Config struct {
 	Shards *shard.Set
 	// Reconcile runs for as long as the node has a replica of the control group.
 	Reconcile func(context.Context)
+	// StatusOf asks a node about itself, and returns nil if it does not answer in time.
+	StatusOf func(node uint32, timeout time.Duration) *pb.NodeStatus
 
 	Cluster  pki.ClusterID
 	RootKeys seal.Roots
@@ -66,6 +68,7 @@ type Host struct {
 	anchoredAtStart atomic.Uint64
 	failures        failures
 	salvage
+	leftovers leftovers
 
 	// These belong to the goroutine of Run.
 	replicas  []*hosted
@@ -132,6 +135,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.startReplicas(record.Promises, logs)
 	clear(logs)
 	h.joined.Store(true)
+	h.Goroutines.Go(h.reviewLeftovers)
 
 	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.learned.Wait(h.Ctx, host.Forever) {
 		m := h.Map()
@@ -146,11 +150,29 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 				return err
 			}
 			anchored = m.Version
-		} else if h.undecided {
-			h.discardStores(record.Promises)
+		} else if h.undecided || h.leftovers.anyFree() {
+			h.discardStores(h.promises())
+			if err := h.WAL.Collect(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// promises names the replicas that the node has.
+func (h *Host) promises() (all []*pb.Promise) {
+	for _, rep := range h.replicas {
+		all = append(all, rep.first)
+	}
+	return all
+}
+
+func (h *Host) statusOf(node uint32) *pb.NodeStatus { return h.StatusOf(node, 2*h.Timeout()) }
+
+func (h *Host) knowsMap(version, retentionRevision uint64) bool {
+	m := h.Map()
+	return m.Version >= max(version, h.Log.MapVersion()) && m.Settings.RetentionRevision >= retentionRevision
 }
 
 // join waits for the anchors, and offers the disk for a salvage meanwhile.
@@ -171,7 +193,9 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 		if goes(rep) {
 			rep.stop()
 			if rep.goroutines.Wait(); rep.Replica != nil {
-				rep.Discard()
+				if rep.Discard(); rep.Succeeded(m.Shard(rep.first.Shard)) {
+					h.leftovers.free(storeName(rep.first))
+				}
 			}
 		}
 	}
@@ -235,6 +259,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
 		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
+		KnowsMap: h.knowsMap, StatusOf: h.statusOf,
 	})
 }
 

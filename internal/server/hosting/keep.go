@@ -2,11 +2,12 @@ package hosting
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,9 +16,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A store that no replica uses is deleted only if its shard lives on elsewhere. That of a shard whose loss was accepted
-// may hold the last copy of something, and so may a damaged one. Those stay until an operator deletes them, and so do
-// the segments that they may point into.
+// A store that no replica uses is deleted only once its shard is known to be whole elsewhere (leftovers.go). That of a shard
+// whose loss was accepted may hold the last copy of something, and so may a damaged one. Those stay until an operator
+// deletes them, and so do the segments that they may point into. A directory with a name of another form is an operator's.
 
 const (
 	// keeper takes the place of a shard in pinning those segments.
@@ -44,6 +45,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	var newest wal.SegmentID // A kept store may point into this one, and older ones.
 	var failure error
 	h.undecided = false
+	free, doubted := h.leftovers.takeFree(), map[string]uint32{}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		stem, _, damaged := strings.Cut(name, ".")
 		shard, isStore := shardOfStore(stem)
@@ -52,12 +54,17 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 		case !isStore, slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
 		case m.Version < h.anchoredAtStart.Load():
 			h.undecided = true
-		case m.Shard(shard) != nil && !damaged:
+		case free[name]:
+			h.Logger.Info("deleting the store of a replica that has moved", "dir", path)
 			failure = errors.Join(failure, h.StoreFS.RemoveAll(path))
 		default:
+			if m.Shard(shard) != nil && !damaged {
+				doubted[name] = shard
+			}
 			newest = slices.MaxFunc([]wal.SegmentID{newest, h.keep(path)}, wal.SegmentID.Compare)
 		}
 	}
+	h.leftovers.doubt(doubted)
 	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
 	return failure
 }
@@ -83,8 +90,14 @@ func (h *Host) keep(dir string) (newest wal.SegmentID) {
 	return newest
 }
 
+var storeNames = regexp.MustCompile(`^shard-(0|[1-9][0-9]*)(-v[1-9][0-9]*)?$`)
+
 // shardOfStore undoes storeName.
 func shardOfStore(name string) (shard uint32, ok bool) {
-	_, err := fmt.Sscanf(name, "shard-%d", &shard)
-	return shard, err == nil
+	parts := storeNames.FindStringSubmatch(name)
+	if parts == nil {
+		return 0, false
+	}
+	id, err := strconv.ParseUint(parts[1], 10, 32)
+	return uint32(id), err == nil
 }

@@ -41,7 +41,9 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 	}
 	for size := 0; len(receipts) > 0 && size < maxPageBytes; receipts = receipts[1:] {
 		added, err := l.addVersion(cluster, &receipts[0], read, reply)
-		if err != nil {
+		if errors.As(err, new(*store.ContentsError)) && len(reply.Contents) > 0 {
+			return nil // The next page starts with the damaged version.
+		} else if err != nil {
 			return err
 		}
 		size += added

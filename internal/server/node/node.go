@@ -210,7 +210,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		Anchored: n.log.Anchored, Superseded: n.Stop,
 	})
 	n.hosting = hosting.New(hosting.Config{
-		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile,
+		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,
 		Cluster: ca.Cluster, RootKeys: c.RootKeys, FolderMap: c.Map.Version, Anchors: n.anchors, WAL: disk, Log: n.log, LogDir: c.LogDir,
 		StoreFS: c.StoreFS, StoreDir: c.StoreDir, ReadOnly: c.ReadOnly, Sizes: c.Sizes, ReplicaFailed: c.ReplicaFailed, Stores: stores,
 	})

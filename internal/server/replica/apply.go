@@ -42,7 +42,7 @@ const (
 	// parallelReads is about as many as keep a disk busy.
 	parallelReads = 32
 	// laggingHint, as the index in the answer to a heartbeat, says that the follower must not be made the leader:
-	// it is far behind in applying, or its node is stopping.
+	// it is far behind in applying, its store is damaged, or its node is stopping.
 	// Raft ignores that field there, as the first release does.
 	laggingHint = 1
 )
@@ -200,7 +200,7 @@ func (m *member) reviewApplying() {
 
 // tellLag adds the hint to a message that is about to be sent.
 func (m *member) tellLag(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.retiring) {
+	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.unsound || m.retiring) {
 		message.Index = new(uint64(laggingHint))
 	}
 }

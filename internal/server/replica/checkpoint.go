@@ -78,7 +78,7 @@ func (m *member) checkpointDue(now time.Duration) bool {
 }
 
 func (m *member) inBackground(write func() error) {
-	m.checkpointing = true
+	m.checkpointing, m.answered = true, false
 	m.Runtime.Go(func() {
 		began := m.Runtime.Elapsed()
 		err := m.tidy(write)

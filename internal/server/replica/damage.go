@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -21,6 +22,37 @@ type damage struct {
 	pastDamage bool          // No source can send all contents, so the repair accepts placeholders for the rest.
 	unreadable string        // This says why the store of a replica that is being salvaged does not open.
 	quietUntil time.Duration // Readers' reports of damage are ignored until this time.
+	// stayAside is the time before which no store is put back. One that fails again at once is of more use as a source.
+	stayAside   time.Duration
+	asideUsers  atomic.Int32  // This many transfers are reading a store that is aside.
+	nextRebuild time.Duration // No rebuild begins before this time.
+}
+
+// judgeDamage returns a report of damage if the member should give up its store for it.
+func (m *member) judgeDamage(report error) error {
+	if m.Runtime.Elapsed() < m.quietUntil && !m.leaderless() {
+		return nil
+	}
+	// The damaged store stays until it has been replaced. Without room for both, the replica would be out for good.
+	if disk := m.Log.Disk(); disk.spare()+disk.Reserve/4 >= m.state.Size() {
+		return report
+	}
+	if !m.unsound {
+		m.Logger.Error("going on with a damaged store, since the disk has no room for a new one beside it", "error", report)
+	}
+	m.unsound = true
+	m.note(m.state, report, false) // This has it reported again, until there is room.
+	return nil
+}
+
+// leaderless reports whether the group has had no leader for longer than elections take.
+func (r *Replica) leaderless() bool {
+	return r.Leader() == 0 && r.Tenure() > servingGrace*r.ElectionTimeout
+}
+
+// mayPutBack reports whether the store that is aside is of more use in its place, once nothing has replaced it.
+func (r *Replica) mayPutBack() bool {
+	return r.opens && r.store.Load().Stored().Index == 0 && r.Runtime.Elapsed() >= r.stayAside && r.asideUsers.Load() == 0
 }
 
 // Damaged reports damage that a reader found in the store. Checksums have kept it out of every answer.
@@ -80,6 +112,9 @@ func (r *Replica) putAside(cause error, opens bool) error {
 	r.Close()
 	if err := store.PutAside(r.Store); err != nil {
 		return err
+	}
+	if r.Runtime.Elapsed() < r.quietUntil {
+		r.stayAside = r.elections(servingGrace)
 	}
 	r.holding, r.opens = true, opens
 	return r.openInPlace()

@@ -55,7 +55,7 @@ func (m *member) balance() {
 func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
 
 // mustGo reports whether any successor will do.
-func (m *member) mustGo() bool { return m.retiring || m.nextToGo }
+func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }
 
 func (m *member) fitSuccessor() (successor uint64) {
 	preferred, short := m.preferred(), m.Log.Disk().Short

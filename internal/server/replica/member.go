@@ -53,6 +53,7 @@ type member struct {
 	probing     bool          // An append without entries may be needed to find where a follower's log ends.
 	appliedTerm uint64
 	heard       map[uint64]time.Duration // This is when each peer was last heard from.
+	unsound     bool                     // The member has to go on with a damaged store, so others should lead.
 	behind      behindError              // This is set when the member must leave its group to catch up.
 
 	// These are its part in the node's background work.
@@ -66,6 +67,7 @@ type member struct {
 	membership
 	peerSpace
 	throttle
+	retentionCheck
 }
 
 // participate takes part in Raft until ctx ends or there is a reason to leave.
@@ -137,6 +139,7 @@ func (m *member) run(ctx context.Context) (err error) {
 
 // leave goes out of the group, with nothing left in flight.
 func (m *member) leave(ctx context.Context, cause error) error {
+	m.noteGroup()
 	m.setProblem(fmt.Sprint("stale: ", cmp.Or(cause, error(behindError{}))))
 	m.setLeader(0)
 	for {
@@ -183,8 +186,8 @@ func (m *member) handle(e event) error {
 		m.checkpointIfDue()
 	case e.retire:
 		m.retiring = true
-	case e.damaged != nil && m.Runtime.Elapsed() >= m.quietUntil:
-		return e.damaged
+	case e.damaged != nil:
+		return m.judgeDamage(e.damaged)
 	}
 	return nil
 }
@@ -194,7 +197,7 @@ func (m *member) step(message *raftpb.Message) {
 	m.probing = m.probing || message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
 	m.hearSpace(message)
 	m.hearLag(message)
-	if len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
 		return // The leader will send the entries again.
 	}
 	if message.GetType() == raftpb.MsgSnap {
@@ -230,6 +233,8 @@ func (m *member) tick() {
 	m.reviewFollowers()
 	m.reviewApplying()
 	m.claimNode()
+	m.noteGroup()
+	m.confirmRetention()
 	m.checkpointIfDue()
 }
 

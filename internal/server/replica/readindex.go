@@ -36,6 +36,7 @@ type readRounds struct {
 type readRound struct {
 	serial       uint64
 	calls        []Call
+	began        time.Duration
 	confirmation uint64 // This is the number of the leader's own.
 	index        uint64 // This must be applied first. It is 0 until a majority has answered.
 }
@@ -62,7 +63,7 @@ func (m *member) startReads() bool {
 		return false
 	}
 	m.serial, m.nextReads = m.serial+1, now+m.Log.pace.Round()
-	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), confirmation: m.Log.anchors.Load().Confirm(m.inbox.Notify)})
+	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), began: now, confirmation: m.Log.anchors.Load().Confirm(m.inbox.Notify)})
 	m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.serial))
 	return true
 }
@@ -70,6 +71,7 @@ func (m *member) startReads() bool {
 // noteReadIndexes takes the rounds that a majority has answered.
 func (m *member) noteReadIndexes(states []raft.ReadState) {
 	for _, state := range states {
+		m.noteRetentionIndex(state)
 		serial := binary.BigEndian.Uint64(state.RequestCtx)
 		if i := slices.IndexFunc(m.rounds, func(r readRound) bool { return r.serial == serial }); i >= 0 {
 			m.rounds[i].index = state.Index
@@ -94,6 +96,14 @@ func (m *member) answerReads(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// confirmationWaiting is how long the oldest round has waited for the leader's own anchors.
+func (m *member) confirmationWaiting() time.Duration {
+	if len(m.rounds) == 0 || m.Log.anchors.Load().Confirmed(m.rounds[0].confirmation) {
+		return 0
+	}
+	return m.Runtime.Elapsed() - m.rounds[0].began
 }
 
 // vouchesForReads reports whether a message would count towards a round.

@@ -15,11 +15,17 @@ import (
 // ownDisk is what one transfer has opened and read for that. It belongs to the replica's goroutine.
 type ownDisk struct {
 	searching bool
-	asides    []*store.Store
+	asides    []searchedAside
+	kept      []string // These directories have been marked.
 	extents   []extent
 	// logged has the requests of the segment that was read last, by the index of their entry, as rows without keys.
 	logged   map[uint64][]*pb.Transfer_Row
 	loggedIn wal.SegmentID
+}
+
+type searchedAside struct {
+	*store.Store
+	place store.Config
 }
 
 // extent is the range of the shard's entries in one segment.
@@ -55,6 +61,7 @@ func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool,
 			return false, err
 		}
 	}
+	var unsearched []store.Config // These could not be read wherever the contents may be.
 	for _, aside := range r.asides {
 		rows, err := aside.Contents(chunk)
 		if store.Replace(lost, rows) {
@@ -62,6 +69,9 @@ func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool,
 		}
 		if err != nil && !store.IsDamage(err) {
 			return false, err
+		}
+		if err != nil || aside.HasUnlisted() {
+			unsearched = append(unsearched, aside.place)
 		}
 	}
 	for _, e := range r.extents {
@@ -75,7 +85,26 @@ func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool,
 			return true, nil
 		}
 	}
-	return false, nil
+	return false, r.keepUnsearched(unsearched)
+}
+
+// keepUnsearched keeps the files in which contents that were not found may still be.
+func (r *Replica) keepUnsearched(asides []store.Config) error {
+	for _, c := range asides {
+		if !slices.Contains(r.kept, c.Dir) {
+			r.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
+			r.kept = append(r.kept, c.Dir)
+			if err := store.KeepAside(c); err != nil {
+				return err
+			}
+		}
+	}
+	if s := r.store.Load(); s.HasUnlisted() && !slices.Contains(r.kept, r.Store.Dir) {
+		r.Logger.Warn("keeping tables that the store does not list, since they may hold contents that no peer has", "dir", r.Store.Dir)
+		r.kept = append(r.kept, r.Store.Dir)
+		return s.KeepUnlisted()
+	}
+	return nil
 }
 
 func (r *Replica) openOwnDisk() error {
@@ -87,7 +116,7 @@ func (r *Replica) openOwnDisk() error {
 	for _, c := range asides {
 		s, err := store.OpenReadOnly(c)
 		if err == nil {
-			r.asides = append(r.asides, s)
+			r.asides = append(r.asides, searchedAside{s, c})
 			continue
 		}
 		r.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)

@@ -101,6 +101,12 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 			nextSplice = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
 		}
 		r.importing = nil
+		if rebuilt, err := r.rebuild(ctx); err != nil {
+			return err
+		} else if rebuilt {
+			nextSplice = 0
+			continue
+		}
 		r.unkept.Store(r.promise)
 		problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
 			r.promise.LastIndex, r.promise.LastTerm, strings.Join(missing, "; "))
@@ -112,7 +118,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
 			return ctx.Err()
 		}
-		if r.opens && r.store.Load().Stored().Index == 0 {
+		if r.mayPutBack() {
 			if err := r.putBack(); err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,10 @@ type Config struct {
 	LacksDate func() bool
 	// NewerRetention returns a contents retention that the map has and the log has not brought yet, or nil.
 	NewerRetention func() *time.Duration
+	// KnowsMap reports whether the node's map has at least a version, and a revision of the retentions.
+	KnowsMap func(version, retentionRevision uint64) bool
+	// StatusOf asks a node about itself, and returns nil if it does not answer.
+	StatusOf func(node uint32) *pb.NodeStatus
 	// Changed is called when Leader changes.
 	Changed func()
 }
@@ -99,10 +104,12 @@ type Replica struct {
 	scrubber
 	shortage
 	pacing
-	importing   *store.Import              // This holds what peers have sent so far in this repair. It may be nil.
-	unkept      atomic.Pointer[pb.Promise] // This is set while a repair finds no log that keeps the promise.
-	copied      int                        // The last transfer copied this many bytes.
-	places      map[uint64]wal.Place       // These say where the node's log holds the entries that are not applied yet.
+	witness
+	retentionAt atomic.Pointer[time.Duration] // The retention was last known to be in force then. It is nil at first.
+	importing   *store.Import                 // This holds what peers have sent so far in this repair. It may be nil.
+	unkept      atomic.Pointer[pb.Promise]    // This is set while a repair finds no log that keeps the promise.
+	copied      int                           // The last transfer copied this many bytes.
+	places      map[uint64]wal.Place          // These say where the node's log holds the entries that are not applied yet.
 	initialized atomic.Bool
 
 	inbox       *host.Mailbox[event]
@@ -129,6 +136,8 @@ func Open(c Config, anchored *pb.Promise, disk *wal.Record) (*Replica, error) {
 	r.loadLog(disk)
 	if !r.fresh && anchored.Stamp != nil {
 		r.holdSegments()
+	} else {
+		r.store.Load().DropUnlisted() // A full disk may need their space before the replica can rejoin.
 	}
 	return r, nil
 }
@@ -156,6 +165,11 @@ func (r *Replica) loadLog(disk *wal.Record) {
 	if state, entries, ok := r.pieceTogether(stored); ok {
 		r.tail.reset(state, stored, entries)
 	}
+}
+
+// peers returns the other members of the group, as the map has it.
+func (r *Replica) peers() []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(r.Shard().Members), func(m *pb.Member) bool { return m.Replica == r.id })
 }
 
 // Close closes the store, after Run has returned.
@@ -221,6 +235,7 @@ func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
 	maps.DeleteFunc(r.places, func(index uint64, _ wal.Place) bool { return index <= stored })
 	r.Log.wal.Stored(r.shard, stored)
 	r.Log.wal.ForgetFragments(r.shard)
+	r.store.Load().DropUnlisted()
 	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect())
 }
 

@@ -32,11 +32,14 @@ const (
 type scrubber struct {
 	scrubbing     sync.Mutex
 	unmended      []unmended
-	found         error         // This is damage that only a new store can repair.
-	foundIn       *store.Store  // This is the store in which that damage was found.
-	notBefore     time.Duration // The replica does not act on that damage before this time.
-	nextScrub     time.Duration // This is 0 at first.
-	nextComplaint time.Duration // No failed read is logged before this time.
+	found         error             // This is damage that only a new store can repair.
+	foundIn       *store.Store      // This is the store in which that damage was found.
+	notBefore     time.Duration     // The replica does not act on that damage before this time.
+	foundAt       time.Duration     // This is when that damage was found.
+	sent          map[uint64]uint64 // This is the furthest that each peer has come in copying the store since then.
+	neededUntil   time.Duration     // A peer has asked for contents, and may ask again until this time.
+	nextScrub     time.Duration     // This is 0 at first.
+	nextComplaint time.Duration     // No failed read is logged before this time.
 	counts        struct{ scrubs, mended uint64 }
 }
 
@@ -44,7 +47,9 @@ type unmended struct {
 	chunk    store.Chunk
 	count    int
 	retry    time.Duration
-	imported bool // The chunk arrived as a placeholder.
+	imported bool          // The chunk arrived as a placeholder.
+	askedAt  time.Duration // The last attempt to mend it ended then. This is 0 before the first.
+	unheard  bool          // Some peer could not say then whether it has the contents.
 }
 
 func (r *Replica) elections(n int) time.Duration {
@@ -65,7 +70,7 @@ func (r *Replica) toMend(u unmended) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
 	if i := slices.IndexFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
-		u.count = r.unmended[i].count
+		u.count, u.askedAt, u.unheard = r.unmended[i].count, r.unmended[i].askedAt, r.unmended[i].unheard
 		r.unmended = slices.Delete(r.unmended, i, i+1)
 	}
 	r.unmended = slices.Insert(r.unmended[:min(len(r.unmended), maxUnmended-1)], 0, u)
@@ -94,6 +99,7 @@ func (r *Replica) note(s *store.Store, err error, forPeer bool) {
 	switch {
 	case damaged && r.foundIn != s:
 		r.Logger.Error("found a damaged store", "error", err)
+		r.foundAt, r.sent = r.Runtime.Elapsed(), map[uint64]uint64{}
 	case failedToRead(err) && r.Runtime.Elapsed() >= r.nextComplaint:
 		r.Logger.Error("cannot read the store, and will try again", "error", err)
 		r.nextComplaint = r.elections(mendAgainAfter)
@@ -105,6 +111,19 @@ func (r *Replica) note(s *store.Store, err error, forPeer bool) {
 	if damaged {
 		r.found, r.foundIn = err, s
 	}
+}
+
+// advances reports whether a frame takes a peer further than it has come before. One that only tries again must not
+// keep a damaged store in its place for ever.
+func (r *Replica) advances(s *store.Store, peer uint64, p *pb.Progress) bool {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	if r.foundIn != s {
+		return true
+	}
+	before := r.sent[peer]
+	r.sent[peer] = max(before, p.Contents+p.Records)
+	return r.sent[peer] > before
 }
 
 // failedToRead reports whether an error is the machine's, such as a lack of file descriptors, and says nothing of the store.
@@ -147,15 +166,21 @@ func (r *Replica) Mend(ctx context.Context) {
 	if r.foundIn != s {
 		r.found, r.foundIn = nil, nil
 	}
-	found, early := r.found, now < r.notBefore
-	r.scrubbing.Unlock()
+	found, early, foundFor := r.found, now < r.notBefore, now-r.foundAt
 	if found != nil && !early {
+		r.notBefore = r.elections(servingGrace)
+	}
+	r.scrubbing.Unlock()
+	if found != nil && !early && (foundFor > scrubAgainAfter*r.ElectionTimeout || !r.keepsQuorum()) {
 		r.put(event{damaged: found})
 	}
-	peers := slices.DeleteFunc(slices.Clone(r.Shard().Members), func(m *pb.Member) bool { return m.Replica == r.id })
+	r.confirmWithPeers()
+	peers := r.peers()
+	all := len(peers)
 	var allMended, newlyLeft int
 	for _, u := range due[:min(len(due), mendStep)] {
-		mended, left, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		mended, left, heard, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		u.askedAt, u.unheard = r.Runtime.Elapsed(), heard < all || err != nil
 		if r.note(s, err, false); err != nil { // What was known still holds.
 			left = u.count
 		}
@@ -178,29 +203,63 @@ func (r *Replica) Mend(ctx context.Context) {
 	}
 }
 
-// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
-func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, err error) {
+// keepsQuorum reports whether the group has a leader, and would have no majority without this replica.
+// Damage that no caller has met is not worth that, for as long as a peer may return.
+func (r *Replica) keepsQuorum() bool {
+	peers := r.peers()
+	if r.leaderless() || len(peers) < 2 { // A smaller group never has one to spare.
+		return false
+	}
+	joined := 0
+	for _, m := range peers {
+		if replicaIn(r.StatusOf(m.Node), r.shard).GetJoined() {
+			joined++
+		}
+	}
+	return 2*joined <= len(peers)+1
+}
+
+// Unmendable reports whether a read has failed on contents that the replica has just asked its peers for in vain.
+// If so, everywhere says that all of them have answered, so no replica has those contents.
+func (r *Replica) Unmendable(err error) (asked, everywhere bool) {
+	damage, ok := errors.AsType[*store.ContentsError](err)
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	for _, u := range r.unmended {
+		if ok && u.chunk == damage.Chunk && u.askedAt != 0 && r.Runtime.Elapsed()-u.askedAt < 2*r.ElectionTimeout {
+			return true, u.count > 0 && !u.unheard
+		}
+	}
+	return false, false
+}
+
+// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list,
+// and counts those that have sent all that they have.
+func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left, heard int, err error) {
 	mended, left, err = s.Mend(chunk, nil)
 	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
-		rows, failure := r.fetchContents(ctx, (*peers)[i].Node, chunk)
+		frame, failure := r.fetchContents(ctx, (*peers)[i].Node, chunk)
 		if failure != nil {
 			*peers, i = slices.Delete(*peers, i, i+1), i-1
 			continue
 		}
+		if frame.End {
+			heard++
+		}
 		var more int
-		more, left, err = s.Mend(chunk, rows)
+		more, left, err = s.Mend(chunk, frame.Rows)
 		mended += more
 	}
-	return mended, left, err
+	return mended, left, heard, err
 }
 
-func (r *Replica) fetchContents(ctx context.Context, node uint32, chunk store.Chunk) ([]*pb.Transfer_Row, error) {
+func (r *Replica) fetchContents(ctx context.Context, node uint32, chunk store.Chunk) (*pb.Transfer, error) {
 	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Chunk: uint64(chunk)})
 	if err != nil {
 		return nil, err
 	}
 	defer source.close()
-	return source.first.Rows, nil
+	return source.first, nil
 }
 
 // serveContents answers fetchContents.
@@ -212,10 +271,15 @@ func (r *Replica) serveContents(ctx context.Context, conn *transport.Conn, chunk
 	return r.sendContents(conn, s, chunk)
 }
 
+// sendContents marks its frame as the end if the store has been searched, and no other copy on this disk may have more.
 func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store.Chunk) error {
+	held := s.Holds(chunk) && r.Status().Joined
 	rows, err := s.Contents(chunk)
-	r.note(s, err, true)
-	return sendLast(conn, &pb.Transfer{Rows: rows})
+	r.note(s, err, false)
+	r.scrubbing.Lock()
+	r.neededUntil = r.elections(2 * mendAgainAfter)
+	r.scrubbing.Unlock()
+	return sendLast(conn, &pb.Transfer{Rows: rows, End: held && !failedToRead(err) && !errors.Is(err, store.ErrClosed)})
 }
 
 // DescribeStore adds the scrub's metrics.
@@ -223,6 +287,9 @@ func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
 	status.Scrubs, status.Mended = r.counts.scrubs, r.counts.mended
+	if r.found != nil && r.foundIn == r.store.Load() {
+		status.Damage = r.found.Error()
+	}
 	for _, u := range r.unmended {
 		status.Unmended += uint64(u.count)
 	}

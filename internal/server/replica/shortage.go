@@ -3,6 +3,7 @@ package replica
 import (
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -65,7 +66,7 @@ func (m *member) hearSpace(message *raftpb.Message) {
 // noteShortage runs on each tick. A leader takes new commits while it has room, and most of the voters do.
 func (m *member) noteShortage() {
 	var lacking uint32
-	if m.term == 0 {
+	if m.raft.BasicStatus().RaftState != raft.StateLeader { // A new leader counts, or full followers would decline its first entry.
 		clear(m.short)
 	} else if m.Log.Disk().Short {
 		lacking = pb.NodeOf(m.id)
@@ -123,9 +124,7 @@ func (r *Replica) advise(s *store.Store) bool {
 	if !disk.exhausted() || r.Store.Log.HoldsOldest() {
 		advice.Room = max(int64(r.Share().Checkpoint), min(disk.Batch(), 2*maxEntry))
 	}
-	if disk.Short {
-		advice.Contents = r.NewerRetention()
-	}
+	r.adviseRetention(&advice)
 	s.Advise(advice)
 	return advice.Contents != nil || s.Retention() != (store.Retention{})
 }

@@ -35,7 +35,7 @@ func (m *member) conditionOf(replica uint64) (_ health.Condition, known bool) {
 		return m.Health.Of(pb.NodeOf(replica), m.Runtime.Elapsed())
 	}
 	own := m.Health.Own()
-	own.Waiting = max(m.Log.Waiting(), m.readWaiting())
+	own.Waiting = max(m.Log.Waiting(), m.readWaiting(), m.confirmationWaiting())
 	return own, true
 }
 

@@ -120,7 +120,7 @@ func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) erro
 	} else if request.Ready {
 		r.poll(ctx, func() bool { return r.store.Load().HasSplitSnapshot(child.Id) })
 	}
-	if request.Unhurried || request.Heir != nil || request.Progress != nil || r.unstoredAfter(request.Applied) >= smallRound {
+	if request.Unhurried || request.Heir != nil || request.Progress != nil && request.Progress.Patch == nil || r.unstoredAfter(request.Applied) >= smallRound {
 		r.flush(ctx)
 	}
 	return nil

@@ -38,6 +38,8 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	switch {
 	case request.Aside != 0:
 		progress(sourceTimeout)
+		r.asideUsers.Add(1)
+		defer r.asideUsers.Add(-1)
 		return r.serveAside(conn, request, send)
 	case request.Chunk != 0:
 		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
@@ -52,6 +54,9 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 
 // serveCut sends a store, and the entries of a log that follow it.
 func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
+	if patch := request.Progress.GetPatch(); patch != nil {
+		return r.servePatch(conn, patch, s, t)
+	}
 	leading := r.Leader() == pb.NodeOf(r.id) && request.Aside == 0
 	snapshot, err := s.Cut(request.Applied, request.Heir)
 	if r.note(s, err, false); err != nil {
@@ -73,7 +78,7 @@ func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s 
 		for err == nil && !snapshot.Done() {
 			rows, failure := snapshot.Next(transferFrame)
 			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}
-			if r.note(s, failure, true); failure != nil {
+			if r.note(s, failure, r.advances(s, request.Promise.Replica, frame.Progress)); failure != nil {
 				return errors.Join(failure, sendLast(conn, frame))
 			}
 			err = send(frame)

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 const readerGoroutines = 8
@@ -65,7 +67,7 @@ func (r *readers) readHistory(c *frontend.Call) {
 	if c.Conn.Overdrawn() {
 		c.Busy("the connection has too many replies to read")
 	} else if err := l.History(s.Cluster, request.Object, request.GetRead(), c.Result.Object.Head.Version, c.Reply); err != nil {
-		s.Get(c.Shard).ReadFailed(c, err)
+		s.Get(c.Shard).historyFailed(c, err)
 	} else if err := l.Rotations(s.Cluster, request, c.Reply); err != nil {
 		s.Get(c.Shard).ReadFailed(c, err)
 	} else {
@@ -73,5 +75,25 @@ func (r *readers) readHistory(c *frontend.Call) {
 			r.recent.note(c)
 		}
 		c.Attest()
+	}
+}
+
+// historyFailed is ReadFailed, but tells the caller of damaged contents that the replica has failed to mend.
+func (g *Shard) historyFailed(c *frontend.Call, err error) {
+	var asked, everywhere bool
+	r := g.replica.Load()
+	if r != nil {
+		asked, everywhere = r.Unmendable(err)
+	}
+	if !asked {
+		g.ReadFailed(c, err)
+		return
+	}
+	r.Damaged(err)
+	object, version := c.Request.Object, cmp.Or(c.Request.GetRead().GetFrom(), uint64(c.Result.Object.Head.Version))
+	if everywhere {
+		c.Fail(pb.Reply_DAMAGED, "version %d of %q, in shard %d", version, object, g.Id)
+	} else {
+		c.Unavailable("the contents of version %d of %q are damaged on the replicas of shard %d that answer, and it waits for the others", version, object, g.Id)
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
@@ -15,6 +18,9 @@ import (
 // DropAside deletes them.
 
 const asideSuffix = ".damaged"
+
+// asideNumber is what may follow it. A directory with any other name is an operator's.
+var asideNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
 func (c Config) aside() string { return c.Dir + asideSuffix }
 
@@ -26,7 +32,7 @@ func Asides(c Config) (asides []Config, err error) {
 		return nil, nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasPrefix(name, c.FS.PathBase(c.aside())) {
+		if suffix, ok := strings.CutPrefix(name, c.FS.PathBase(c.aside())); ok && asideNumber.MatchString(suffix) {
 			aside := c
 			aside.Dir = c.FS.PathJoin(parent, name)
 			asides = append(asides, aside)
@@ -72,16 +78,38 @@ func move(c Config, from, to string) error {
 	if err := c.FS.Rename(from, to); err != nil {
 		return err
 	}
-	parent, err := c.FS.OpenDir(c.FS.PathDir(c.Dir))
+	return syncDir(c.FS, c.FS.PathDir(c.Dir))
+}
+
+func syncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	defer parent.Close()
-	return parent.Sync()
+	defer dir.Close()
+	return dir.Sync()
 }
 
-// KeepAside renames one of the Asides, so that only an operator deletes it.
+// wantedFile, in a store that is aside, says that it may hold contents which its replacement lacks.
+const wantedFile = "WANTED"
+
+// KeepAside marks one of the Asides, so that only an operator deletes it. It stays in its place until it has been replaced.
 func KeepAside(aside Config) error {
+	f, err := aside.FS.Create(aside.FS.PathJoin(aside.Dir, wantedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), syncDir(aside.FS, aside.Dir))
+}
+
+// dropOrKeep deletes one of the Asides, or renames it if it is marked.
+func dropOrKeep(aside Config) error {
+	switch _, err := aside.FS.Stat(aside.FS.PathJoin(aside.Dir, wantedFile)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return aside.FS.RemoveAll(aside.Dir)
+	case err != nil:
+		return err
+	}
 	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), asideSuffix)
 	return moveToNew(aside, stem+".unreadable")
 }
@@ -94,7 +122,7 @@ func (s *Store) DropAside(c Config) error {
 		return err
 	}
 	for _, aside := range asides {
-		err = errors.Join(err, c.FS.RemoveAll(aside.Dir))
+		err = errors.Join(err, dropOrKeep(aside))
 	}
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,12 +48,29 @@ type Advice struct {
 	// Contents, unless it is nil, is a newer contents retention than the store's own. It lets a replica
 	// make space when it has none for the entries that would bring it that retention.
 	Contents *time.Duration
+	// AtLeast, unless it is nil, is a newer contents retention that counts only if it is the longer one.
+	AtLeast *time.Duration
+	// Confirmed, unless it is nil, is the last reading of the monotonic clock at which the retention was known to be in force,
+	// or Never. Contents that have become due since then stay.
+	Confirmed *time.Duration
+}
+
+// Never is before anything was due.
+const Never = time.Duration(math.MinInt64 / 2)
+
+// longer returns the one of two contents retentions that keeps more. Zero is for ever.
+func longer(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
 }
 
 type collection struct {
 	retention    Retention
 	advice       Advice
 	collecting   atomic.Bool
+	unconfirmed  atomic.Bool            // The last step left contents that are due, since the retention was not confirmed.
 	needsReclaim bool                   // Dropped rows are waiting for reclaim. dropMu guards this.
 	superseded   []supersession         // The oldest is first.
 	dropMu       sync.Mutex             // Whoever drops or mends rows holds this. It is taken before the store's lock.
@@ -126,13 +144,17 @@ func (s *Store) Advise(a Advice) {
 // Collecting reports whether the last step of collection dropped anything, in which case more may be due.
 func (s *Store) Collecting() bool { return s.collecting.Load() }
 
+// Unconfirmed reports whether the last step of collection would have dropped more with a later Advice.Confirmed.
+func (s *Store) Unconfirmed() bool { return s.unconfirmed.Load() }
+
 // Collect takes one bounded step in dropping what the store, as of its last checkpoint, no longer needs.
 // Each checkpoint ends with one. It must not run while a checkpoint is being written.
 func (s *Store) Collect() error {
 	s.dropMu.Lock()
 	defer s.dropMu.Unlock()
 	s.mu.Lock()
-	advice := s.advice
+	advice, applied := s.advice, s.retention.Contents
+	s.unconfirmed.Store(false)
 	s.mu.Unlock()
 	var r Retention
 	var swept, dropped bool
@@ -141,8 +163,10 @@ func (s *Store) Collect() error {
 		r, err = storedRetention(p)
 		return err
 	})
-	if advice.Contents != nil {
+	if r.Contents = longer(r.Contents, applied); advice.Contents != nil {
 		r.Contents = *advice.Contents
+	} else if advice.AtLeast != nil {
+		r.Contents = longer(r.Contents, *advice.AtLeast)
 	}
 	if err == nil {
 		err = s.dropSuperseded()

@@ -71,6 +71,7 @@ type db struct {
 
 	options *pebble.Options
 	dir     string
+	sparing *sparingFS
 
 	snapshots sync.Map // The keys are the open snapshots.
 
@@ -85,11 +86,18 @@ type db struct {
 	failure  error         // This says why it failed.
 }
 
+const pebbleFormat = pebble.FormatValueSeparation
+
 func openDB(c Config) (*db, error) {
-	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}}
+	files := sectorFS{optionlessFS{c.FS}}
+	names, err := files.List(c.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, classify(err)
+	}
+	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}, sparing: holdAll(files, names)}
 	options := &pebble.Options{
-		FS: pacedFS{bufferedFS{c.FS}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: pacedFS{bufferedFS{d.sparing}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FormatMajorVersion: pebbleFormat,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
@@ -115,13 +123,20 @@ func openDB(c Config) (*db, error) {
 	options.DisableTableStats = options.DisableAutomaticCompactions
 	options.EnsureDefaults()
 	d.options, d.dir = options, c.Dir
-	var err error
-	if d.pebble, err = pebble.Open(c.Dir, options); err == nil && !options.ReadOnly {
-		if err = checkSequence(d.pebble); err != nil {
-			_ = d.close()
+	if !options.ReadOnly {
+		if err := checkManifest(files, c.Dir, names); err != nil {
+			return nil, classify(err)
 		}
 	}
-	return d, classify(err)
+	if d.pebble, err = pebble.Open(c.Dir, options); err == nil && !options.ReadOnly {
+		err = checkSequence(d.pebble)
+	}
+	if err != nil {
+		_ = d.close()
+		return nil, classify(err)
+	}
+	d.sparing.releaseListed(d.pebble)
+	return d, nil
 }
 
 // checkSequence finds a manifest that has lost its last record, which Pebble takes for a torn write.

@@ -5,6 +5,7 @@
 // The replica's goroutine makes all changes. Any goroutine may read.
 //
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
+//	manifest.go, unlisted.go, sector.go  damage to Pebble's own files, and bad sectors
 //	compaction.go                        pacing Pebble's compactions
 //	objects.go, cache.go, cached.go      the objects in memory
 //	store.go, table.go, records.go       changes in memory
@@ -17,6 +18,6 @@
 //	collect.go, sweep.go                 dropping records, and contents
 //	snapshot.go, split.go, import.go     sending rows to another store, and taking them
 //	scrub.go, mend.go, lost.go           finding damage, mending contents, and going on without them
-//	aside.go, readonly.go                damaged stores, and reading them
+//	aside.go, readonly.go, patch.go      damaged stores, reading them, and filling their gaps
 //	check.go                             verifying a backup's rows
 package store

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,13 +57,16 @@ func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err e
 			err = readPointedOrLost(s.log, key, row, everything, sort)
 		}
 	}
-	if err != nil {
-		return c, err
+	// Each is looked up alone, since an iterator would stop at a damaged block, with intact contents behind it.
+	for at := chunk; at < chunk+chunkRecords && (err == nil || IsDamage(err)); at++ {
+		contents, failure := get(p, at.key(contentsRow))
+		if contents != nil {
+			sort(at, contents)
+		}
+		if err == nil || failure != nil && !IsDamage(failure) {
+			err = failure
+		}
 	}
-	err = scan(p, chunk.key(contentsRow), (chunk + chunkRecords).key(contentsRow), func(key, row []byte) error {
-		sort(positionIn(key), bytes.Clone(row))
-		return nil
-	})
 	return c, err
 }
 

@@ -18,6 +18,7 @@ import (
 func TestALargeRottenValueIsReportedBeforePebbleSearchesIt(t *testing.T) {
 	r, contents := newRig(t, 0), make([]byte, 1<<20)
 	rand.Read(contents)
+	contents[0] = 1 // No request starts with a zero byte, which marks a placeholder.
 	r.entry(func() {
 		must.Do(r.Record(&proof.Statement{Kind: proof.Receipt, Object: "o", Head: proof.Head{Version: 1}, Index: 1}, store.Request{Data: contents}))
 	})

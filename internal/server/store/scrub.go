@@ -55,9 +55,21 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 			at, step.Finished = nil, true
 		}
 		s.scrubbed.Store(&at)
+		if err == nil && step.Finished {
+			return s.db.scrubManifest()
+		}
 		return err
 	})
 	return step, err
+}
+
+// scrubManifest finds damage that would otherwise show only at the next start, which all replicas may share.
+func (d *db) scrubManifest() error {
+	names, err := d.sparing.List(d.dir)
+	if err != nil || lastWith(names, manifestMarker) == "" { // A listing can miss a marker that is being moved.
+		return err
+	}
+	return checkManifest(d.sparing, d.dir, names)
 }
 
 // scrubPlace returns a copy of the key at which the scrub goes on.

@@ -35,7 +35,8 @@ func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		snap.snapshot = p.NewSnapshot()
 		s.db.snapshots.Store(snap.snapshot, nil)
-		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil {
+		// That row shares a block with the first heads. Without it the asker only sweeps more than it must.
+		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil || IsDamage(err) {
 			snap.Point, err = readApplied(snap.snapshot)
 		}
 		return err
@@ -172,6 +173,7 @@ func (s *Snapshot) nextRecords(f *frame, end position) error {
 func (s *Snapshot) nextNamed(f *frame) error {
 	span := s.spans[0]
 	s.spans = s.spans[1:]
+	var last []byte
 	err := scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
 		switch {
 		case f.room <= 0:
@@ -183,9 +185,13 @@ func (s *Snapshot) nextNamed(f *frame) error {
 		default:
 			f.room -= len(key)
 		}
+		last = append(last[:0], key...)
 		return nil
 	})
 	if err != nil { // The snapshot must not pass for done.
+		if last != nil {
+			span.from = keyAfter(last)
+		}
 		s.spans = slices.Insert(s.spans, 0, span)
 	}
 	return err

@@ -44,7 +44,7 @@ type sweepRange struct {
 
 // due returns the range for the next sweep. Contents go with their history, so a mark is also due once it is behind the horizon.
 // The first mark waits for those that follow it closely. Beyond them the range takes in all that are due, up to its bounds.
-func (s *Store) due(p *pebble.DB, r Retention) (due sweepRange, err error) {
+func (s *Store) due(p *pebble.DB, r Retention, confirmed *time.Duration) (due sweepRange, err error) {
 	if due.from, err = getPosition(p, sweptRow); err != nil {
 		return due, err
 	}
@@ -63,6 +63,10 @@ func (s *Store) due(p *pebble.DB, r Retention) (due sweepRange, err error) {
 			gathering = false
 		}
 		isDue := at <= horizon || r.Contents > 0 && now-age >= r.Contents
+		if isDue && at > horizon && confirmed != nil && s.ageAtZero+*confirmed-age < r.Contents {
+			isDue = false
+			s.unconfirmed.Store(true)
+		}
 		switch {
 		case marks > marksPerSweep, !gathering && (!isDue || s.tooWide(p, due.from, at)):
 			return errStop
@@ -104,7 +108,7 @@ func affordable(p *pebble.DB, to position, size int64) (position, error) {
 func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	var due sweepRange
 	err := s.db.use(func(p *pebble.DB) (err error) {
-		if due, err = s.due(p, r); err == nil && due.from < due.to && advice.Scarce {
+		if due, err = s.due(p, r, advice.Confirmed); err == nil && due.from < due.to && advice.Scarce {
 			due.to, err = affordable(p, due.to, advice.Room)
 		}
 		return err

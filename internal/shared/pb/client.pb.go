@@ -95,25 +95,27 @@ const (
 	Reply_UNAVAILABLE Reply_Status = 3 // send it again: here if retry_after_ms is set, and otherwise through another node
 	Reply_INVALID     Reply_Status = 4 // sending the same again won't help
 	Reply_DENIED      Reply_Status = 5
-	Reply_TOO_OLD     Reply_Status = 6 // the ID is below the shard's floor
-	Reply_DIVERGED    Reply_Status = 7 // the chain lacks the seen head: send its proof as evidence
-	Reply_HALTED      Reply_Status = 8 // evidence has shown that the shard was rolled back
-	Reply_OVER_QUOTA  Reply_Status = 9 // the commit would take its client over the limit that detail names
+	Reply_TOO_OLD     Reply_Status = 6  // the ID is below the shard's floor
+	Reply_DIVERGED    Reply_Status = 7  // the chain lacks the seen head: send its proof as evidence
+	Reply_HALTED      Reply_Status = 8  // evidence has shown that the shard was rolled back
+	Reply_OVER_QUOTA  Reply_Status = 9  // the commit would take its client over the limit that detail names
+	Reply_DAMAGED     Reply_Status = 10 // no replica has an intact copy of the contents that a read asks for
 )
 
 // Enum value maps for Reply_Status.
 var (
 	Reply_Status_name = map[int32]string{
-		0: "OK",
-		1: "NOT_LEADER",
-		2: "BUSY",
-		3: "UNAVAILABLE",
-		4: "INVALID",
-		5: "DENIED",
-		6: "TOO_OLD",
-		7: "DIVERGED",
-		8: "HALTED",
-		9: "OVER_QUOTA",
+		0:  "OK",
+		1:  "NOT_LEADER",
+		2:  "BUSY",
+		3:  "UNAVAILABLE",
+		4:  "INVALID",
+		5:  "DENIED",
+		6:  "TOO_OLD",
+		7:  "DIVERGED",
+		8:  "HALTED",
+		9:  "OVER_QUOTA",
+		10: "DAMAGED",
 	}
 	Reply_Status_value = map[string]int32{
 		"OK":          0,
@@ -126,6 +128,7 @@ var (
 		"DIVERGED":    7,
 		"HALTED":      8,
 		"OVER_QUOTA":  9,
+		"DAMAGED":     10,
 	}
 )
 
@@ -2326,7 +2329,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xf5\b\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\x82\t\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2356,7 +2359,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"\x8b\x01\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"\x98\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2371,7 +2374,9 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\x06HALTED\x10\b\x12\x0e\n" +
 	"\n" +
-	"OVER_QUOTA\x10\t\"\xfd\x01\n" +
+	"OVER_QUOTA\x10\t\x12\v\n" +
+	"\aDAMAGED\x10\n" +
+	"\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +

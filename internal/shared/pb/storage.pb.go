@@ -127,6 +127,7 @@ type StoreStatus struct {
 	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`     // that reached the end
 	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`     // versions whose contents were damaged, and came from a peer
 	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"` // versions whose contents are damaged now, and that no peer could supply
+	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`    // what has been found that only a new store can repair
 	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`      // why the shard has halted; it names an object, so it is for admins only
 	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`        // for admins only too
 	unknownFields protoimpl.UnknownFields
@@ -203,6 +204,13 @@ func (x *StoreStatus) GetUnmended() uint64 {
 		return x.Unmended
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
 }
 
 func (x *StoreStatus) GetAlarm() string {
@@ -506,7 +514,8 @@ type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Contents      uint64                 `protobuf:"varint,1,opt,name=contents,proto3" json:"contents,omitempty"`
 	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
-	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"` // the source has dropped the replaced contents before this one
+	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`  // the source has dropped the replaced contents before this one
+	Patch         *Patch                 `protobuf:"bytes,140,opt,name=patch,proto3" json:"patch,omitempty"` // if a request has it, the answer is one frame of heads or values
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +571,83 @@ func (x *Progress) GetSwept() uint64 {
 	return 0
 }
 
+func (x *Progress) GetPatch() *Patch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+// Patch is a range of keys, for a replica that can't read those rows in its own store.
+// A row of the answer is empty unless it is known to be the same in both stores.
+type Patch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`    // in the request
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // in the request, with the term: the entry that the asker's store is at
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Until         []byte                 `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"` // in the answer: it has every row before this key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Patch) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Patch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Patch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Patch) GetUntil() []byte {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 // Mark is an entry of the log, with the monotonic time that has certainly passed since, and its leader's wall clock.
 type Retention_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +660,7 @@ type Retention_Mark struct {
 
 func (x *Retention_Mark) Reset() {
 	*x = Retention_Mark{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +672,7 @@ func (x *Retention_Mark) String() string {
 func (*Retention_Mark) ProtoMessage() {}
 
 func (x *Retention_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,14 +729,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xfd\x01\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\x96\x02\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
-	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x15\n" +
+	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x17\n" +
+	"\x06damage\x18\x8c\x01 \x01(\tR\x06damage\x12\x15\n" +
 	"\x05alarm\x18\xa0\x01 \x01(\tR\x05alarm\x12%\n" +
 	"\x04halt\x18\xa1\x01 \x01(\v2\x10.ledgerlock.HaltR\x04halt\"\x89\x01\n" +
 	"\x04Halt\x12\x14\n" +
@@ -680,11 +767,17 @@ const file_storage_proto_rawDesc = "" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +
-	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"V\n" +
+	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"\x80\x01\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05sweptB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12(\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"[\n" +
+	"\x05Patch\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\fR\x05untilB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -698,7 +791,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),      // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
@@ -706,18 +799,20 @@ var file_storage_proto_goTypes = []any{
 	(*Loss)(nil),           // 3: ledgerlock.Loss
 	(*Release)(nil),        // 4: ledgerlock.Release
 	(*Progress)(nil),       // 5: ledgerlock.Progress
-	(*Retention_Mark)(nil), // 6: ledgerlock.Retention.Mark
+	(*Patch)(nil),          // 6: ledgerlock.Patch
+	(*Retention_Mark)(nil), // 7: ledgerlock.Retention.Mark
 }
 var file_storage_proto_depIdxs = []int32{
-	6, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
+	7, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
 	0, // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
 	2, // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
 	3, // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -731,7 +826,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

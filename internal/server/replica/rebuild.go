@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// If every replica's store is damaged, none can be copied, though every row may have a good copy. A replica then rebuilds its own:
+// it copies the store that it has put aside, and takes only the rows that it can't read from its peers, whether their stores are
+// in place or aside. The result is the store as it was, at the same entry, so no rule of Raft's or of the repair is involved.
+//
+// Rows with a position come only from a store that is not later, since a later one may have dropped them.
+// Heads and values come from any (store/patch.go). Every replica tries, and the others then copy the first that succeeds.
+
+// patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way aside, or back.
+const patchRounds = 2
+
+// rebuild reports whether the replica has brought its store up to one that it had put aside.
+func (r *Replica) rebuild(ctx context.Context) (rebuilt bool, err error) {
+	began := r.Runtime.Elapsed()
+	if !r.holding || began < r.nextRebuild {
+		return false, nil
+	}
+	asides, err := store.Asides(r.Store)
+	for _, c := range asides {
+		if err = r.rebuildFrom(ctx, c); !errors.As(err, new(sourceError)) {
+			rebuilt = err == nil
+			break
+		}
+		r.Logger.Debug("cannot rebuild a damaged store", "dir", c.Dir, "reason", err)
+		err = nil
+	}
+	r.nextRebuild = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
+	if rebuilt {
+		r.Logger.Info("rebuilt a damaged store", "store_index", r.store.Load().Stored().Index)
+		r.opens = false
+	}
+	return rebuilt, err
+}
+
+func (r *Replica) rebuildFrom(ctx context.Context, c store.Config) error {
+	aside, err := r.openAside(c)
+	if err != nil {
+		return sourceError{err}
+	}
+	defer aside.Close() // This closes its snapshots too.
+	s, at := r.store.Load(), aside.Stored()
+	since := s.Stored().Index
+	if at.Index <= since {
+		return sourceError{store.ErrBehind}
+	}
+	named, err := r.gatherNamed(ctx, aside, since) // These come first, since they are few.
+	if err != nil {
+		return sourceError{err}
+	}
+	own, err := aside.Snapshot(since)
+	if err != nil {
+		return sourceError{err}
+	}
+	log := &pb.Offer{StoreIndex: at.Index, StoreTerm: at.Term, LastIndex: at.Index}
+	_, err = r.receive(ctx, s.Import(), log, "its damaged store", func(into transport.Incoming) (err error) {
+		switch frame := into.(*pb.Transfer); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case own.AtNamed():
+			frame.Rows, frame.End = named, true
+		default:
+			frame.Rows, frame.Progress, err = r.nextPositioned(ctx, own, since)
+		}
+		return err
+	})
+	return err
+}
+
+// gatherNamed returns all heads and values that have changed after an index.
+func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uint64) (all []*pb.Transfer_Row, _ error) {
+	own, err := aside.Snapshot(since)
+	if err != nil {
+		return nil, err
+	}
+	for own.SkipToNamed(); !own.Done(); {
+		rows, err := own.Next(transferFrame)
+		if all = append(all, rows...); err == nil {
+			continue
+		}
+		request := &pb.TransferRequest{
+			Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
+			Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term}},
+		}
+		patched := store.IsDamage(err) && r.askForPatch(ctx, request, func(source answer) bool {
+			rows, moved := own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil()})
+			all = append(all, rows...)
+			return moved
+		})
+		if !patched {
+			return nil, fmt.Errorf("no peer has the heads or values that it lacks: %w", err)
+		}
+	}
+	return all, nil
+}
+
+// nextPositioned returns some more contents or records. Contents that no peer has become placeholders.
+func (r *Replica) nextPositioned(ctx context.Context, own *store.Snapshot, since uint64) ([]*pb.Transfer_Row, *pb.Progress, error) {
+	rows, err := own.Next(transferFrame)
+	if !store.IsDamage(err) {
+		return rows, own.Progress(), err
+	}
+	var theirs pb.Transfer
+	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: since, Progress: own.Progress()}
+	if r.askForPatch(ctx, request, func(source answer) bool {
+		theirs.Reset()
+		log := source.first.Offer
+		return log != nil && log.StoreIndex <= own.Index && source.next(&theirs) == nil && own.Passes(theirs.Progress)
+	}) {
+		own.Skip(theirs.Progress)
+		return append(rows, theirs.Rows...), theirs.Progress, nil
+	}
+	own.PastDamage = true
+	more, err := own.Next(1)
+	own.PastDamage = false
+	return append(rows, more...), own.Progress(), err
+}
+
+// askForPatch asks the store of each peer, and the one that it may have put aside, until take reports that an answer has helped.
+func (r *Replica) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
+	for _, m := range slices.Repeat(r.peers(), patchRounds) {
+		for aside := range uint32(2) {
+			request.Aside = aside
+			source, err := r.ask(ctx, m.Node, request)
+			if err != nil {
+				continue
+			}
+			helped := take(source)
+			if source.close(); helped {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// servePatch answers gatherNamed from a store, and the log that follows it. It sends no rows if it can't vouch for any.
+func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store, t *tail) error {
+	snapshot, err := s.Snapshot(0)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	var patch store.Patch
+	if later, known := r.changesUntil(snapshot, t, store.Point{Index: want.Index, Term: want.Term}); known {
+		if patch, err = snapshot.Patch(want.From, want.Index, later, transferFrame); err != nil {
+			return err
+		}
+	}
+	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: &pb.Patch{Until: patch.Until}}})
+}
+
+// changesUntil returns what may change between a snapshot and an entry that is committed, if that is later.
+// A log that has that entry has the committed ones before it.
+func (r *Replica) changesUntil(snapshot *store.Snapshot, t *tail, at store.Point) (_ store.Changes, known bool) {
+	shard := r.Shard()
+	switch {
+	case snapshot.Index == 0:
+		return store.Changes{}, false
+	case snapshot.Index > at.Index:
+		split, err := snapshot.SplitAfter(at.Index)
+		if err != nil { // Its values are damaged, so only the map can tell.
+			split = shard.Last == 0 && r.shard != 0 || shard.Last != shard.AsMade().Last
+		}
+		return store.Changes{}, !split
+	}
+	_, entries, _ := t.after(snapshot.Point)
+	if term, err := termAt(snapshot.Point, entries, at.Index); err != nil || term != at.Term {
+		return store.Changes{}, false
+	}
+	return changesBy(entries[:at.Index-snapshot.Index], shard.Loss != nil)
+}
+
+// changesBy returns what some entries may change. A request changes no object but its own.
+// The commonest ones change no value either, unless they may be the first of an epoch.
+func changesBy(entries []*raftpb.Entry, afterLoss bool) (c store.Changes, known bool) {
+	c.Objects = map[string]bool{}
+	for _, e := range entries {
+		requests, err := RequestsIn(toTransfer(e))
+		if err != nil {
+			return c, false
+		}
+		c.Values = c.Values || e.GetType() != raftpb.EntryNormal || afterLoss
+		for _, logged := range requests {
+			request := new(pb.Request)
+			if request.UnmarshalVT(logged.Data) != nil {
+				return c, false
+			}
+			switch c.Objects[request.Object] = true; request.Call.(type) {
+			case *pb.Request_Commit, *pb.Request_Resolve, *pb.Request_Lookup, *pb.Request_Open, *pb.Request_Read, *pb.Request_Probe:
+			default:
+				c.Values = true
+			}
+		}
+	}
+	return c, true
+}

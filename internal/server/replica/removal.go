@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// The store of a replica that has been removed may go at once only if the replica has seen its successors take over.
+// Otherwise they could not ask it for what they lacked, and they may have lost everything since.
+
+// witnessedFor is how long that knowledge holds, in time-outs.
+const witnessedFor = 100
+
+// witness belongs to the replica's goroutine.
+type witness struct {
+	group   []uint64      // These are the voters and learners as of when the replica last heard from a leader.
+	groupAt time.Duration // This is when that was.
+}
+
+// noteGroup runs on each tick, and as the member leaves.
+func (m *member) noteGroup() {
+	at := m.heard[m.raft.BasicStatus().Lead]
+	if m.term != 0 {
+		at = m.Runtime.Elapsed()
+	}
+	if m.groupAt = max(m.groupAt, at); m.groupAt != 0 {
+		m.group = append(append(m.group[:0], m.members.Voters...), m.members.Learners...)
+	}
+}
+
+// Succeeded reports whether the replica, which has stopped, was lately in its group with all the settled members of a shard,
+// and none of those has been asking it for contents.
+func (r *Replica) Succeeded(by *pb.ShardInfo) bool {
+	now := r.Runtime.Elapsed()
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	unseen := func(m *pb.Member) bool { return !m.Joining && !m.Leaving && !slices.Contains(r.group, m.Replica) }
+	return by != nil && now-r.groupAt < witnessedFor*r.Timeout() && now >= r.neededUntil && !slices.ContainsFunc(by.Members, unseen)
+}
+
+// Whole reports whether the statuses of a shard's nodes show that it needs no other store: it has a leader and most of its members,
+// none lacks any contents, and one has read all of its store without finding damage.
+func Whole(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool {
+	joined, led, scrubbed := 0, false, false
+	for _, m := range shard.Members {
+		s := replicaIn(statusOf(m.Node), shard.Id)
+		if s.GetStore().GetUnmended() > 0 {
+			return false
+		}
+		if s.GetJoined() {
+			joined, led = joined+1, led || s.Leader
+			scrubbed = scrubbed || s.Store.GetScrubs() > 0 && s.Store.GetDamage() == ""
+		}
+	}
+	return 2*joined > len(shard.Members) && led && scrubbed
+}

@@ -1,0 +1,186 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// stoppedAfterCheckpoints returns a closed store of the whole history, whose manifest has several records.
+func stoppedAfterCheckpoints(t *testing.T) *rig {
+	r := storedThrough(t, 3)
+	r.restart()
+	for index := uint64(6); index <= 12; index += 3 {
+		r.apply(index)
+		r.checkpoint()
+	}
+	r.crash()
+	r.config.FS = r.fs
+	return r
+}
+
+// files returns the paths of the store's files whose names contain a word, in order.
+func (r *rig) files(word string) (paths []string) {
+	for _, name := range slices.Sorted(slices.Values(must.Get(r.fs.List("shard")))) {
+		if strings.Contains(name, word) {
+			paths = append(paths, "shard/"+name)
+		}
+	}
+	return paths
+}
+
+func (r *rig) read(path string) []byte { return must.Get(io.ReadAll(must.Get(r.fs.Open(path)))) }
+
+func (r *rig) overwrite(path string, data []byte) {
+	f := must.Get(r.fs.Create(path, vfs.WriteCategoryUnspecified))
+	must.Get(f.Write(bytes.Clone(data)))
+	must.Do(errors.Join(f.Sync(), f.Close(), must.Get(r.fs.OpenDir("shard")).Sync()))
+}
+
+// isRefusedAndReadWhole checks that the store does not open for writing, keeps its tables, and can be copied in full.
+func (r *rig) isRefusedAndReadWhole(copyIt bool) {
+	r.t.Helper()
+	tables := r.files(".sst")
+	if _, err := store.Open(r.config); !errors.Is(err, store.ErrCorrupt) || !slices.Equal(r.files(".sst"), tables) {
+		r.t.Fatalf("opening it gives %v, and leaves %d of %d tables", err, len(r.files(".sst")), len(tables))
+	}
+	s := must.Get(store.OpenReadOnly(r.config))
+	defer s.Close()
+	if must.Equal(r.t, s.Stored().Index, 12); copyIt {
+		copied := newRig(r.t, 0)
+		must.Equal(r.t, copied.copyPastDamage(s), 0)
+		copied.holds(12)
+	}
+}
+
+func TestAFlippedBitAnywhereInAManifestLosesNothing(t *testing.T) {
+	r := stoppedAfterCheckpoints(t)
+	path := r.manifest()
+	manifest := r.read(path)
+	for at := 0; at < len(manifest); at += 1 + min(at/16, 6) {
+		manifest[at] ^= 1 << (at % 8)
+		r.overwrite(path, manifest)
+		r.isRefusedAndReadWhole(at%50 == 0)
+		manifest[at] ^= 1 << (at % 8)
+	}
+}
+
+func TestAStoreWithoutItsEmptyFilesLosesNothing(t *testing.T) {
+	for _, missing := range []string{"marker.manifest", "marker.format", "marker"} {
+		r := stoppedAfterCheckpoints(t)
+		for _, path := range r.files(missing) {
+			must.Do(r.fs.Remove(path))
+		}
+		r.overwrite("shard/MANIFEST-999999", r.read(r.manifest())[:20]) // A crash has cut this one short.
+		r.isRefusedAndReadWhole(true)
+	}
+}
+
+// manifest returns the path of the newest.
+func (r *rig) manifest() string {
+	return slices.Max(slices.DeleteFunc(r.files("MANIFEST"), func(path string) bool { return strings.Contains(path, "marker") }))
+}
+
+func TestAHoleInAManifestIsDamageAndATornEndIsNot(t *testing.T) {
+	r := stoppedAfterCheckpoints(t)
+	path := r.manifest()
+	manifest := r.read(path)
+	holed := bytes.Clone(manifest)
+	clear(holed[len(holed)/2:][:16])
+	r.overwrite(path, holed)
+	_, err := store.Open(r.config)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+
+	for _, end := range [][]byte{manifest[:5], manifest[:30], make([]byte, 100)} {
+		r.overwrite(path, slices.Concat(manifest, end))
+		must.Do(r.open())
+		r.holds(12)
+		r.crash()
+	}
+}
+
+func TestTablesThatAManifestHasLostStayUntilTheyAreDropped(t *testing.T) {
+	for _, keep := range []bool{false, true} {
+		r := stoppedAfterCheckpoints(t)
+		path, tables := r.manifest(), r.files(".sst")
+		r.overwrite(path, r.read(path)[:len(r.read(path))-3])
+		for range 2 {
+			must.Do(r.open())
+			must.Equal(t, r.Stored().Index < 12 && r.HasUnlisted(), true)
+			r.close()
+			must.Equal(t, slices.Equal(r.files(".sst"), tables), true)
+		}
+		if must.Do(r.open()); keep {
+			must.Do(r.KeepUnlisted())
+		}
+		r.DropUnlisted()
+		r.close()
+		must.Equal(t, len(r.files(".sst")) == len(tables), keep)
+	}
+}
+
+func TestAScrubReadsTheManifest(t *testing.T) {
+	r := storedThrough(t, 12)
+	manifest := r.read(r.manifest())
+	manifest[20] ^= 1
+	r.overwrite(r.manifest(), manifest)
+	_, err := r.Scrub(1 << 30)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+}
+
+func TestDamagedOptionsKeepNoStoreFromOpening(t *testing.T) {
+	r := stoppedAfterCheckpoints(t)
+	path := slices.Max(r.files("OPTIONS"))
+	r.overwrite(path, bytes.Replace(r.read(path), []byte("comparer=l"), []byte("comparer=m"), 1))
+	must.Do(r.open())
+	r.holds(12)
+}
+
+func TestABadSectorIsDamageToEveryReader(t *testing.T) {
+	r, bad := stoppedAfterCheckpoints(t), ""
+	r.config.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if bad != "" && strings.Contains(op.Path, bad) && (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	bad = "MANIFEST"
+	_, err := store.Open(r.config)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+
+	bad = ""
+	r.Store = must.Get(store.Open(r.config))
+	must.Do(r.Close())
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	bad = ".sst"
+	_, err = r.ByVersion("object-1", 1)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+}
+
+func TestContentsBehindADamagedNeighbourAreStillSent(t *testing.T) {
+	r := newRig(t, 0)
+	r.copyFrom(storedThrough(t, 12), 1000) // This puts all contents in Pebble.
+	chunk := store.Chunk(2 * store.MaxRecords)
+	whole := must.Get(r.Contents(chunk))
+	r.crash()
+	for _, path := range r.files(".sst") {
+		if data := r.read(path); bytes.Contains(data, whole[0].Value) {
+			data[bytes.Index(data, whole[0].Value)] ^= 1
+			r.overwrite(path, data)
+		}
+	}
+	must.Do(r.open())
+	rows, err := r.Contents(chunk)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt) && len(rows) > 0, true)
+	must.Equal(t, string(rows[len(rows)-1].Key), string(whole[len(whole)-1].Key))
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Heads and values are overwritten, so two stores at different entries may hold different rows under one key. A snapshot that
+// can't read some of its own therefore takes a peer's row only if that is known to be the same at both entries.
+//
+//   - A later store knows that from the row, which names the entry that last changed it. No such row is ever deleted.
+//   - An earlier store is told which objects the entries in between are about.
+//
+// For any other key the patch has an empty row. The snapshot then looks up its own, which works unless that is the damaged one.
+
+// Patch is the rows of one kind from some key up to another.
+type Patch struct {
+	Rows  []*pb.Transfer_Row
+	Until []byte
+}
+
+// Changes is what the entries between two stores may have changed.
+type Changes struct {
+	Objects map[string]bool
+	Values  bool
+}
+
+// Patch returns about size bytes of the heads or values from a key on, for a snapshot at another index. If that is later,
+// later must say what may have changed by then. The patch ends early at damage.
+func (s *Snapshot) Patch(from []byte, index uint64, later Changes, size int) (Patch, error) {
+	if len(from) == 0 || !changes(from) {
+		return Patch{}, ErrBadRow
+	}
+	if from[0] == valueRow && later.Values {
+		return Patch{Until: from}, nil
+	}
+	f, until, end := frame{room: size}, from, []byte{from[0] + 1}
+	err := s.store.db.use(func(*pebble.DB) error {
+		return scan(s.snapshot, from, end, func(key, row []byte) error {
+			if f.room <= 0 {
+				end = until
+				return errStop
+			}
+			if modifiedIn(row) > index {
+				f.add(bytes.Clone(key), nil)
+			} else if key[0] != objectRow || !later.Objects[string(key[1:])] {
+				f.add(bytes.Clone(key), bytes.Clone(row))
+			}
+			until = keyAfter(key)
+			return nil
+		})
+	})
+	if err == nil {
+		until = end
+	} else if !IsDamage(err) {
+		return Patch{}, err
+	}
+	for _, object := range slices.Sorted(maps.Keys(later.Objects)) { // This store may have no row for them yet.
+		if key := namedKey(objectRow, object); bytes.Compare(from, key) <= 0 && bytes.Compare(key, until) < 0 {
+			f.add(key, nil)
+		}
+	}
+	slices.SortFunc(f.rows, func(a, b *pb.Transfer_Row) int { return bytes.Compare(a.Key, b.Key) })
+	return Patch{f.rows, until}, nil
+}
+
+// keyAfter returns the least key above one.
+func keyAfter(key []byte) []byte { return append(bytes.Clone(key), 0) }
+
+// NamedFrom is the key at which the heads and values go on. The snapshot must not be done.
+func (s *Snapshot) NamedFrom() []byte { return s.spans[0].from }
+
+// TakePatch goes on with a patch that starts at NamedFrom, as far as its rows are certain. It returns those, and whether it has moved on.
+func (s *Snapshot) TakePatch(p Patch) (rows []*pb.Transfer_Row, moved bool) {
+	span := &s.spans[0]
+	if bytes.Compare(p.Until, span.to) > 0 {
+		return nil, false
+	}
+	for _, row := range p.Rows {
+		if len(row.Value) == 0 {
+			err := s.store.db.use(func(*pebble.DB) (err error) {
+				row.Value, err = get(s.snapshot, row.Key)
+				return err
+			})
+			if err != nil {
+				p.Until = row.Key
+				break
+			}
+		}
+		if len(row.Value) > 0 { // Otherwise it did not exist yet.
+			rows = append(rows, row)
+		}
+	}
+	if bytes.Compare(p.Until, span.from) <= 0 {
+		return nil, false
+	}
+	if span.from = p.Until; bytes.Equal(span.from, span.to) {
+		s.spans = s.spans[1:]
+	}
+	return rows, true
+}
+
+// SplitAfter reports whether a split has begun or ended after an entry. The store may then lack heads that it had at that entry.
+func (s *Snapshot) SplitAfter(index uint64) (split bool, err error) {
+	err = s.store.db.use(func(*pebble.DB) error {
+		return eachSplitSnapshot(s.snapshot, func(_ string, modified uint64, _ *pb.Bequest) { split = split || modified > index })
+	})
+	return split, err
+}
+
+// SkipToNamed leaves out the rows with a position.
+func (s *Snapshot) SkipToNamed() { s.contents, s.records = firstOf(s.Index+1), firstOf(s.Index+1) }
+
+// AtNamed reports whether all rows with a position have been read.
+func (s *Snapshot) AtNamed() bool { return min(s.contents, s.records) >= firstOf(s.Index+1) }
+
+// Passes reports whether a peer's progress is beyond the row with a position at which the snapshot stands.
+func (s *Snapshot) Passes(p *pb.Progress) bool {
+	if s.contents < firstOf(s.Index+1) {
+		return position(p.GetContents()).chunk() > s.contents
+	}
+	return position(p.GetRecords()).chunk() > s.records
+}

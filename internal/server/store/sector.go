@@ -1,0 +1,54 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A read that fails twice in a row with an I/O error has met a bad sector. That is damage, like a wrong checksum, whoever
+// was reading. A write's error says nothing of what the store holds, so this is decided here and not in classify.
+
+type sectorFS struct{ vfs.FS }
+
+func (fs sectorFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	if err != nil {
+		return nil, badSector(err, func() error {
+			f, err := fs.FS.Open(name, opts...)
+			if err != nil {
+				return err
+			}
+			return f.Close()
+		})
+	}
+	return sectorFile{f}, nil
+}
+
+type sectorFile struct{ vfs.File }
+
+func (f sectorFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	return n, badSector(err, func() error {
+		_, err := f.File.ReadAt(b, offset)
+		return err
+	})
+}
+
+func (f sectorFile) Read(b []byte) (int, error) {
+	n, err := f.File.Read(b)
+	return n, badSector(err, func() error {
+		_, err := f.File.Read(b[n:])
+		return err
+	})
+}
+
+// badSector returns a read's error, as damage if the read fails again in the same way.
+func badSector(err error, again func() error) error {
+	if errors.Is(err, syscall.EIO) && errors.Is(again(), syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}

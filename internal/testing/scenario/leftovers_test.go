@@ -1,0 +1,72 @@
+package scenario
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestAStartLeavesAnOperatorsCopiesOfAStoreAlone(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 3)
+	c.b.kill()
+	for _, name := range []string{"shard-1-saved", "shard-1_bak", "shard-1 (copy)", "shard-1~", "shard-1.damaged.bak", "shard-01"} {
+		must.Get(vfs.Clone(c.b.store, c.b.store, "store/shard-1", "store/"+name))
+	}
+	before := c.b.storesNamed("shard-")
+	c.b.move("store/shard-1", "gone") // So it repairs itself, too.
+	c.b.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.b.storesNamed("shard-"), before)
+}
+
+func TestANodeThatWasRemovedOutOfReachKeepsItsStores(t *testing.T) {
+	c := newChangingCluster(t)
+	c.fill(1, 3)
+	c.c.kill()
+	c.replaceNode(c.c, "d")
+	c.c.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.c.storesNamed("shard-"), "shard-0 shard-1")
+}
+
+func TestAReplicaThatHasSeenItsSuccessorDeletesItsStore(t *testing.T) {
+	c := newChangingCluster(t)
+	c.fill(1, 3)
+	c.addNode("d")
+	must.Equal(t, c.eventually(func() bool { return c.change(&pb.MapChange{RemoveNode: "c"}).Removed("c") }), true)
+	c.RunFor(time.Second)
+	must.Equal(t, c.c.storesNamed("shard-"), "")
+}
+
+// The node stays in the cluster, so it can ask. The others have lost a version that its store still has.
+func TestAStoreThatWasMovedOutOfReachStaysUntilItsShardIsWhole(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		c := newChangingCluster(t)
+		pieces := c.sealedVersions(12, 14<<10)
+		if c.c.kill(); lost {
+			each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+		}
+		c.addNode("d")
+		must.Equal(t, c.eventually(func() bool {
+			shard := c.change(nil).Shard(1)
+			if shard.MemberOn(3) != nil && shard.Settled() {
+				shard.MemberOn(3).Leaving = true
+				if shard.MemberOn(4) == nil {
+					shard.Members = append(shard.Members, &pb.Member{Node: 4, Joining: true})
+				}
+				c.change(&pb.MapChange{Shards: []*pb.ShardInfo{shard}})
+			}
+			return shard.MemberOn(3) == nil
+		}), true)
+		c.c.start()
+		c.RunFor(time.Minute)
+		must.Equal(t, slices.Contains(strings.Fields(c.c.storesNamed("shard-")), "shard-1"), lost)
+	}
+}
