@@ -20,7 +20,7 @@ The fault runs had `identity` for keys, and `disaster` and `restore-cluster` for
 The new cluster's first map names the key. Putting it first in each file is not enough, since whoever distributes `root-keys` may put the old order back.
 
 A backup from before the change can't know of it, and the file can't tell a key in use from one that was only added. So `keys root use` leaves a note beside the profile, and `restore` follows that if it is later than the backup.
-If the file lacks the later key, the command says so and goes on under the old one: in a disaster the old key may be all that is left.
+If the file lacks the later key, the command refuses until `--use-root-key` names the old one, which in a disaster may be all that is left.
 
 ## A second fault behind the first
 

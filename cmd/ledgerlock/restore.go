@@ -84,7 +84,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token},
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
-				return errors.Join(shown, unconfirmed(*confirm, "add --confirm "+token))
+				return errors.Join(shown, r.RootKeyDoubt, unconfirmed(*confirm, "add --confirm "+token))
 			}
 			if err := r.Write(c.ctx, layout.dir, t); err != nil {
 				return err

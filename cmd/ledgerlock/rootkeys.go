@@ -64,6 +64,16 @@ func rootUseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			profile, err := f.loadProfile()
+			if err != nil {
+				return err
+			}
+			warn := func(err error) {
+				if err != nil {
+					note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
+				}
+			}
+			warn(deploy.NoteRootKeyAsked(profile, status.InUse, id, time.Now(), f.timeout))
 			for _, n := range status.Nodes {
 				if !slices.Contains(n.Keys, id) {
 					note(cmd, "waiting for %s to have the root key %s", n.Name, id)
@@ -73,13 +83,7 @@ func rootUseCommand() *cobra.Command {
 			if err := c.Admin().UseRootKey(c.ctx, id); err != nil {
 				return err
 			}
-			profile, err := f.loadProfile()
-			if err == nil {
-				err = deploy.NoteRootKey(profile, id, time.Now())
-			}
-			if err != nil {
-				note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
-			}
+			warn(deploy.NoteRootKey(profile, id, time.Now()))
 			return f.print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
 		})
 	}
@@ -94,6 +98,9 @@ func rootStatusCommand() *cobra.Command {
 			status, err := c.Admin().RootKeys(c.ctx)
 			if err != nil {
 				return err
+			}
+			if profile, err := f.loadProfile(); err == nil {
+				_ = deploy.NoteRootKeySeen(profile, status.InUse, time.Now()) // Whoever only looks may be unable to write there.
 			}
 			return f.print(cmd, status, describeRootKeys(status))
 		})

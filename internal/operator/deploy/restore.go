@@ -110,6 +110,10 @@ type Restore struct {
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
 	LaterRootKey string
+	// RootKeyDoubt says why the admin has to name the root key. While it is set, nothing can be written.
+	RootKeyDoubt error
+	notes        rootNotes
+	backedUpKey  string
 	from         host.Dir
 	tag          string
 	registrar    *enrolment.Registrar
@@ -191,11 +195,10 @@ func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error 
 	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // The argument may be the key itself, so it is not shown.
 		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
 	}
-	later := rootKeyNotedSince(admin, time.UnixMilli(r.Backup.TakenMs))
-	if r.rootKeys.Named(later) == nil {
-		r.LaterRootKey, later = later, ""
+	later := r.laterRootKey(admin, o.RootKeysPath)
+	if r.Backup.RootKey = cmp.Or(o.UseRootKey, later, r.backedUpKey, r.rootKeys[0].ID()); o.UseRootKey != "" {
+		r.RootKeyDoubt = nil
 	}
-	r.Backup.RootKey = cmp.Or(o.UseRootKey, later, rescue.RootKeyInUse(r.Backup, r.Censuses), r.rootKeys[0].ID())
 	needed := []string{r.Backup.RootKey}
 	for i := range r.Censuses {
 		needed = append(needed, r.Censuses[i].RootKeys()...)
@@ -215,11 +218,43 @@ func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error 
 	return nil
 }
 
+// laterRootKey returns the newest key in the file that has followed the backup's, by the notes beside the profile, or nothing.
+func (r *Restore) laterRootKey(admin *profile.Profile, file string) string {
+	var unread error
+	if r.notes, unread = readRootNotes(admin); unread != nil {
+		r.RootKeyDoubt = fmt.Errorf("the root key may have been changed after the backup: %w. Name the key with --use-root-key", unread)
+	}
+	taken := time.UnixMilli(r.Backup.TakenMs)
+	earliest := taken
+	if r.Backup.RootKey == "" && slices.ContainsFunc(r.Backup.Parts, func(p *pb.Part) bool { return !p.Current }) {
+		// A salvage is dated when it was made, however old the disks were from which its key comes.
+		earliest = time.UnixMilli(slices.MaxFunc(r.Censuses, func(a, b rescue.Census) int { return cmp.Compare(a.NewestMillis, b.NewestMillis) }).NewestMillis)
+	}
+	r.backedUpKey = rescue.RootKeyInUse(r.Backup, r.Censuses)
+	later, unsure := r.notes.laterThan(r.backedUpKey, earliest, taken)
+	if unsure {
+		r.RootKeyDoubt = fmt.Errorf("the backup has the root key %s in use, the note beside the profile has %q, and either may be the later one. Name the key with --use-root-key",
+			r.backedUpKey, r.notes.inUse.id)
+	}
+	for _, id := range later {
+		if r.rootKeys.Named(id) != nil {
+			return id
+		}
+		r.LaterRootKey = cmp.Or(r.LaterRootKey, id)
+		r.RootKeyDoubt = fmt.Errorf("%s lacks the later root key %q, and an older one may have leaked. Add it, or name another with --use-root-key", file, r.LaterRootKey)
+	}
+	return ""
+}
+
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 // If ctx ends before the backup has been copied, it leaves nothing.
 func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) error {
+	if r.RootKeyDoubt != nil {
+		return r.RootKeyDoubt
+	}
 	t.Tag(r.tag)
+	adminPath, noted := filepath.Join(dir, profile.AdminFile), false
 	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
@@ -236,7 +271,12 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 				}
 			}
 		}
-		return c, nil
+		// The note comes before the profile, which may be used to restore this backup again. It is dated no later than what it is made from.
+		noted = true
+		return c, r.notes.follow(adminPath, r.issuer.CA, r.Backup.RootKey, time.UnixMilli(r.Backup.TakenMs+1), r.backedUpKey)
 	})
+	if err != nil && noted {
+		_ = os.Remove(adminPath + rootNoteSuffix) // The first error is the one that matters.
+	}
 	return err
 }
