@@ -22,7 +22,8 @@ type LossError struct {
 	// Kept is the object's last version before it that has come through. If the shard had been rolled back, and had
 	// taken commits again, then that version and earlier ones too may differ from those that this client was told of.
 	Kept Head
-	// KeptUnknown is set, and Kept is zero, if a history retention has since dropped that version.
+	// KeptUnknown is set, and Kept is zero, if a history retention has since dropped that version, or if the shard
+	// does not descend from the epoch of this client's proof, as when one restore has replaced another.
 	KeptUnknown bool
 	// Uncertain is set if it has dropped so much that the shard can't tell whether Lost itself came through.
 	// It is also set, with KeptUnknown, if the proof of Lost is from a CA that the cluster can no longer verify.

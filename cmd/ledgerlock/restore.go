@@ -82,7 +82,8 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, every later revocation that ca.register lacks, and every later change of settings.",
 					date(taken), time.Since(taken).Round(time.Second))
-				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token},
+				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
+					"parts": reportParts(r)},
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
 				return errors.Join(shown, r.RootKeyDoubt, unconfirmed(*confirm, "add --confirm "+token))
 			}
@@ -124,7 +125,7 @@ func describePlace(layout *layoutFlags, t *topology.Topology) string {
 	return "It will be at " + strings.Join(t.Addresses, ", ") + ". A profile that leads to none of those needs its addresses changed."
 }
 
-// describeSalvage says how much older than the backup itself its salvaged shards may be.
+// describeSalvage says how much older than the backup itself its salvaged shards may be, and what else they lack.
 func describeSalvage(r *deploy.Restore) (text string) {
 	for i, part := range r.Backup.Parts {
 		switch newest := r.Censuses[i].NewestMillis; {
@@ -137,6 +138,16 @@ func describeSalvage(r *deploy.Restore) (text string) {
 				text += fmt.Sprintf(" This has every verdict up to %s.", date(time.UnixMilli(newest)))
 			}
 		}
+		if gaps := describeGaps(part, r.Censuses[i]); gaps != "" {
+			text += "\n" + strings.TrimSuffix(harmless(gaps), "\n")
+		}
 	}
 	return text
+}
+
+func reportParts(r *deploy.Restore) (parts []partReport) {
+	for i, part := range r.Backup.Parts {
+		parts = append(parts, reportPart(part, r.Censuses[i]))
+	}
+	return parts
 }

@@ -103,7 +103,8 @@ func (s *state) fence(f *proof.Writer) {
 }
 
 // lost states that a head from an earlier epoch is gone, or may be. It names the last version below it that has come
-// through, unless that has been dropped: nothing then shows where the later epochs' versions began.
+// through, unless that has been dropped: nothing then shows where the later epochs' versions began. Nor does anything show
+// where the client's history left the shard's, if the shard does not descend from that epoch.
 func (d decision) lost(head proof.Head, epoch uint32, seen finding) (err error) {
 	receipt := func(version proof.Version) proof.Statement {
 		found, failure := d.ledger.store.ByVersion(d.object, version)
@@ -119,8 +120,8 @@ func (d decision) lost(head proof.Head, epoch uint32, seen finding) (err error) 
 	s.Digest, s.Head = head.Hash, receipt(survivor).Head
 	if seen == inDoubt {
 		s.Kind = proof.PossibleLoss
-	} else if s.Head.Version != survivor {
-		s.Kind = proof.BareLoss
+	} else if s.Head.Version != survivor || survivor > 0 && d.shard.cutOf(epoch) == nil {
+		s.Kind, s.Head = proof.BareLoss, proof.Head{}
 	}
 	return err
 }

@@ -31,7 +31,7 @@ const (
 	// Loss says that an admin has accepted the loss of a version, whose hash stands in the digest's place.
 	// Its head is the last version before that which has come through. Otherwise it is a state, for no caller in particular.
 	Loss
-	// BareLoss is a Loss with no head: a retention has dropped the last version that came through.
+	// BareLoss is a Loss with no head: the shard can't name the last version that came through.
 	BareLoss
 	// PossibleLoss is a BareLoss of a version that may have come through after all. The shard can no longer tell, or can't verify the proof of it.
 	PossibleLoss
