@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// These promises can't be kept by a machine whose every input is the same as in a run where nothing was lost.
+
+// secondVerdict resolves a committed ID for a client with no proof, and describes a closure.
+func (c *cluster) secondVerdict(id ledgerlock.ID) error {
+	if v, _ := c.newClient().resolve(id).wait(); v.Outcome == ledgerlock.Closed {
+		return fmt.Errorf("the committed ID %s is signed as closed", id)
+	}
+	return nil
+}
+
+func TestSnapshotsOfEveryMachineGiveNoSecondVerdict(t *testing.T) {
+	c := newCluster(t)
+	k := c.connected()
+	restoreAll := saveAll(c.servers())
+	confirmed := c.ends(k.put("v2"), "v2")
+	restoreAll()
+	known.Issue(t, "block-snapshots-of-every-anchor", c.secondVerdict(confirmed.ID))
+}
+
+func TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict(t *testing.T) {
+	c, restore := backedUp(t)
+	original := folders{c.layout, c.nodes, c.anchors}
+	c.switchTo(restore())
+	committed, _ := c.decide()
+	c.switchTo(original)
+	c.RunFor(2 * time.Minute) // so that the ID is not too far ahead of the clock
+	known.Issue(t, "old-cluster-started-again", c.secondVerdict(committed[0]))
+}
+
+func TestAClientWithoutItsStateIsToldOfALoss(t *testing.T) {
+	c, restore := backedUp(t)
+	c.ends(c.newClient().put("lost"), "v2")
+	c.switchTo(restore())
+	var broken error
+	if head, err := c.newClient().head(); !errors.Is(err, ledgerlock.ErrLost) {
+		must.Do(err)
+		broken = fmt.Errorf("the client that was told of version 2 is served version %d, and no loss", head.Version)
+	}
+	known.Issue(t, "client-without-proof-not-told-of-loss", broken)
+}
+
+func TestARestoredCopyDoesNotHaltItsOriginal(t *testing.T) {
+	c, restore := backedUp(t)
+	original := folders{c.layout, c.nodes, c.anchors}
+	c.switchTo(restore())
+	_, k := c.decide()
+	c.switchTo(original)
+	_, _ = k.head()
+	_, broken := c.newClient().head()
+	must.Equal(t, broken == nil || errors.Is(broken, ledgerlock.ErrRolledBack), true)
+	known.Issue(t, "restored-copy-halts-original", broken)
+}
+
+// The admin who restores has no copy of the register that knows of the revocation.
+func TestARestoreKeepsARevocationThatOnlyTheLostClusterKnew(t *testing.T) {
+	c, restore := backedUp(t)
+	officer := c.officer()
+	get(officer, func(ctx context.Context) (any, error) { return nil, officer.Admin().Revoke(ctx, applianceID.Name) })
+	_, err := c.newClient().head()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrDenied), true)
+	c.switchTo(restore())
+	var broken error
+	if _, err := c.newClient().head(); err == nil {
+		broken = errors.New("the revoked client is served")
+	}
+	known.Issue(t, "restore-lacks-unseen-changes", broken)
+}
