@@ -52,6 +52,18 @@ func TestOnlyOneOfSeveralRepeatsPrintsAnEarlierVerdict(t *testing.T) {
 	}
 }
 
+// A repeat with another --expect only resolves the intent, and so never becomes its sender.
+func TestARepeatNeverTakesTheVerdictThatAnotherIsAboutToPrint(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	id := d.doubt(true, "a")
+	stuck := d.redirected(`>"$0"`, fullPipe(t)).with(d.contents).spawn("commit", "a", "-", "--expect", "0", "--timeout", patience.String())
+	stuck.willSay("was in doubt")
+	d.commit(unknown, "a", "--timeout", "500ms").isUnknownWithoutID()
+	check(t, stuck.Kill())
+	d.commit(ok, "a").commits(id, 1)
+}
+
 func TestEachUntoldCommitIsPrintedByOneRepeat(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

@@ -18,9 +18,11 @@ A header with a bad checksum made the reader skip every record.
 
 The reader keeps the intents whose requests name this cluster, with their owners and their drops. It still leaves the heads, which may be another cluster's. The next write makes a new log.
 
+A sibling also lost intents. If an older copy of the log was put back under a running process, and then grew, that process read on from the middle, and its next rewrite left out what it had skipped. It now checks that the bytes before its position are still those that it read.
+
 ## Test
 
-`ledgerlock.TestADamagedHeaderLosesNoIntentAndRevivesNone`, for every byte of the header.
+`ledgerlock.TestADamagedHeaderLosesNoIntentAndRevivesNone`, for every byte of the header, and `intent.TestALogThatIsPutBackUnderARunningProcessIsReadAgain`.
 
 ## Cost
 

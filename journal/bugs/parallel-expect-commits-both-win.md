@@ -30,7 +30,7 @@ One case can't be told apart by any design without IDs: a line that follows anot
 
 ## Test
 
-`e2e.TestACommitLineNeverTakesTheVerdictOfOneThatIsRunning`, `e2e.TestOnlyOneOfSeveralRepeatsPrintsAnEarlierVerdict`, `e2e.TestEachUntoldCommitIsPrintedByOneRepeat` and `ledgerlock.TestACallThatIsUnderWayIsNotInDoubt`. `ledgerlock.TestAChangeIsMadeOnceWhereverItsFirstTryIsKilled` guards the other direction.
+`e2e.TestACommitLineNeverTakesTheVerdictOfOneThatIsRunning`, `e2e.TestOnlyOneOfSeveralRepeatsPrintsAnEarlierVerdict`, `e2e.TestARepeatNeverTakesTheVerdictThatAnotherIsAboutToPrint`, `e2e.TestEachUntoldCommitIsPrintedByOneRepeat` and `ledgerlock.TestACallThatIsUnderWayIsNotInDoubt`. `ledgerlock.TestAChangeIsMadeOnceWhereverItsFirstTryIsKilled` guards the other direction.
 
 ## Cost
 

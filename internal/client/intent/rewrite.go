@@ -61,7 +61,7 @@ func (d *Directory) finishRewrite() error {
 		}
 		f, err := l.dir.Open(fileName)
 		if err == nil {
-			l.file, l.edition, l.end, l.torn, l.named = f, r.edition, r.size, false, true
+			l.file, l.edition, l.end, l.last, l.torn, l.named = f, r.edition, r.size, nil, false, true
 		}
 		return err
 	})

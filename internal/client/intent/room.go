@@ -54,7 +54,7 @@ func (d *Directory) makeRoom() (sound, rewrite bool) {
 		return false, false
 	}
 	// Another process may have read beyond the new end, so it must start again.
-	rewrite, l.end, l.torn, l.edition = end < l.end, end, false, host.Random()|1
+	rewrite, l.end, l.last, l.torn, l.edition = end < l.end, end, nil, false, host.Random()|1
 	if _, err := l.file.WriteAt(appendHeader(nil, Format, d.cluster, l.edition), 0); err != nil {
 		l.edition = 0
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -87,5 +88,25 @@ func TestASaveThatGivesUpSearchesNoList(t *testing.T) {
 		check(t, lock.Close())
 		check(t, d.Close())
 		expectUnsettled(t, open(p, disk), "[]")
+	})
+}
+
+// The log keeps its edition, and grows past the point up to which the running process has read.
+func TestALogThatIsPutBackUnderARunningProcessIsReadAgain(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	run(t, w, func(p *machine.Process) {
+		disk := w.NewDisk("state")
+		running := open(p, disk)
+		check(t, running.Save(ctx, object, id(1), request(1, 100)))
+		snapshot := disk.Copy()
+		check(t, running.Save(ctx, object, id(2), request(2, 100)))
+		host.Sleep(ctx, p, time.Second)
+
+		snapshot.CopyFile(fileName, disk)
+		other := open(p, disk)
+		check(t, other.Save(ctx, object, id(3), request(3, 200)))
+		check(t, other.Close())
+		check(t, running.Save(ctx, object, id(4), request(4, 100)))
+		expectUnsettled(t, open(p, disk), "[1 3 4]")
 	})
 }

@@ -35,6 +35,7 @@ type logFile struct {
 	file     host.File // This is open while the lock is held, if the log exists.
 	edition  uint64    // This is 0 if the log is missing or its header is damaged.
 	end      int64     // The intact records end here, and the state has them all.
+	last     []byte    // The log has these bytes just before that, unless an older copy of it has been put back.
 	torn     bool      // Something else follows the intact records.
 	failed   bool      // A write has failed, so the disk may not hold what reads return.
 	readOnly error     // This says why the file is open only for reading.
@@ -280,94 +281,6 @@ func (l *logFile) closeFile() {
 	}
 }
 
-// read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
-func (d *Directory) read() error {
-	l, current := &d.log, d.current
-	var tail []byte
-	var replaced bool
-	err := d.unlocked(func() (err error) {
-		if err = d.openDir(); host.IsReadOnly(err) || noSpace(err) {
-			return nil // A directory that can't be made has nothing to read.
-		} else if err == nil {
-			l.aside, err = readAside(l.dir)
-		}
-		if current { // Nobody else has added to the log.
-			return err
-		} else if err == nil {
-			tail, replaced, err = d.readTail()
-		}
-		if l.lock == nil || err != nil {
-			l.closeFile()
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if replaced {
-		d.state.forgetLog()
-	}
-	apply := d.apply
-	if l.edition == 0 {
-		apply = d.recovering
-	}
-	intact := scan(tail, apply)
-	d.trim()
-	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
-		d.sweep()
-		for _, c := range d.queue {
-			d.state.make(c)
-		}
-	}
-	if !current {
-		l.end, l.torn = l.end+int64(intact), intact < len(tail)
-	}
-	d.current = l.lock != nil
-	d.loaded.Store(true)
-	return nil
-}
-
-// readTail opens the log, and returns what follows the part that was read, or all records if the log is another.
-func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
-	l := &d.log
-	f, err := l.dir.Open(fileName)
-	if l.readOnly = nil; host.IsReadOnly(err) {
-		l.readOnly = err
-		f, err = host.OpenReadOnly(l.dir, fileName)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		l.edition = 0
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	l.file = f
-	size, err := f.Size()
-	var header [headerSize]byte
-	if err == nil && size >= int64(headerSize) {
-		_, err = f.ReadAt(header[:], 0)
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	edition, err := parseHeader(&header, d.cluster)
-	if err != nil || size < int64(headerSize) {
-		l.edition = 0
-		return nil, false, err
-	}
-	from := l.end
-	if replaced = edition != 0 && (edition != l.edition || size < l.end); replaced || edition == 0 {
-		from = int64(headerSize)
-	}
-	if tail = make([]byte, size-from); len(tail) > 0 {
-		if _, err := f.ReadAt(tail, from); err != nil {
-			return nil, false, err
-		}
-	}
-	l.edition, l.end, l.named = edition, from, l.named && !replaced
-	return tail, replaced, nil
-}
-
 // write appends records that the state already has, or rewrites the log from the state.
 func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	l := &d.log
@@ -446,7 +359,7 @@ func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ er
 		size, unknown := l.file.Size() // An os.File counts no byte of a write that fails partway.
 		return noSpace(err) && unknown == nil && size < l.end+int64(firstEnds), err
 	}
-	if l.end += int64(len(l.records)); !durable {
+	if l.advance(l.records); !durable {
 		return false, nil
 	}
 	if err := l.file.Sync(); err != nil || l.named {

@@ -1,0 +1,113 @@
+package intent
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
+func (d *Directory) read() error {
+	l, current := &d.log, d.current
+	var tail []byte
+	var replaced bool
+	err := d.unlocked(func() (err error) {
+		if err = d.openDir(); host.IsReadOnly(err) || noSpace(err) {
+			return nil // A directory that can't be made has nothing to read.
+		} else if err == nil {
+			l.aside, err = readAside(l.dir)
+		}
+		if current { // Nobody else has added to the log.
+			return err
+		} else if err == nil {
+			tail, replaced, err = d.readTail()
+		}
+		if l.lock == nil || err != nil {
+			l.closeFile()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if replaced {
+		d.state.forgetLog()
+	}
+	apply := d.apply
+	if l.edition == 0 {
+		apply = d.recovering
+	}
+	intact := scan(tail, apply)
+	d.trim()
+	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
+		d.sweep()
+		for _, c := range d.queue {
+			d.state.make(c)
+		}
+	}
+	if !current {
+		l.advance(tail[:intact])
+		l.torn = intact < len(tail)
+	}
+	d.current = l.lock != nil
+	d.loaded.Store(true)
+	return nil
+}
+
+// readTail opens the log, and returns what follows the part that was read, or all records if the log is another.
+func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
+	l := &d.log
+	f, err := l.dir.Open(fileName)
+	if l.readOnly = nil; host.IsReadOnly(err) {
+		l.readOnly = err
+		f, err = host.OpenReadOnly(l.dir, fileName)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		l.edition = 0
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	l.file = f
+	size, err := f.Size()
+	var header [headerSize]byte
+	if err == nil && size >= int64(headerSize) {
+		_, err = f.ReadAt(header[:], 0)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	edition, err := parseHeader(&header, d.cluster)
+	if err != nil || size < int64(headerSize) {
+		l.edition = 0
+		return nil, false, err
+	}
+	from := l.end
+	if replaced = edition != 0 && (edition != l.edition || size < l.end || !l.endsAsRead()); replaced || edition == 0 {
+		from, l.last = int64(headerSize), nil
+	}
+	if tail = make([]byte, size-from); len(tail) > 0 {
+		if _, err := f.ReadAt(tail, from); err != nil {
+			return nil, false, err
+		}
+	}
+	l.edition, l.end, l.named = edition, from, l.named && !replaced
+	return tail, replaced, nil
+}
+
+// advance moves the end over records that the state has.
+func (l *logFile) advance(records []byte) {
+	const enough = 64
+	if l.end += int64(len(records)); len(records) > 0 {
+		l.last = append(l.last[:0], records[max(len(records)-enough, 0):]...)
+	}
+}
+
+// endsAsRead is false if an older copy of this edition has been put back, though it may have grown again since.
+func (l *logFile) endsAsRead() bool {
+	found := make([]byte, max(len(l.last), 1))
+	_, err := l.file.ReadAt(found, l.end-int64(len(found)))
+	return err == nil && bytes.HasPrefix(found, l.last)
+}
