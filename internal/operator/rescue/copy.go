@@ -23,12 +23,13 @@ type copier struct {
 	// begun counts the copies that each source has begun to send, and damaged has the nodes whose copy has met damage.
 	begun   map[string]int
 	damaged map[uint32]bool
+	lenders []offer // If there are any, a copy gets past damaged records with theirs.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
 func (a *Admin) newCopier(dir host.Dir, start view, shard uint32, from *pb.ShardInfo) *copier {
 	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: start.Map.Settings.FirstEpoch, Shard: from}
-	return &copier{a, dir, backup.PartName(shard), start, part, map[string]int{}, map[uint32]bool{}}
+	return &copier{Admin: a, dir: dir, name: backup.PartName(shard), start: start, part: part, begun: map[string]int{}, damaged: map[uint32]bool{}}
 }
 
 // sourceError is one replica's failure. Another may do.
@@ -46,11 +47,13 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	part := c.part
 	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
 	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
-	p, log, err := c.ask(ctx, source.node, request)
+	first, log, err := c.ask(ctx, source.node, request)
 	if err != nil {
 		return nil, failed(err)
 	}
-	defer p.close()
+	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log}
+	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
+	defer func() { p.close() }()
 	if log.Commit < committed {
 		return nil, failed(errors.New("it is behind"))
 	}
@@ -61,7 +64,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-max(log.Commit, end.recorded)
 	term, size, values := log.StoreTerm, 0, map[string][]byte{}
 	receive := func(frame *pb.Transfer) error {
-		if err := p.receive(frame); err != nil {
+		if err := p.next(ctx, frame); err != nil {
 			return failed(err)
 		}
 		switch c.damaged[source.node.Id] = c.damaged[source.node.Id] || frame.Damaged; {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -33,10 +34,14 @@ func (o offer) String() string {
 func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, offers []offer) []offer {
 	offers = slices.Clone(offers)
 	for _, member := range shard.Members {
-		answers := v.answers(member.Node) || slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == member.Node })
-		for aside, node := uint32(1), v.Map.Node(member.Node); aside <= maxAsides && answers; aside++ {
+		offered := slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == member.Node })
+		for aside, node := uint32(1), v.Map.Node(member.Node); aside <= maxAsides && (offered || v.answers(member.Node)); aside++ {
+			asked := a.Runtime.Elapsed()
 			p, log, err := a.ask(ctx, node, &pb.TransferRequest{Promise: committedTo(shard.Id, math.MaxUint64), Aside: aside})
-			if err != nil {
+			if err != nil { // A node that has no more of them closes the connection at once.
+				if offered && (!errors.Is(err, io.EOF) || a.Runtime.Elapsed()-asked > frameTimeout/2*a.election) {
+					offers = append(offers, offer{node, &pb.Offer{Aside: aside, Unreadable: "it does not answer: " + err.Error()}})
+				}
 				break
 			}
 			if p.close(); log.Aside != aside { // A node of the first release answers for its own store.
@@ -79,6 +84,9 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 	shard := now.Map.Shard(s.part.Shard.Id)
 	s.Progress(fmt.Sprintf("shard %d: comparing its copies", shard.Id))
 	if copies := s.withAsides(ctx, now, shard, offers); len(copies) > 0 {
+		if merged := s.merge(ctx, now, copies); merged != nil {
+			return merged, nil
+		}
 		saved, err = s.salvageBest(ctx, now, copies, s.failures >= silentLooks)
 		if s.failures++; !errors.As(err, new(sourceError)) || s.failures < 2*silentLooks {
 			return saved, err
@@ -90,6 +98,23 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 		}
 	}
 	return s.salvageAncestor(ctx, now, unreadableError{err})
+}
+
+// merge puts a store together from copies that each have damaged records, once it is time to settle for less than one whole copy.
+// It returns nil unless the result passes every check.
+func (s *search) merge(ctx context.Context, now view, copies []offer) *pb.Part {
+	if s.failures != silentLooks {
+		return nil
+	}
+	s.lenders = copies
+	saved, err := s.salvageBest(ctx, now, copies, true)
+	if s.lenders = nil; err == nil {
+		_, err = verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) })
+	}
+	if err != nil {
+		return nil
+	}
+	return saved
 }
 
 // salvageAncestor takes a shard's range from the stores of a shard that it was split from, if one is from before the end of that split.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -55,6 +56,16 @@ func TestASalvageNamesANodeThatDoesNotAnswer(t *testing.T) {
 	c.names(c.newDesk().backUp(true).Parts[0], "b: unreachable")
 }
 
+func TestASalvageNamesAStoreThatIsAsideAndNeverOpens(t *testing.T) {
+	c := withoutAnchors(t)
+	c.a.kill()
+	c.a.move("store/shard-1", "store/shard-1.damaged")
+	c.a.start()
+	must.Equal(t, len(c.newDesk().backUp(true).Parts[0].Unread), 0)
+	c.a.onOpen = func() { host.Sleep(c.a.process.Context(), c.a.process, time.Hour) }
+	c.names(c.newDesk().backUp(true).Parts[0], "a's store that is aside")
+}
+
 // withLogsOnly returns a stopped cluster whose twelve versions are in no store yet.
 func withLogsOnly(t *testing.T) (*cluster, [][]byte) {
 	c := newCluster(t)
@@ -88,6 +99,30 @@ func TestASalvageNamesWhatFollowsAnEntryThatIsDamagedEverywhere(t *testing.T) {
 	census := d.census(b)
 	must.Equal(t, census.Receipts+census.LoggedCommits, 5)
 	must.Equal(t, b.Parts[0].Reached >= b.Parts[0].Log.LastIndex+7, true)
+}
+
+func TestASalvageMergesStoresWhoseRecordsAreDamaged(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		c := newCluster(t)
+		k := c.newClient()
+		var bindings [][]byte // Only a record holds its binding.
+		for version := 1; version <= 40; version++ {
+			binding := c.ends(k.put(strings.Repeat("x", 1500)), fmt.Sprint("v", version)).Receipt.Binding
+			bindings = append(bindings, binding[:])
+		}
+		c.RunFor(30 * time.Second)
+		each(c.servers(), (*server).kill)
+		for i, s := range c.nodes {
+			s.rotInStore(bindings[5+12*i])
+		}
+		if wiped { // Its node has no store then, but offers its log.
+			c.c.move("store/shard-1", "gone")
+		}
+		each(c.nodes, (*server).start)
+		d := c.newDesk()
+		c.switchTo(c.writeFolders(d, d.backUp(true)))
+		must.Equal(t, c.unreadable(40), 0)
+	}
 }
 
 // inUpperHalf makes a split of shard 1 give the object to the child, since another shard has all the hashes above it.
@@ -267,7 +302,9 @@ func TestABackupTakenOnAFastClockIsRestored(t *testing.T) {
 	c.fill(1, 3)
 	d := c.newDesk()
 	d.Skew = 24 * time.Hour
-	c.switchTo(c.writeFolders(d, d.backUp(false)))
+	b := d.backUp(false)
+	must.Equal(t, b.TakenMs <= machine.Epoch.Add(c.Now()).UnixMilli(), true)
+	c.switchTo(c.writeFolders(d, b))
 	c.holds(3)
 }
 

@@ -1,0 +1,68 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// stream is the frames of one copy of a shard. If it has lenders, it gets past damaged records with theirs.
+type stream struct {
+	*Admin
+	*peer
+	source  offer
+	request *pb.TransferRequest
+	log     *pb.Offer
+	lenders []offer
+	reached *pb.Progress
+	stuck   bool // The source has stopped at damage.
+}
+
+// next reads a frame. It is marked as damaged only if it is the last.
+func (s *stream) next(ctx context.Context, frame *pb.Transfer) error {
+	if s.stuck {
+		return s.borrow(ctx, frame)
+	}
+	err := s.receive(frame)
+	s.reached = &pb.Progress{Contents: max(s.reached.GetContents(), frame.Progress.GetContents()), Records: max(s.reached.GetRecords(), frame.Progress.GetRecords())}
+	if frame.Damaged && len(s.lenders) > 0 && store.ToBorrow(s.reached, s.log.StoreIndex) != nil {
+		s.stuck, frame.Damaged = true, false
+	}
+	return err
+}
+
+// borrow takes the next frame from the first lender that has it, and has the source go on after that.
+func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
+	for _, lender := range s.lenders {
+		p, _, err := s.ask(ctx, lender.node, &pb.TransferRequest{
+			Promise: committedTo(s.request.Promise.Shard, 0), Aside: lender.Aside, PastDamage: true, Progress: store.ToBorrow(s.reached, s.log.StoreIndex),
+		})
+		if err != nil {
+			continue
+		}
+		lent := new(pb.Transfer)
+		err = p.receive(lent)
+		p.close()
+		if rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); err == nil && (reached.Contents > s.reached.Contents || reached.Records > s.reached.Records) {
+			frame.Rows, s.reached = rows, reached
+			return s.resume(ctx)
+		}
+	}
+	frame.Damaged = true
+	return nil
+}
+
+func (s *stream) resume(ctx context.Context) error {
+	s.request.Progress = s.reached
+	p, log, err := s.ask(ctx, s.source.node, s.request)
+	if err != nil {
+		return err
+	}
+	s.close()
+	if s.peer, s.stuck = p, false; log.StoreIndex != s.log.StoreIndex || log.Commit < s.log.Commit {
+		return errors.New("its store has changed")
+	}
+	return nil
+}
