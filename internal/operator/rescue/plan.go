@@ -138,7 +138,7 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 	m := v.Map
 	epoch, _ := control.LatestLoss(m)
 	backedUp, _ := control.LatestLoss(p.Backup.Map)
-	loss := lossOf(p.Part, max(epoch, backedUp)+1, lost.Id)
+	loss := lossOf(p.Part, max(epoch, backedUp, v.haltingEpoch(p.Part.Cluster, lost))+1, lost.Id)
 	loss.RolledBack = halted || p.Backup.KeyGeneration > v.KeyGeneration
 	if lost.Loss != nil && control.ReleaseOf(m, lost.Id) == nil { // This epoch has never served, but the one before it still might.
 		loss.OldNodes, loss.MovingNodes, loss.DeletedAt = lost.Loss.OldNodes, lost.Loss.MovingNodes, lost.Loss.DeletedAt
