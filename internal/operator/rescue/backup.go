@@ -222,17 +222,16 @@ func (c *copier) copyShard(ctx context.Context, salvage bool) (*pb.Part, error) 
 		current := now.Map.Shard(shard.Id)
 		offers := c.offers(ctx, now.Map, current)
 		saved, failure := c.copyLed(ctx, now, offers, salvage)
-		// Contents that no replica can read must not keep all the rest from being backed up.
-		allDamaged := len(offers) == len(current.Members) && !slices.ContainsFunc(offers, func(o offer) bool { return !c.damaged[o.node.Id] })
 		switch {
 		case !errors.As(failure, new(sourceError)):
 		case salvage:
 			saved, failure = search.salvage(ctx, now, offers)
-		case allDamaged && mended == silentLooks:
-			return nil, fmt.Errorf("every replica's store is damaged; --salvage takes what is left: %w", failure)
-		case allDamaged:
+		case len(c.damaged) > 0 && len(offers) == len(current.Members) && mended < silentLooks:
+			// Every replica can be asked for the damaged contents. Those that none has must not hold up all the rest.
 			mended++
 			saved, failure = c.copyLed(ctx, now, offers, true)
+		case len(c.damaged) >= len(current.Members) && mended == silentLooks:
+			return nil, fmt.Errorf("every replica's store is damaged; --salvage takes what is left: %w", failure)
 		}
 		if !errors.As(failure, new(sourceError)) {
 			return saved, failure

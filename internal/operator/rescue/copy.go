@@ -67,8 +67,9 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		if err := p.next(ctx, frame); err != nil {
 			return failed(err)
 		}
-		switch c.damaged[source.node.Id] = c.damaged[source.node.Id] || frame.Damaged; {
+		switch {
 		case frame.Damaged:
+			c.damaged[source.node.Id] = true
 			return failed(errors.New("its store is damaged"))
 		case others != nil:
 			others.mend(ctx, frame.Rows)
