@@ -1,0 +1,28 @@
+# A restore without `--rehearsal` can halt the original cluster
+
+Status: open
+
+Known issue: If a client commits on a restored copy and then calls the original cluster, its proof halts that shard until an admin accepts a loss or restores from a salvage. Practise only with `restore --rehearsal`.
+
+## Who found it
+
+We did, in a trial of the manual. We found that the way out failed while showing it again.
+
+## How it showed
+
+On real processes, the original was stopped and restored, a client committed on the copy, and the original was started again. That client's next read halted the shard.
+
+## Why the halt has to stay
+
+The shard is shown a receipt, signed under its own CA, for a version that it lacks. That is the same whether the copy was meant as practice or has replaced the original, and in the second case any further answer may contradict a confirmed one.
+Only the admin knows which, and `--rehearsal` is how they say so beforehand.
+
+## What has been fixed
+
+`accept-loss` did not end such a halt. It chose the epoch after the last one in the map, which is far below a restored cluster's, so the same proof halted the successor at once.
+The new epoch now lies past the proof that halted the shard (`internal/operator/rescue/halt.go`), and that client is told of a loss. From a salvage, the original loses nothing that it had decided.
+Another shard halts in its turn if a client has a proof for it too. A restore from a salvage settles all shards at once.
+
+## Tests
+
+`scenario.TestAcceptingALossEndsAHaltByARestoredCopysProof` failed before. `scenario.TestARestoredCopyDoesNotHaltItsOriginal` is expected to fail.
