@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +23,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 		Args: arguments(),
 	}
 	f := addClientFlags(cmd)
-	var contents, history period
+	var contents, history retentionFlag
 	cmd.Flags().Var(&contents, "contents", "keep the contents of a replaced version for this long, such as 12h or 30d")
 	cmd.Flags().Var(&history, "history", "keep verdicts, and replaced versions, for this long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -29,7 +32,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 			var s *admin.RetentionStatus
 			if !given("contents") && !given("history") {
 				s, err = c.Admin().Retention(c.ctx)
-			} else {
+			} else if err = checkMinutes(c, contents, history); err == nil {
 				s, err = c.Admin().SetRetention(c.ctx, func(r *admin.Retention) {
 					if given("contents") {
 						r.Contents = contents.Duration()
@@ -46,6 +49,49 @@ So make that longer than any snapshot that a client may be restored from is old.
 		})
 	}
 	return cmd
+}
+
+// retentionFlag is a period that remembers whether it was given as minutes alone, as in 6m.
+type retentionFlag struct {
+	period
+	minutes string // This is the number, or empty.
+}
+
+func (f *retentionFlag) Set(text string) error {
+	if f.minutes = ""; bareMinutes.MatchString(text) {
+		f.minutes = strings.TrimSuffix(text, "m")
+	}
+	return f.period.Set(text)
+}
+
+var bareMinutes = regexp.MustCompile(`^[0-9.]+m$`)
+
+// checkMinutes refuses minutes that may have been meant as months, if they shorten a retention to less than the cluster's age.
+func checkMinutes(c *invocation, contents, history retentionFlag) error {
+	if contents.minutes == "" && history.minutes == "" {
+		return nil
+	}
+	status, err := c.Admin().Status(c.ctx)
+	if err != nil {
+		return err
+	}
+	before, err := c.Admin().Retention(c.ctx)
+	if err != nil {
+		return err
+	}
+	age := time.Duration(status.Keys.Active-min(status.Keys.Active, 1)) * status.Keys.RotateEvery
+	for _, node := range status.Nodes {
+		age = max(age, node.Uptime)
+	}
+	return cmp.Or(contents.check("contents", before.Contents, age), history.check("history", before.History, age))
+}
+
+func (f retentionFlag) check(name string, before, age time.Duration) error {
+	if d := f.Duration(); f.minutes != "" && d < age && (before == 0 || d < before) {
+		return usageErrorf("--%s %sm is in minutes, not months, and would drop older %s for good, so nothing was changed. For that many minutes, write %s. For months, write days, as in 180d",
+			name, f.minutes, name, d)
+	}
+	return nil
 }
 
 // describeKept says how long a retention keeps things.

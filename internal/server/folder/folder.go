@@ -22,7 +22,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// A machine's folder. The machine writes only under DataDir.
+// A machine's folder. The machine keeps all its state under DataDir.
 const (
 	DataDir         = "data"
 	ConfigFile      = "machine.toml"

@@ -54,6 +54,9 @@ func parseMarker(data []byte) (m Marker, intact bool) {
 
 // ClaimData locks a folder's data directory, and checks that it is this machine's.
 func ClaimData(folder string, owner *pki.Credentials, log *slog.Logger) (io.Closer, error) {
+	if err := checkMount(folder, onOtherDisks(folder, filepath.Join(folder, DataDir))); err != nil {
+		return nil, err
+	}
 	dir, err := host.OpenDir(filepath.Join(folder, DataDir))
 	if err != nil {
 		return nil, err
@@ -79,7 +82,7 @@ func mark(dir host.Dir, want Marker, log *slog.Logger) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		log.Warn("the data directory has no marker: taking it for a wiped disk", "dir", dir.String())
-	case err != nil:
+	case err != nil && !errors.Is(err, syscall.EIO):
 		return err
 	case !intact:
 		log.Warn("the data directory's marker is damaged: taking it for a corrupt disk", "dir", dir.String())

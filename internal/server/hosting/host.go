@@ -252,9 +252,10 @@ func (h *Host) openHosted(rep *hosted) error {
 func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config {
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", g.Id), h.WAL.Pins(g.Id)
-	if h.Runtime == host.Real { // Compactions run in Pebble's own goroutines, which a simulated runtime can't suspend.
+	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()
 		stores.Rest = func(busy time.Duration) { compactions.Rest(h.Ctx, background.Routine, busy) }
+		stores.FS = store.WaitingForRoom(stores.FS, h.Sleep)
 	}
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,

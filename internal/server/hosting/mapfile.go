@@ -19,7 +19,7 @@ const mapFile = "0-map"
 // LoadMap returns the map that was saved beside the log, or nil.
 func LoadMap(logDir host.Dir) (*pb.ClusterMap, error) {
 	data, err := host.ReadFile(logDir, mapFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) { // A bad sector is damage like any other.
 		return nil, fmt.Errorf("cannot read the map: %w", err)
 	}
 	m := new(pb.ClusterMap)

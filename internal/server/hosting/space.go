@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,15 +27,17 @@ const (
 // diskWatcher belongs to the goroutine that measures the disk.
 type diskWatcher struct {
 	*Host
-	ballast     int64
-	nextAttempt time.Duration // The ballast is not set aside again until then.
-	steady      int           // This many measurements have been made since the free space last fell.
+	ballast      int64
+	inodeBallast int64         // This counts empty files.
+	nextAttempt  time.Duration // The ballast is not set aside again until then.
+	steady       int           // This many measurements have been made since the free space last fell.
 }
 
 // WatchDisk measures the disk once, so that the node can start on a full one, and then goes on in a goroutine.
 func (h *Host) WatchDisk() {
 	w := &diskWatcher{Host: h}
 	w.dropBallast() // A copy of the file has set nothing aside.
+	w.dropInodeBallast()
 	w.measure()
 	h.Goroutines.Go(func() {
 		for h.Sleep(min(h.Election/5, 20*time.Millisecond)) {
@@ -46,16 +49,19 @@ func (h *Host) WatchDisk() {
 func (w *diskWatcher) measure() {
 	usage, _ := w.StoreFS.GetDiskUsage(w.StoreDir) // A size of 0 says that it is not known.
 	was := w.Log.Disk()
-	w.Log.NoteDisk(int64(usage.TotalBytes), int64(usage.AvailBytes), w.ballast)
+	w.Log.NoteDiskAndInodes(int64(usage.TotalBytes), int64(usage.AvailBytes), w.ballast, w.measureInodes())
 	disk := w.Log.Disk()
-	if disk.Short && !was.Short {
+	if disk.Short && !was.Short && disk.Inodes.Short() {
+		w.Logger.Error("the disk is short of inodes: delete some files", "free_inodes", disk.Inodes.Free, "reserve_inodes", disk.Inodes.Reserve)
+	} else if disk.Short && !was.Short {
 		w.Logger.Error("the disk is short of space: make room, or set a retention", "free_bytes", disk.Free, "reserve_bytes", disk.Reserve)
 	} else if was.Short && !disk.Short {
 		w.Logger.Info("the disk has room again", "free_bytes", disk.Free)
 	}
-	if w.steady++; disk.Free < was.Free {
+	if w.steady++; disk.Free < was.Free || disk.Inodes.Short() && disk.Inodes.Free < was.Inodes.Free {
 		w.steady = 0
 	}
+	w.tendInodeBallast(disk)
 	switch now := w.Runtime.Elapsed(); {
 	case w.Map().Node(w.ID) == nil: // A node that has been removed has nothing left to start or read.
 		if w.ballast > 0 {
@@ -86,6 +92,9 @@ func (w *diskWatcher) dropBallast() {
 func (h *Host) DescribeSpace(status *pb.NodeStatus) {
 	disk := h.Log.Disk()
 	status.Figures.DiskReserveBytes, status.Figures.ShortOfSpace = uint64(disk.Reserve), disk.Short
+	if inodes := disk.Inodes; disk.Short && inodes.Short() { // This is the cause of any write that waits.
+		status.Problem = fmt.Sprintf("it is short of disk space, with %d inodes free and a reserve of %d: delete some files", inodes.Free, inodes.Reserve)
+	}
 	for _, s := range status.Replicas {
 		if r := h.Shards.ReplicaOf(s.Shard); r != nil && s.Shard != control.Group {
 			if s.Figures.NoRoom = s.Leader && r.Lacking() != 0; disk.Reserve > 0 {

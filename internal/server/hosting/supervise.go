@@ -8,15 +8,19 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // A replica that fails leaves its group and is tried again later, while the node's other replicas go on.
-// The node itself stops only for what they all share: when its disk is full, or when none of them runs.
+// The node itself stops only for what they all share: when its disk is so full that a sync fails, or when none of them runs.
 
 // maxRetryPause bounds the time between two tries. It is long, since each try writes the replica's log again.
 const maxRetryPause = 10 * time.Minute
+
+// urgentRetryPause bounds it while the store does not open, since such a try writes nothing, or while the group needs the replica.
+const urgentRetryPause = 10 * time.Second
 
 // failures are the replicas that wait for their next try.
 type failures struct {
@@ -73,6 +77,9 @@ func (h *Host) supervise(ctx context.Context, rep *hosted, opening error) {
 			}
 			opening = rep.Reopen() // This comes at once, so that peers and backups can copy what it has.
 		}
+		if opening != nil {
+			pause = min(pause, urgentRetryPause)
+		}
 		switch {
 		case !h.awaitRetry(ctx, rep.first.Shard, failure, pause):
 			return
@@ -98,6 +105,11 @@ func (h *Host) awaitRetry(ctx context.Context, shard uint32, err error, pause ti
 	if missing, ok := errors.AsType[seal.MissingRootError](err); ok { // Nothing but that key will help.
 		for pause = h.Election; h.RootKeys.Current().Named(missing.ID) == nil && ctx.Err() == nil; {
 			host.Sleep(ctx, h.Runtime, pause)
+		}
+	}
+	for ; pause > urgentRetryPause; pause -= urgentRetryPause {
+		if !host.Sleep(ctx, h.Runtime, urgentRetryPause) || !replica.Led(h.Map().Shard(shard), h.statusOf) {
+			return ctx.Err() == nil
 		}
 	}
 	return host.Sleep(ctx, h.Runtime, pause)

@@ -131,5 +131,8 @@ func (m *member) keep() int {
 // swamped reports whether entries come much faster than they are applied, or than the store takes them.
 // The member then takes no more for a while, which bounds its memory.
 func (m *member) swamped() bool {
+	if m.Log.Disk().Short && m.unstored <= m.Sizes.Keep { // A checkpoint may be waiting for room, while reads and resolves go on.
+		return m.overfull
+	}
 	return m.overfull || m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint
 }

@@ -56,3 +56,8 @@ func Whole(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool 
 	}
 	return 2*joined > len(shard.Members) && led && scrubbed
 }
+
+// Led reports whether one of a shard's nodes says that it leads it.
+func Led(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool {
+	return slices.ContainsFunc(shard.GetMembers(), func(m *pb.Member) bool { return replicaIn(statusOf(m.Node), shard.Id).GetLeader() })
+}

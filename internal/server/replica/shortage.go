@@ -110,10 +110,10 @@ func (m *member) declines(message *raftpb.Message) bool {
 	return !m.leaderRefuses || message.GetCommit() > last.Index+closeEnough
 }
 
-// fitsCheckpoint reports whether the disk has room for a write of the store. One that failed would stop the node.
+// fitsCheckpoint reports whether the disk has room for a write of the store. One that finds none holds up all later ones.
 func (r *Replica) fitsCheckpoint(size int) bool {
 	disk := r.Log.Disk()
-	return disk.Free > int64(size)+disk.Reserve/256
+	return disk.Free > int64(size)+disk.Reserve/256 && !disk.Inodes.Exhausted()
 }
 
 // advise tells the store how to collect, and reports whether it has a retention.

@@ -28,8 +28,34 @@ type Disk struct {
 	Reserve int64 // This is 0 if the disk's size is not known.
 	Free    int64
 	Ballast int64 // The node holds this part of the reserve in a file, so it is not free.
-	Short   bool
+	Inodes  Inodes
+	Short   bool // The node is short of bytes, or of inodes.
 }
+
+// Inodes is a measurement of the files that a disk can still take. It is zero if the disk has no known limit.
+type Inodes struct{ Reserve, Free, Ballast int64 }
+
+const (
+	maxInodeReserve = 4096
+	// inodesPerCheckpoint is more files than one makes.
+	inodesPerCheckpoint = 16
+)
+
+// InodesOf returns the measurement of a disk with some inodes in all, of which the node holds some as ballast.
+func InodesOf(total, free, ballast int64) Inodes {
+	if total == 0 {
+		return Inodes{}
+	}
+	return Inodes{min(total/4, maxInodeReserve), free, ballast}
+}
+
+func (n Inodes) spare() int64 { return n.Free + n.Ballast - n.Reserve }
+
+// Short reports whether so few are free that a shortage begins, or goes on.
+func (n Inodes) Short() bool { return n.spare() < n.Reserve/8 }
+
+// Exhausted reports whether the few that are left must stay for the log.
+func (n Inodes) Exhausted() bool { return n.Reserve > 0 && n.Free < inodesPerCheckpoint }
 
 // spare is what commits may still use. It is negative once the reserve is in use.
 func (d *Disk) spare() int64 { return d.Free + d.Ballast - d.Reserve }
@@ -57,13 +83,17 @@ func (s *Space) Disk() *Disk {
 }
 
 // NoteDisk takes a measurement of the node's disk. A size of 0 means that none could be made.
-func (l *Log) NoteDisk(size, free, ballast int64) {
-	d := &Disk{Size: size, Reserve: ReserveOf(size), Free: free, Ballast: ballast}
+func (l *Log) NoteDisk(size, free, ballast int64) { l.NoteDiskAndInodes(size, free, ballast, Inodes{}) }
+
+// NoteDiskAndInodes is NoteDisk for a disk that may run out of inodes too.
+func (l *Log) NoteDiskAndInodes(size, free, ballast int64, inodes Inodes) {
+	d := &Disk{Size: size, Reserve: ReserveOf(size), Free: free, Ballast: ballast, Inodes: inodes}
 	if size == 0 {
 		d = new(unmeasured)
 	}
 	// A shortage ends only with some room to spare, so that it doesn't end and begin with each checkpoint.
 	d.Short = d.spare() < 0 || l.Disk().Short && d.spare() < d.Reserve/8
+	d.Short = d.Short || d.Inodes.spare() < 0 || l.Disk().Short && d.Inodes.Short()
 	l.latest.Store(d)
 	l.wal.LimitSegments(d.Batch() / 2)
 }

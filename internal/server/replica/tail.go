@@ -32,7 +32,7 @@ func (t *tail) load(disk *wal.Record, stored store.Point) {
 	base := store.Point{Index: p.LastIndex, Term: p.LastTerm}
 	switch {
 	case len(entries) == 0:
-	case entries[0].GetIndex() == stored.Index+1:
+	case entries[0].GetIndex() == stored.Index+1 && entries[0].GetTerm() >= stored.Term: // An earlier term is of a log that the store has replaced.
 		base = stored
 	default: // The term of the entry before the first is not known.
 		base, entries = pointOf(entries[0]), entries[1:]

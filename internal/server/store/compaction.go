@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,11 @@ func (c *compactions) await(f func() error) error {
 
 // compact gives back the space of the rows that were dropped between two keys.
 func (d *db) compact(p *pebble.DB, from, to []byte) error {
-	return d.compactions.await(func() error { return p.Compact(context.Background(), from, to, true) })
+	err := d.compactions.await(func() error { return p.Compact(context.Background(), from, to, true) })
+	if errors.Is(err, errPutOff) {
+		return nil
+	}
+	return err
 }
 
 // review finds whether compactions have fallen behind, or the disk needs the space that they free.

@@ -157,6 +157,9 @@ func checkSequence(p *pebble.DB) error {
 }
 
 func (d *db) fail(err error) {
+	if errors.Is(err, errPutOff) {
+		return
+	}
 	d.failOnce.Do(func() {
 		d.failure = classify(err)
 		close(d.failed)

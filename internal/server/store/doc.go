@@ -7,6 +7,7 @@
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
 //	manifest.go, unlisted.go, sector.go  damage to Pebble's own files, and bad sectors
 //	compaction.go                        pacing Pebble's compactions
+//	full.go                              waiting for room on a full disk
 //	objects.go, cache.go, cached.go      the objects in memory
 //	store.go, table.go, records.go       changes in memory
 //	author.go                            a record's author

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,4 +27,25 @@ func TestAQuietLeaderThatHasLostItsAnchorsHandsOver(t *testing.T) {
 	c.RunFor(time.Second)
 	c.a.part(c.anchors...)
 	must.Equal(t, c.send(applianceID, c.b, readRequest()).wait().GetHead().GetVersion(), 1)
+}
+
+func TestAShardServesSoonAfterItsStoresAreMended(t *testing.T) {
+	for name, fault := range map[string]func(*server) *atomic.Pointer[error]{
+		"not opened":  func(s *server) *atomic.Pointer[error] { return &s.openErr },
+		"not written": func(s *server) *atomic.Pointer[error] { return &s.tableErr },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.fill(1, 3)
+			broken := []*server{c.b, c.c}
+			each(broken, func(s *server) {
+				fault(s).Store(new(error(syscall.EROFS)))
+				s.restart()
+			})
+			c.RunFor(8 * time.Minute)
+			each(broken, func(s *server) { fault(s).Store(nil) })
+			c.RunFor(patience + time.Second)
+			c.holds(3)
+		})
+	}
 }

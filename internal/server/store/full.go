@@ -1,0 +1,106 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Another program may take the last of the disk at any moment, and Pebble ends the process if it then can't write its manifest.
+// So a store's writes wait for room, as the log's do. A compaction gives up instead, since its own tables may be what fills the disk.
+// A sync is never repeated, because the system may have dropped what it failed to write.
+
+const (
+	noRoomPause = 50 * time.Millisecond
+	// compactionPause comes before a compaction gives up, since Pebble tries it again at once.
+	compactionPause = time.Second
+)
+
+var errPutOff = errors.New("a compaction is put off")
+
+// WaitingForRoom returns a file system for stores whose writes outlast a full disk. Sleep returns false once they should fail.
+func WaitingForRoom(files vfs.FS, sleep func(time.Duration) bool) vfs.FS {
+	return waitingFS{files, sleep}
+}
+
+type waitingFS struct {
+	vfs.FS
+	sleep func(time.Duration) bool
+}
+
+func lacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (fs waitingFS) retry(write func() error) error {
+	for {
+		if err := write(); !lacksRoom(err) || !fs.sleep(noRoomPause) {
+			return err
+		}
+	}
+}
+
+func (fs waitingFS) putOff(write func() error) error {
+	err := write()
+	if lacksRoom(err) {
+		fs.sleep(compactionPause)
+		return fmt.Errorf("%w: %w", errPutOff, err)
+	}
+	return err
+}
+
+func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f := waitingFile{try: fs.retry}
+	if category == compactionCategory {
+		f.try = fs.putOff
+	}
+	err := f.try(func() (err error) {
+		f.File, err = fs.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (fs waitingFS) Rename(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs waitingFS) Link(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Link(from, to) })
+}
+
+func (fs waitingFS) MkdirAll(dir string, perm os.FileMode) error {
+	return fs.retry(func() error { return fs.FS.MkdirAll(dir, perm) })
+}
+
+func (fs waitingFS) Lock(name string) (lock io.Closer, err error) {
+	err = fs.retry(func() (err error) {
+		lock, err = fs.FS.Lock(name)
+		return err
+	})
+	return lock, err
+}
+
+func (fs waitingFS) Unwrap() vfs.FS { return fs.FS }
+
+type waitingFile struct {
+	vfs.File
+	try func(write func() error) error
+}
+
+func (f waitingFile) Write(b []byte) (written int, err error) {
+	err = f.try(func() error {
+		n, err := f.File.Write(b[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, err
+}

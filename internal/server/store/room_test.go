@@ -1,0 +1,41 @@
+package store_test
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// Every write finds the disk full at first, those of the manifest, of flushes and of compactions included.
+func TestAStoreOutlastsADiskThatIsFullAtEveryWrite(t *testing.T) {
+	r := newRig(t, 0)
+	must.Do(r.Close())
+	var writes, waits atomic.Int64
+	full := errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpLink, errorfs.OpRename, errorfs.OpMkdirAll:
+			if writes.Add(1)%2 == 1 {
+				return syscall.ENOSPC
+			}
+		default:
+		}
+		return nil
+	}))
+	r.config.FS = store.WaitingForRoom(full, func(time.Duration) bool { waits.Add(1); time.Sleep(100 * time.Microsecond); return true })
+	r.config.Tune = func(o *pebble.Options) { o.L0CompactionThreshold = 1 }
+	r.Store = must.Get(store.Open(r.config))
+	for index := uint64(1); index <= 12; index++ {
+		r.apply(index)
+		r.checkpoint()
+	}
+	must.Equal(t, waits.Load() > 50, true)
+	r.restart()
+	r.holds(12)
+}
