@@ -32,3 +32,11 @@ func (f fleetClient) Now(ctx context.Context) (time.Time, error) {
 	id, err := f.client.NewID(ctx)
 	return id.Time(), err
 }
+
+func (f fleetClient) MarkBegun(ctx context.Context, id ID) error {
+	k, err := f.client.begin(ctx, proof.RolloutsBegun)
+	if err == nil {
+		_, err = k.resolve(ctx, id)
+	}
+	return err
+}

@@ -164,15 +164,14 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		bar := newProgressBar(r.cmd)
 		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.timeout, Progress: bar.show})
 		bar.clear()
-		partial := errors.Is(err, ledgerlock.ErrPartial)
 		switch {
-		case partial:
-			note(r.cmd, "%v", err)
 		case errors.Is(err, ledgerlock.ErrIDInUse):
 			note(r.cmd, "%v", err)
 			return exitReused
-		case err != nil && len(report.Objects) == 0:
+		case err != nil && len(report.Objects) == 0 && !errors.Is(err, ledgerlock.ErrPartial):
 			return err
+		case err != nil:
+			note(r.cmd, "%v", err)
 		}
 		counts := map[ledgerlock.RolloutState]int{}
 		for _, o := range report.Objects {
@@ -191,7 +190,7 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		if err := r.printReport(id, report, counts); err != nil {
 			note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
 		}
-		return r.exit(counts, partial)
+		return r.exit(counts, err)
 	})
 }
 
@@ -247,17 +246,19 @@ func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutRep
 	return out.Flush()
 }
 
-func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, partial bool) error {
+func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) error {
 	has := func(states ...ledgerlock.RolloutState) bool {
 		return slices.ContainsFunc(states, func(s ledgerlock.RolloutState) bool { return counts[s] > 0 })
 	}
-	if has(ledgerlock.RolloutUnknown) {
+	partial := errors.Is(err, ledgerlock.ErrPartial)
+	unfinished := has(ledgerlock.RolloutUnknown) || err != nil && !partial
+	if unfinished {
 		note(r.cmd, "to finish, run the same command again")
 	}
 	switch {
 	case r.reverts() && has(ledgerlock.RolloutReused):
 		return exitReused
-	case has(ledgerlock.RolloutUnknown):
+	case unfinished:
 		return exitUnknown
 	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutClosed):
 		return exitClosed

@@ -16,11 +16,14 @@ A record that a run could not read was taken for proof that no run had begun. So
 
 ## Fix
 
-A starting head is now certain only if it comes from a run that could read every object, and found no record of the ID. Other records are marked as presumed (`internal/client/fleet/presumed.go`).
+A starting head is now certain only if it comes from a run that had proof that it was the first. Other records are marked as presumed (`internal/client/fleet/presumed.go`).
 Before it stores anything, a run reads the receipt of each presumed head that it would replace, and refuses if that is not older than the ID.
 
 - Counting such an object as moved was rejected. An ID may be minted days early, and a closure is for ever. After a refusal, a new ID goes through.
-- The mark is needed because a run records more objects than it names. Without it, a canary run would pass the hotfix off as a starting head for the next run.
+- At first only a profile that may read every object had that proof. That refused a deployer with rights to all of `fleet/` who had minted its ID before some change, which is plain use.
+  So a run now closes its ID on one hidden object, on which every writer may resolve and look up IDs, and do nothing else. A profile that sees its top directory and no such closure is the first.
+  A narrower profile doesn't rely on that, since earlier releases leave no closure. Nor does any on a node of an earlier release, which denies the call.
+- Marking a record is needed because a run records more objects than it names. Without it, a canary run would pass the hotfix off as a starting head for the next run.
 - A first run waits until the cluster's clock has reached its ID's date. Otherwise a fast clock could date the ID after a hotfix.
 - After an accepted loss, all IDs have one date that lies ahead of the clock. So the head's own ID must be older too.
 
@@ -28,10 +31,10 @@ The record keeps format 1. Records of the second release have no mark and stay t
 
 ## Test
 
-`scenario.TestARegionalRunKeepsAHotfixThatOnlyAWiderRecordKnows`, `TestAnIDThatWasMintedEarlyClosesNothing`, `TestNoRunIsOlderThanItsID` and `TestARolloutWithARecordOfTheSecondReleaseFinishes`.
-Three older fixtures minted their ID before they made their objects, under a profile that can't read everything. They now mint it afterwards.
+`scenario.TestARegionalRunKeepsAHotfixThatOnlyAWiderRecordKnows`, `TestAnIDThatWasMintedEarlyClosesNothing`, `TestAProfileWithATopDirectoryKnowsWhetherItsRunIsTheFirst`, `TestNoRunIsOlderThanItsID` and `TestARolloutWithARecordOfTheSecondReleaseFinishes`.
+Three older fixtures minted their ID before they made their objects, under such a narrow profile. They now mint it afterwards.
 
 ## Cost
 
 Each run that has something to commit lists all that its profile may read. A run on presumed heads also reads one receipt for each object. The time was not measured.
-A profile that may not read every object is now refused if one of its objects changes between the minting of the ID and the first run.
+A first run makes one more resolve. A profile that may not read its whole top directory is now refused if one of its objects changes between the minting of the ID and the first run.

@@ -41,6 +41,8 @@ type Client interface {
 	Receipt(ctx context.Context, object string, version proof.Version) (proof.Statement, error)
 	// Now returns the cluster's time, as a new ID would have it.
 	Now(ctx context.Context) (time.Time, error)
+	// MarkBegun closes the ID on proof.RolloutsBegun, which the profile's own rights need not cover.
+	MarkBegun(ctx context.Context, id proof.ID) error
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.
@@ -127,7 +129,15 @@ func (f Fleet) contentsSweep(tick func(done int)) *sweep {
 // withIdleTimeout runs one job of many calls, which says when each is answered.
 func (f Fleet) withIdleTimeout(ctx context.Context, job func(ctx context.Context, answered func()) error) error {
 	s := f.sweep(1, nil)
-	return s.run(ctx, 1, func(ctx context.Context, _ int) error { return job(ctx, s.answered) })
+	var failure error // After a time-out, this has what the shard last said too.
+	err := s.run(ctx, 1, func(ctx context.Context, _ int) error {
+		failure = job(ctx, s.answered)
+		return failure
+	})
+	if errors.Is(failure, err) {
+		return failure
+	}
+	return err
 }
 
 // list passes on each object under a prefix, in order, with those that hold records and markers.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -34,7 +35,8 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		return Report{}, inUse
 	}
 	report, err := f.abortToRevert(ctx, q)
-	if err != nil {
+	abortAgain := lacksOnlyQuota(err)
+	if err != nil && !abortAgain {
 		return Report{}, err
 	}
 	var entries []entry
@@ -44,7 +46,13 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 			entries, at = append(entries, entry{Object: o.Object, Start: o.Version}), append(at, i)
 		}
 	}
-	if err := s.store(ctx, s.homes, c, "", entries); err != nil {
+	// A revert's commits are safe without its record, and may be what makes room for that.
+	err = s.store(ctx, s.homes, c, "", entries)
+	storeAgain := errors.Is(err, link.ErrOverQuota)
+	if storeAgain {
+		err = s.refresh(ctx)
+	}
+	if err != nil {
 		return Report{}, err
 	} else if s.contradicted(c, nil) {
 		return Report{}, inUse
@@ -62,7 +70,20 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 			report.Objects[i] = Status{Object: o.Object, State: Unknown, Cause: err}
 		}
 	}
+	if err == nil && storeAgain {
+		err = s.store(ctx, s.homes, c, "", entries)
+	}
+	if err == nil && abortAgain {
+		if _, err = f.Abort(ctx, q); err == nil {
+			report.Aborted = true
+		}
+	}
 	return report, cmp.Or(err, s.checkWhole())
+}
+
+// lacksOnlyQuota reports whether an abort has closed the ID everywhere, and needs some quota to record that.
+func lacksOnlyQuota(err error) bool {
+	return errors.Is(err, errAbortUnrecorded) && errors.Is(err, link.ErrOverQuota)
 }
 
 // abortToRevert aborts a rollout, and reports on the objects where it has committed, or may have.
@@ -72,7 +93,7 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 		return Report{}, err
 	}
 	report, err := s.abort(ctx, q)
-	if err != nil {
+	if err != nil && !lacksOnlyQuota(err) {
 		return Report{}, fmt.Errorf("nothing was reverted, since the abort did not finish: %w", err)
 	}
 	began := slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State == TooOld })
@@ -89,7 +110,7 @@ func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
 	if !began && len(report.Objects) == 0 {
 		return Report{}, s.noRollout()
 	}
-	return report, nil
+	return report, err
 }
 
 // revert takes the revert's ID to its verdict on one object, whose entry starts from the version that is to be undone.

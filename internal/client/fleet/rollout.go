@@ -230,6 +230,11 @@ func (r *run) prepare(ctx context.Context) error {
 }
 
 func (r *run) storeRecords(ctx context.Context, neighbours *survey) error {
+	if slices.ContainsFunc(r.homes, func(home string) bool { return r.records[home].segments == 0 }) {
+		if err := r.markBegun(ctx); err != nil {
+			return err
+		}
+	}
 	if neighbours != nil {
 		if err := r.recordNeighbours(ctx, neighbours); err != nil {
 			return err

@@ -6,10 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -18,9 +16,6 @@ import (
 
 // ErrNoRollout means that nothing under a prefix shows that a rollout with the ID ever began.
 var ErrNoRollout = errors.New("no rollout")
-
-// ErrPartial means that an abort or a revert has covered only the parts of its prefix that the profile may write.
-var ErrPartial = errors.New("only a part of the prefix is covered")
 
 // Query names a rollout. The library's RolloutQuery describes the fields.
 type Query struct {
@@ -80,67 +75,6 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 		return Report{}, fmt.Errorf("reading the reports: %w", err)
 	}
 	return report, nil
-}
-
-// Abort closes the ID on every object where it has not committed. The record says so first,
-// which stops later runs from committing to objects that don't exist yet.
-func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
-	s, err := f.survey(ctx, q.ID, q.Prefix)
-	if err != nil {
-		return Report{}, err
-	}
-	report, err := s.abort(ctx, q)
-	return report, cmp.Or(err, s.checkWhole())
-}
-
-// checkWhole returns ErrPartial unless the profile may write the whole prefix. It can't see what the rest holds.
-func (s *survey) checkWhole() error {
-	if s.Identity.CanWrite(s.prefix) {
-		return nil
-	}
-	return fmt.Errorf("%w: under %q, %s may write only %q, and the rollout may go on or stay elsewhere", ErrPartial, s.prefix, s.Identity, s.homes)
-}
-
-func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
-	objects := s.objects()
-	if len(objects) == 0 {
-		return Report{}, fmt.Errorf("no object starts with %q", s.prefix)
-	}
-	for _, object := range objects {
-		if !s.Identity.CanWrite(object) {
-			return Report{}, fmt.Errorf("%w: %s may not write %q: give a prefix that it may write", link.ErrDenied, s.Identity, object)
-		}
-	}
-	err := s.amend(ctx, s.homes, func(ctx context.Context, r *record, answered func()) error { return r.abort(ctx, s.Client, answered) })
-	if err == nil {
-		err = s.abortNarrower(ctx)
-	}
-	if err != nil {
-		return Report{}, err
-	}
-	return s.report(ctx, q, "closing", s.Client.Resolve)
-}
-
-// abortNarrower notes the abort in the records further down, whose writers may not be able to read the homes'.
-// An appliance can't hold the abort up with a record of its own that is unreadable, or that never stops growing.
-func (s *survey) abortNarrower(ctx context.Context) error {
-	const tries = 8
-	var narrower []*record
-	for _, prefix := range slices.Sorted(maps.Keys(s.records)) {
-		if r := s.records[prefix]; r.segments > 0 && !r.aborted && strings.HasPrefix(prefix, s.prefix) && s.Identity.CanWrite(prefix) {
-			narrower = append(narrower, r)
-		}
-	}
-	sweep := s.sweep(widthFor(proof.MaxContents), nil)
-	return sweep.run(ctx, len(narrower), func(ctx context.Context, i int) (err error) {
-		for try := 0; try < tries && !narrower[i].aborted && err == nil; try++ {
-			err = narrower[i].write(ctx, s.Client, segment{Aborted: true}, sweep.answered)
-		}
-		if errors.Is(err, errBadRecord) {
-			return nil
-		}
-		return err
-	})
 }
 
 func (s *survey) noRollout() error {

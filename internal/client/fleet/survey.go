@@ -141,14 +141,14 @@ func (s *survey) readRecords(ctx context.Context, prefixes []string, listed map[
 	}
 	sweep := s.sweep(widthFor(proof.MaxContents), nil)
 	err := sweep.run(ctx, len(prefixes), func(ctx context.Context, i int) error {
-		r := s.records[prefixes[i]]
-		if listed == nil {
-			return r.read(ctx, s.Client, math.MaxInt, sweep.answered)
+		r, limit := s.records[prefixes[i]], math.MaxInt
+		if listed != nil {
+			limit = listed[r.prefix]
 		}
-		if err := r.read(ctx, s.Client, listed[r.prefix], sweep.answered); !errors.Is(err, errBadRecord) {
+		if err := r.read(ctx, s.Client, limit, sweep.answered); err != nil && (listed == nil || !errors.Is(err, errBadRecord)) {
 			return err
 		}
-		return nil
+		return r.readStop(ctx, s.Client)
 	})
 	lengths := map[int]bool{}
 	for p, r := range s.records {

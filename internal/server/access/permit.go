@@ -52,10 +52,16 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	if err := proof.CheckObject(request.Object); err != nil {
 		return pb.Reply_INVALID, err
 	}
-	if !allowed {
+	if !allowed && !marksRollout(who, request) {
 		return pb.Reply_DENIED, fmt.Errorf("%s may not %s %q", who, act, request.Object)
 	}
 	return pb.Reply_OK, nil
+}
+
+// marksRollout reports whether a client that may write something says, or asks, that a rollout has begun.
+func marksRollout(who pki.Identity, request *pb.Request) bool {
+	return request.Object == proof.RolloutsBegun && who.Role == pki.Client && len(who.Write) > 0 &&
+		(request.GetResolve() != nil || request.GetLookup() != nil) && request.TurnToken == 0
 }
 
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.

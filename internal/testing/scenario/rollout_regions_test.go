@@ -124,6 +124,15 @@ func TestAnIDThatWasMintedEarlyClosesNothing(t *testing.T) {
 	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
 }
 
+func TestAProfileWithATopDirectoryKnowsWhetherItsRunIsTheFirst(t *testing.T) {
+	r := newRegions(t)
+	r.RunFor(time.Second)
+	r.admin.putTo("site/us/1", "changed before any run")
+	r.commits(r.writerOf("site/"), r.plan("new", "site/"), 5)
+	r.admin.putTo("depot/1", "hotfix")
+	r.refuses(r.writerOf("depot/"), r.plan("new", "depot/"), laterThanID)
+}
+
 func TestNoRunIsOlderThanItsID(t *testing.T) {
 	r := newRegions(t)
 	r.id = proof.NewID(r.id.Time().Add(5 * time.Minute))

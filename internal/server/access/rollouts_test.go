@@ -1,0 +1,26 @@
+package access
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+func TestAWriterMayOnlyResolveAndLookUpWhereRolloutsAreMarked(t *testing.T) {
+	writer, reader := pki.Identity{Role: pki.Client, Write: []string{"config"}}, pki.Identity{Role: pki.Client, Read: []string{"config"}}
+	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
+	for i := range calls.Len() {
+		may := func(who pki.Identity, object string) bool {
+			request := &pb.Request{Object: object}
+			request.ProtoReflect().Mutable(calls.Get(i))
+			_, err := permit(who, request)
+			return err == nil
+		}
+		name, anyone := calls.Get(i).Name(), may(writer, proof.RolloutsBegun+"x")
+		if may(writer, proof.RolloutsBegun) != (anyone || name == "resolve" || name == "lookup") || may(reader, proof.RolloutsBegun) != anyone {
+			t.Errorf("%s is allowed to the wrong callers", name)
+		}
+	}
+}
