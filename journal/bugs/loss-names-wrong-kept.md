@@ -18,10 +18,12 @@ The shard named its last version from an epoch no later than the proof's. That i
 
 If it does not, the shard signs a loss with no kept version, and the client sees `KeptUnknown` (`lost` in `internal/server/ledger/loss.go`). Only the reply changes, so replicas of two releases still store the same.
 
+Our first version did so always, and `e2e.TestAnEarlierRestoreStartsAfterALaterOneHasServed` failed: it loses one version, and expects the one before to be named. The client's receipt has that one's hash, so the shard now names it if the hashes agree.
+
 ## Test
 
 `scenario.TestALossNamesNoKeptVersionOfAnotherHistory`.
 
 ## Cost
 
-A client also gets `KeptUnknown` when one backup is restored twice, where the version that used to be named was right.
+A client also gets `KeptUnknown` when one backup is restored twice and it has lost several versions of an object, or its proof is of a read. There the version that used to be named was right.
