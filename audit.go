@@ -98,6 +98,11 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 		return fleet.Page{}, err
 	}
 	p, err := k.read(ctx, read)
+	var damaged error
+	if errors.Is(err, ErrDamaged) { // The receipt is still there, and so may be the contents of the next version.
+		damaged = err
+		p, err = k.read(ctx, &pb.Read{From: read.From, Limit: 1, Rotations: true, Authors: read.Authors})
+	}
 	if err == nil && read.From > 1 && len(p.receipts) == 0 {
 		err = k.brokenChain(Version(read.From))
 	}
@@ -121,7 +126,9 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 	}
 	if read.Contents {
 		page.Open = func(i int) (dropped bool, err error) {
-			if p.receipts[i].Deletes() {
+			if damaged != nil {
+				return false, damaged
+			} else if p.receipts[i].Deletes() {
 				return false, nil
 			}
 			value, err := k.value(p, i)

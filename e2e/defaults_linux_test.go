@@ -60,7 +60,9 @@ func TestRolloutRefusesAPrefixThatReachesLongerNames(t *testing.T) {
 	// None of these can mean anything else.
 	rollout(ok, sh.newID(), "one", "--prefix", "site/1/config")
 	rollout(ok, sh.newID(), "ten", "--prefix", "site/1", "--objects", names(t, "site/10/config"))
-	rollout(ok, sh.newID(), "twenties", "--prefix", "site/2")
+
+	rollout(failed, sh.newID(), "two", "--prefix", "site/2").says("also covers", "site/20/config")
+	rollout(ok, sh.newID(), "twenties", "--prefix", "site/2", "--open-prefix")
 	c.holds(map[string]string{"site/1/config": "one", "site/10/config": "ten", "site/20/config": "twenties", "site/21/config": "twenties"})
 }
 

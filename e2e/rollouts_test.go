@@ -115,7 +115,7 @@ func TestOneApplianceCannotStopARollout(t *testing.T) {
 	sh.run(ok, append(rollout, "--objects", names(t, "fleet/a1/config"))...)
 
 	a1.with("applied").run(ok, "commit", "fleet/a1/ack", "-", "--id", id)
-	a1.with("applied").run(ok, "rollout", "-", "--prefix", "fleet/a1/s", "--id", id) // with a record of its own
+	a1.with("applied").run(ok, "rollout", "-", "--prefix", "fleet/a1/s", "--open-prefix", "--id", id) // with a record of its own
 	sh.run(reused, rollout...).says("fleet/a1/ack").counted(rolloutCounts{Outcome: "reused", Objects: 4, Committed: 2, Earlier: 1, Reused: 2})
 	c.holds(map[string]string{"fleet/a1/ack": "applied", "fleet/a1/config": "new", "fleet/a1/status": "applied", "fleet/a2/config": "new"})
 

@@ -98,6 +98,13 @@ func (c *invocation) audit(plan ledgerlock.Audit, run func(ledgerlock.Audit) (le
 	}{result, n}
 	text := fmt.Sprintf("%s: %s, %s, %s",
 		result, plural(n.Objects, "object"), versionsChecked(n.Versions, n.Opened, n.Dropped), plural(n.Findings, "finding"))
+	if unopened := n.Versions - n.Opened; result == "sound" && unopened > 0 {
+		why := "a retention has dropped them"
+		if plan.SkipContents {
+			why = "of --skip-contents"
+		}
+		note(c.cmd, "not checked: the contents of %s, because %s", plural(unopened, "version"), why)
+	}
 	if len(authors) > 0 {
 		text = fmt.Sprintf("authors: %s\n%s", authors, text)
 	}

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 func addOpenPrefixFlag(cmd *cobra.Command, open *bool) {
@@ -29,12 +33,32 @@ func (c *invocation) checkRevertReach(prefix string) error {
 	return checkReach(prefix, objects)
 }
 
+// checkAbortReach is checkRevertReach, but lets the prefix of one of the rollout's own runs pass, so that nothing delays its abort.
+func (c *invocation) checkAbortReach(q ledgerlock.RolloutQuery) error {
+	err := c.checkRevertReach(q.Prefix)
+	if err == nil {
+		return nil
+	}
+	c.timer.Reset(c.timeout)
+	defer c.timer.Stop()
+	recent, _ := c.RecentRollouts(c.ctx, q.Prefix, math.MaxInt) // If that fails, the refusal stands.
+	if slices.ContainsFunc(recent, func(r ledgerlock.BegunRollout) bool { return r.ID == q.ID && r.Prefix == q.Prefix }) {
+		return nil
+	}
+	return err
+}
+
 // checkReach refuses a prefix that is a whole word in some of these names, and only the start of one in others,
-// as site/1 is in site/1/config and site/10/config. The names all start with it.
+// as site/1 is in site/1/config and site/10/config. It also refuses one that ends within a number or a run of letters,
+// since the name that was meant may not exist. The names all start with it.
 func checkReach(prefix string, objects []string) error {
 	goesOn := func(object string) bool { return inWord(utf8.DecodeRuneInString(strings.TrimPrefix(object, prefix))) }
 	longer := slices.IndexFunc(objects, goesOn)
 	whole := slices.IndexFunc(objects, func(object string) bool { return !goesOn(object) })
+	cut := slices.IndexFunc(objects, func(object string) bool { return proof.CutsWord(prefix, object) })
+	if cut >= 0 && whole < 0 {
+		return codeInvalid.errorf("the prefix %q also covers %q: end it with a separator, such as /. If that is meant, add --open-prefix", prefix, objects[cut])
+	}
 	if !inWord(utf8.DecodeLastRuneInString(prefix)) || longer < 0 || whole < 0 {
 		return nil
 	}

@@ -108,6 +108,10 @@ func (r *rolloutFlags) adviseStopped(c *invocation, n rolloutResult, again strin
 	rollouts := func(verb string, flags ...string) string {
 		return suggest(c.cmd, "rollouts", append([]string{verb}, id...), append([]string{"--prefix", r.prefix}, flags...)...)
 	}
+	revert := []string{"--id", "NEW"}
+	if r.openPrefix {
+		revert = append(revert, "--open-prefix")
+	}
 	note(c.cmd, "to see every appliance:\n  %s\nTo undo it, with a new ID for NEW:\n  %s\n"+
-		"To carry on, once they have been mended or with a higher --max-failed:\n  %s", rollouts("show", "--list"), rollouts("revert", "--id", "NEW"), again)
+		"To carry on, once they have been mended or with a higher --max-failed:\n  %s", rollouts("show", "--list"), rollouts("revert", revert...), again)
 }

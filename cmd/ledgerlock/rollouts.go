@@ -87,8 +87,15 @@ Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: ru
 only parts of the prefix, and the rollout may go on in the rest.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
+	var openPrefix bool
+	addOpenPrefixFlag(cmd, &openPrefix)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+			if !openPrefix {
+				if err := c.checkAbortReach(q); err != nil {
+					return ledgerlock.RolloutReport{}, err
+				}
+			}
 			return c.AbortRollout(c.ctx, q)
 		})
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -61,13 +62,20 @@ func (f Fleet) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 	plan.Objects = distinct(plan.Objects)
 	a := &auditor{Audit: plan}
 	a.sweep = f.sweep(auditCalls, func(int) { plan.Progress(a.soFar()) })
+	var first error // After a time-out, this names an object that got no answer, and says what its shard last said.
+	var once sync.Once
 	err := a.sweep.run(ctx, len(plan.Objects), func(ctx context.Context, i int) error {
 		if err := a.checkObject(ctx, plan.Objects[i]); err != nil {
-			return fmt.Errorf("auditing %q: %w", plan.Objects[i], err)
+			err = fmt.Errorf("auditing %q: %w", plan.Objects[i], err)
+			once.Do(func() { first = err })
+			return err
 		}
 		a.add(AuditCounts{Objects: 1})
 		return nil
 	})
+	if errors.Is(first, err) {
+		err = first
+	}
 	return a.counts, err
 }
 

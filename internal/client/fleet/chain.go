@@ -77,7 +77,8 @@ func (c *Chain) checkLink(r *proof.Statement) error {
 }
 
 // checkGeneration requires the receipt's position to lie between its generation's activation and retirement.
-// An entry holds many requests, so that of a rotation can have commits on both sides of it.
+// An entry holds many requests, so that of a rotation can have commits on both sides of it. Either side is right for
+// any of them, since all were under way before any had its answer. Only one object's versions have an order to keep.
 func (c *Chain) checkGeneration(r *proof.Statement) error {
 	generation := r.KeyGeneration
 	from, activated := c.rotations[rotation{proof.Activation, generation}]

@@ -155,9 +155,9 @@ func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 }
 
 // fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.
-// It returns nil for those that hold for one shard alone.
+// It returns nil for those that hold for one shard, or one version, alone.
 func fatal(err error) error {
-	if errors.Is(err, link.ErrTooOld) || errors.Is(err, link.ErrRolledBack) {
+	if errors.Is(err, link.ErrTooOld) || errors.Is(err, link.ErrRolledBack) || errors.Is(err, link.ErrDamaged) {
 		return nil
 	}
 	return err

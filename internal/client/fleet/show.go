@@ -189,7 +189,7 @@ func (j *judge) isWorkOf(ctx context.Context, run *record, object string, a Answ
 		j.asking.holds(contents)
 	}
 	switch {
-	case errors.Is(err, ErrDropped):
+	case errors.Is(err, ErrDropped) || errors.Is(err, link.ErrDamaged):
 		return onStart, nil
 	case errors.Is(err, ErrDeleted):
 		return false, nil

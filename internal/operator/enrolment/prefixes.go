@@ -8,11 +8,12 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // A prefix is plain text, so fleet/a1 covers fleet/a10 too. Many prefixes rightly end without a separator, as an
-// object's whole name does. This file refuses only those that seem to end with one client's name or number.
+// object's whole name does. This file refuses only those that seem to end with one client's name or number, or within another's word.
 
 var trailingNumber = regexp.MustCompile(`[0-9]*$`)
 
@@ -22,7 +23,7 @@ func (e *Enrolment) checkPrefixes(names []string) error {
 		return nil
 	}
 	for _, pattern := range slices.Concat(e.Read, e.Write) {
-		if other := e.longerNumber(pattern); other != "" {
+		if other := e.longerWord(pattern); other != "" {
 			return errOpenPrefix(pattern, other)
 		}
 		// In a list, a pattern is about each client only where it has the client's name.
@@ -56,14 +57,14 @@ func endsWithClient(prefix, name string, writes bool) bool {
 		(writes || strings.HasSuffix(before, "/")) // Many clients read the likes of shared/v1.
 }
 
-// longerNumber returns an enrolled prefix that goes on with the number with which this one ends, if there is one.
-func (e *Enrolment) longerNumber(prefix string) string {
-	if e.Registrar == nil || trailingNumber.FindString(prefix) == "" {
+// longerWord returns an enrolled prefix that goes on with the number or the word with which this one ends, if there is one.
+func (e *Enrolment) longerWord(prefix string) string {
+	if e.Registrar == nil || !proof.CutsWord(prefix, prefix+"0") && !proof.CutsWord(prefix, prefix+"a") {
 		return ""
 	}
 	for _, holder := range register.All(e.Registrar.known) {
 		for _, other := range slices.Concat(holder.Read, holder.Write) {
-			if rest, found := strings.CutPrefix(other, prefix); found && strings.IndexFunc(rest, unicode.IsDigit) == 0 {
+			if proof.CutsWord(prefix, other) {
 				return other
 			}
 		}

@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func TestAnAbortRefusesAPrefixThatReachesLongerNames(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	c.commitAll(map[string]string{"site/1/config": "old", "site/10/config": "old", "site/a1": "old"})
+	sh, canary := c.admin(), names(t, "site/1/config")
+	wide, open := sh.newID(), sh.newID()
+	sh.with("new").run(ok, "rollout", "-", "--prefix", "site/", "--objects", canary, "--id", wide)
+	sh.run(failed, "rollouts", "abort", wide, "--prefix", "site/1").says("also covers", "--open-prefix")
+	sh.run(ok, "rollouts", "show", wide, "--prefix", "site/").says("0 closed")
+	sh.run(ok, "rollouts", "abort", wide, "--prefix", "site/1", "--open-prefix").says("1 closed")
+	sh.run(ok, "rollouts", "abort", wide, "--prefix", "site/a").says("1 closed")
+
+	sh.with("new").run(ok, "rollout", "-", "--prefix", "site/1", "--objects", canary, "--id", open)
+	sh.run(ok, "rollouts", "abort", open, "--prefix", "site/1").says("1 closed") // That is the rollout's own prefix.
+}
+
+func TestEnrollRefusesAPrefixThatEndsWithinAnotherClientsWord(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	admin.enroll("letters", "--write", "fleet/alphabet/")
+	admin.run(failed, "enroll", "gateway", "--write", "fleet/alpha", "--out", filepath.Join(t.TempDir(), "out")).says("also covers", "fleet/alphabet/")
+	admin.enroll("gateway", "--write", "fleet/alpha", "--open-prefix")
+}
