@@ -86,7 +86,7 @@ func (d decision) diverged(request *pb.Request, seen finding) error {
 		if len(request.GetEvidence().Signature) == 0 { // Admit could not verify it, so the version may never have existed.
 			seen = inDoubt
 		}
-		return d.lost(proof.HeadOf(request.Seen), request.SeenEpoch, seen)
+		return d.lost(request, seen)
 	}
 	shard := d.shard.CloneVT()
 	shard.Alarm = AlarmPrefix + detail

@@ -104,8 +104,10 @@ func (s *state) fence(f *proof.Writer) {
 
 // lost states that a head from an earlier epoch is gone, or may be. It names the last version below it that has come
 // through, unless that has been dropped: nothing then shows where the later epochs' versions began. Nor does anything show
-// where the client's history left the shard's, if the shard does not descend from that epoch.
-func (d decision) lost(head proof.Head, epoch uint32, seen finding) (err error) {
+// where the client's history left the shard's, if the shard does not descend from that epoch, unless the proof links to a kept version.
+func (d decision) lost(request *pb.Request, seen finding) (err error) {
+	head, epoch := proof.HeadOf(request.Seen), request.SeenEpoch
+	evidence, malformed := proof.ParseBody(request.GetEvidence().Statement)
 	receipt := func(version proof.Version) proof.Statement {
 		found, failure := d.ledger.store.ByVersion(d.object, version)
 		if err == nil {
@@ -118,9 +120,10 @@ func (d decision) lost(head proof.Head, epoch uint32, seen finding) (err error) 
 	}))
 	s := d.state(proof.Loss, proof.ID{})
 	s.Digest, s.Head = head.Hash, receipt(survivor).Head
+	shared := survivor == 0 || d.shard.cutOf(epoch) != nil || malformed == nil && evidence.Previous == s.Head.Hash
 	if seen == inDoubt {
 		s.Kind = proof.PossibleLoss
-	} else if s.Head.Version != survivor || survivor > 0 && d.shard.cutOf(epoch) == nil {
+	} else if s.Head.Version != survivor || !shared {
 		s.Kind, s.Head = proof.BareLoss, proof.Head{}
 	}
 	return err
