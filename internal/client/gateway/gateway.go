@@ -22,7 +22,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// maxHeldBytes bounds the contents of the writes that are under way. Later ones wait.
+// maxHeldBytes bounds the contents of the reads and writes that are under way. Later ones wait.
 const maxHeldBytes = 64 << 20
 
 //go:embed openapi.json
@@ -79,6 +79,14 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := g.dispatch(&request{Request: r, w: w, ctx: ctx}); err != nil {
 		writeError(w, err)
 	}
+}
+
+// hold waits until the gateway may hold so many more bytes of contents.
+func (g *gateway) hold(r *request, size int64) error {
+	if err := g.held.Acquire(r.ctx, size); err != nil {
+		return fmt.Errorf("the gateway is busy: %w", context.Cause(r.ctx))
+	}
+	return nil
 }
 
 // dispatch does without http.ServeMux, which would redirect a write for "a//b" or "a/../b" to another object.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 )
@@ -32,12 +33,23 @@ func (g *gateway) get(r *request) error {
 	if err != nil {
 		return err
 	}
+	// Asking for the head first keeps the reads of a shard that is down from taking the room of all others.
+	if _, err := g.client.Head(r.ctx, r.object); err != nil {
+		return err
+	}
+	if err := g.hold(r, ledgerlock.MaxContents); err != nil {
+		return err
+	}
 	var value ledgerlock.Value
 	if version == 0 {
 		value, err = g.client.Get(r.ctx, r.object)
 	} else {
 		value, err = g.client.GetVersion(r.ctx, r.object, ledgerlock.Version(version))
 	}
+	size := int64(len(value.Contents))
+	g.held.Release(ledgerlock.MaxContents - size)
+	defer g.held.Release(size)
+	_ = http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(transferTimeout)) // A caller that reads nothing gives its room up then.
 	h := r.w.Header()
 	if err == nil || errors.Is(err, ledgerlock.ErrDeleted) {
 		h.Set("ETag", entityTag(value.Head()))

@@ -17,14 +17,15 @@ const statusUnknown = http.StatusServiceUnavailable
 
 // writeVerdict answers with the result of a call about an ID. Only a commit has a status below 400.
 // Whatever has no proof says that the outcome is unknown, even if this call sent nothing: an earlier one may have.
-func writeVerdict(w http.ResponseWriter, v ledgerlock.Verdict, err error) {
+// The expected head is nil unless the call was a write with a condition.
+func writeVerdict(w http.ResponseWriter, v ledgerlock.Verdict, expected *ledgerlock.Head, err error) {
 	switch {
 	case err != nil:
 		writeProblem(w, problemOf(err).about(v))
 	case v.Outcome == ledgerlock.Committed:
 		w.Header().Set("ETag", entityTag(v.Receipt.Head()))
 		writeJSON(w, http.StatusOK, v)
-	case v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.HeadMoved:
+	case v.Outcome == ledgerlock.Closed && lostRace(v.Closure, expected):
 		writeJSON(w, http.StatusPreconditionFailed, v)
 	case v.Outcome == ledgerlock.Closed:
 		writeJSON(w, http.StatusConflict, v)
@@ -35,6 +36,14 @@ func writeVerdict(w http.ResponseWriter, v ledgerlock.Verdict, err error) {
 		p.status = statusUnknown
 		writeProblem(w, p)
 	}
+}
+
+// lostRace reports whether the head was not the expected one. A shard tests the fence first, which another writer's commit moves too.
+func lostRace(c *ledgerlock.Closure, expected *ledgerlock.Head) bool {
+	if expected == nil || c.Reason == ledgerlock.Resolved || c.Reason == ledgerlock.HeadMoved {
+		return c.Reason == ledgerlock.HeadMoved
+	}
+	return c.Head.Version != expected.Version || !expected.Hash.IsZero() && c.Head.Hash != expected.Hash
 }
 
 // refusal is an error of the gateway's own. The library was not called.

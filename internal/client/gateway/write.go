@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 )
@@ -32,7 +34,7 @@ func (r *request) write(call func(id ledgerlock.WriteOption, expected *ledgerloc
 		v, err = call(ledgerlock.WithID(id), expected)
 	}
 	v.Object, v.ID = r.object, id
-	writeVerdict(r.w, v, err)
+	writeVerdict(r.w, v, expected, err)
 	return nil
 }
 
@@ -44,10 +46,12 @@ func (g *gateway) put(r *request) error {
 		} else if size < 0 {
 			size = ledgerlock.MaxContents
 		}
-		if err := g.held.Acquire(r.ctx, size); err != nil {
-			return none, fmt.Errorf("the gateway is busy: %w", context.Cause(r.ctx))
+		if err := g.hold(r, size); err != nil {
+			return none, err
 		}
 		defer g.held.Release(size)
+		// The caller's time to send did not run while it waited. A connection that has no deadline needs no new one.
+		_ = http.NewResponseController(r.w).SetReadDeadline(time.Now().Add(transferTimeout))
 		contents, err := r.contents()
 		switch {
 		case err != nil:
@@ -68,6 +72,8 @@ func (r *request) contents() ([]byte, error) {
 	switch {
 	case errors.As(err, new(*http.MaxBytesError)):
 		return nil, errTooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded): // The request may be sound, so the caller is to send it again.
+		return nil, fmt.Errorf("the body did not arrive within %s", transferTimeout)
 	case err != nil:
 		return nil, badRequest("reading the body: %v", err)
 	case len(contents) == 0 && r.query.Get("allow_empty") != "true":
@@ -96,6 +102,6 @@ func (r *request) ask(call func(context.Context, string, ledgerlock.ID) (ledgerl
 		return badRequest("the parameter id: %v", err)
 	}
 	v, err := call(r.ctx, r.object, id)
-	writeVerdict(r.w, v, err)
+	writeVerdict(r.w, v, nil, err)
 	return nil
 }

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// startGateway returns a gateway's handler, and a rival client of the same cluster.
+func startGateway(t *testing.T) (*gateway, *ledgerlock.Client) {
+	cluster := local.StartTest(t, local.Options{Nodes: 1, Shards: 1})
+	client := func() *ledgerlock.Client {
+		c := must.Get(ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(t.TempDir())))
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	return newHandler(t.Context(), client(), time.Minute).(*gateway), client()
+}
+
+func (g *gateway) newPut(url string, body []byte) *http.Request {
+	r := must.Get(http.NewRequest(http.MethodPut, url+"/v1/objects/a", bytes.NewReader(body)))
+	r.Header.Set("Idempotency-Key", must.Get(g.client.NewID(g.ctx)).String())
+	return r
+}
+
+func (g *gateway) answer(r *http.Request) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	g.ServeHTTP(w, r)
+	return w
+}
+
+func TestARaceLostToAnotherClientIs412(t *testing.T) {
+	g, rival := startGateway(t)
+	for _, method := range []string{http.MethodPut, http.MethodDelete} {
+		tag := g.answer(g.newPut("", []byte("first"))).Header().Get("ETag")
+		must.Do(must.Get(rival.Put(t.Context(), "a", []byte("the rival's"))).Err())
+		late := g.newPut("", []byte("late"))
+		late.Method = method
+		late.Header.Set("If-Match", tag)
+		must.Equal(t, g.answer(late).Code, http.StatusPreconditionFailed)
+	}
+}
+
+func TestAWriteThatWaitsForRoomKeepsItsTimeToSend(t *testing.T) {
+	g, _ := startGateway(t)
+	const timeToSend = time.Second
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		must.Do(g.held.Acquire(t.Context(), maxHeldBytes))
+		time.AfterFunc(2*timeToSend, func() { g.held.Release(maxHeldBytes) })
+		g.ServeHTTP(w, r)
+	}))
+	server.Config.ReadHeaderTimeout, server.Config.ReadTimeout = time.Minute, timeToSend
+	server.Start()
+	defer server.Close()
+	answer := must.Get(server.Client().Do(g.newPut(server.URL, make([]byte, 16<<10))))
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		t.Fatalf("status %d: %s", answer.StatusCode, must.Get(io.ReadAll(answer.Body)))
+	}
+}
+
+// onWrite runs a function while an answer is on its way.
+type onWrite struct {
+	*httptest.ResponseRecorder
+	run func()
+}
+
+func (w onWrite) Write(p []byte) (int, error) {
+	w.run()
+	return w.ResponseRecorder.Write(p)
+}
+
+func TestAReadHoldsRoomUntilItsAnswerHasLeft(t *testing.T) {
+	g, rival := startGateway(t)
+	const size = 1000
+	must.Do(must.Get(rival.Put(t.Context(), "a", make([]byte, size))).Err())
+	free := func(bytes int64) bool {
+		ok := g.held.TryAcquire(bytes)
+		if ok {
+			g.held.Release(bytes)
+		}
+		return ok
+	}
+	w := onWrite{httptest.NewRecorder(), func() {
+		must.Equal(t, free(maxHeldBytes-size), true)
+		must.Equal(t, free(maxHeldBytes-size+1), false)
+	}}
+	g.ServeHTTP(w, httptest.NewRequestWithContext(context.Background(), http.MethodGet, "/v1/objects/a", nil))
+	must.Equal(t, w.Body.Len(), size)
+	must.Equal(t, g.answer(httptest.NewRequest(http.MethodGet, "/v1/objects/missing", nil)).Code, http.StatusNotFound)
+	must.Equal(t, free(maxHeldBytes), true)
+}
