@@ -96,8 +96,8 @@ export class Client {
   }
 
   /** Lists the changes that have an intent in the state directory, and so no known verdict. */
-  async pending(): Promise<{ object: string; id: string }[]> {
-    return (await this.#intents.list()).map(({ object, id }) => ({ object, id: formatId(id) }));
+  async pending(): Promise<{ object: string; id: string; damaged?: true }[]> {
+    return (await this.#intents.list()).map(({ object, id, damaged }) => ({ object, id: formatId(id), ...(damaged && { damaged }) }));
   }
 
   /** Drops an intent that can get no verdict, as when `resolve` says `TOO_OLD`. Its outcome stays unknown. */

@@ -1,11 +1,13 @@
 // One TLS connection to a node, with many requests under way.
 import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
 import type { Bytes } from "./bytes.js";
 import { VerificationError, check, messageOf } from "./errors.js";
 import { frame, messages } from "./frames.js";
 import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, RequestSchema } from "./gen/client_pb.js";
+import type { Patience } from "./patience.js";
 import { type Profile, parseAddress } from "./profile.js";
 import { proxyFor, tunnel } from "./proxy.js";
 import type { Deadline } from "./time.js";
@@ -27,7 +29,7 @@ export class ConnectionError extends Error {
 export class Connection {
   /** Set once the connection has ended. */
   failure: ConnectionError | undefined;
-  /** It is missing while a proxy makes its tunnel. */
+  /** It is missing while the profile is read, and while a proxy makes its tunnel. */
   #socket: TLSSocket | undefined;
   readonly #closed = new AbortController();
   readonly #certificates = new Map<bigint, Bytes>();
@@ -36,15 +38,23 @@ export class Connection {
   readonly #greeted: Promise<true>;
   /** This is called for notices too. */
   readonly #onReply: (reply: Reply) => void;
+  readonly #patience: Patience;
   #lastTag = 0n;
+  /** The bytes that were sent, and how many of those the node is known to have read. */
+  #sent = 0;
+  #arrived = 0;
+  /** The Ping that is under way. */
+  #probing: Promise<undefined> | undefined;
 
   constructor(
     readonly address: string,
-    profile: Profile,
+    profile: Promise<Profile>,
+    patience: Patience,
     onHello: (hello: Hello) => void,
     onReply: (reply: Reply) => void,
   ) {
     this.#onReply = onReply;
+    this.#patience = patience;
     this.#greeted = new Promise((resolve) => {
       this.#receive(profile, (hello) => {
         onHello(hello);
@@ -53,36 +63,30 @@ export class Connection {
         this.close(error);
         resolve(true);
       });
+      this.#closed.signal.addEventListener("abort", () => {
+        resolve(true);
+      });
     });
+    void this.#require(this.#greeted, "no Hello came");
   }
 
   /**
    * Returns the reply, with its proofs in exported form but not yet verified. It returns nothing
-   * after a silence of about `patienceMs`, or if the connection ends.
+   * if the connection ends, or if the node is alive and has not replied within twice `waitMs`.
    */
-  async ask(request: RequestInit, deadline: Deadline, patienceMs: number): Promise<Reply | undefined> {
-    const greeted = await deadline.wait(this.#greeted, patienceMs);
-    if (!greeted) this.#giveUp(deadline, "no Hello came");
-    if (!greeted || this.failure) return undefined;
-
+  async ask(request: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
+    if (!(await deadline.wait(this.#greeted)) || this.failure) return undefined;
     const tag = ++this.#lastTag;
-    const pingTag = ++this.#lastTag;
     try {
       const reply = this.#send(tag, request);
-      const prompt = await deadline.wait(reply, patienceMs);
-      if (prompt ?? deadline.passed) return prompt;
-
-      const heard = this.#bytesRead;
-      const pong = this.#send(pingTag, { call: { case: "ping", value: {} } });
-      const late = await deadline.wait(Promise.race([reply, pong]), patienceMs);
-      if (late?.tag === tag) return late;
-      // Bytes that are still arriving may be a large reply, with the Ping's behind it.
-      const alive = late ? late.status === Reply_Status.OK : this.#bytesRead > heard;
-      if (!alive) this.#giveUp(deadline, "a Ping got no OK");
+      // A Ping is answered only after a slow upload or download. The second round gives the node time after the upload.
+      for (let round = 0; round < 2; round++) {
+        const answer = (await deadline.wait(reply, waitMs)) ?? (await deadline.wait(Promise.race([reply, this.#probe()])));
+        if (answer || deadline.passed || this.#closed.signal.aborted) return answer;
+      }
       return undefined;
     } finally {
       this.#awaited.delete(tag);
-      this.#awaited.delete(pingTag);
     }
   }
 
@@ -93,22 +97,59 @@ export class Connection {
     for (const settle of this.#awaited.values()) settle();
   }
 
-  /** A wait that one call's deadline cut short says nothing about the connection, which others share. */
-  #giveUp(deadline: Deadline, why: string): void {
-    if (!deadline.passed) this.close(new Error(why));
+  /** Closes the connection unless a Ping gets an OK. It outlasts the call that began it, whose deadline may be short. */
+  #probe(): Promise<undefined> {
+    return (this.#probing ??= (async () => {
+      const tag = ++this.#lastTag;
+      const pong = await this.#require(this.#send(tag, { call: { case: "ping", value: {} } }), "a Ping got no answer");
+      if (pong && pong.status !== Reply_Status.OK) this.close(new Error("a Ping got no OK"));
+      this.#awaited.delete(tag);
+      this.#probing = undefined;
+      return undefined;
+    })());
+  }
+
+  /** Waits for an answer while any bytes arrive, since it may be behind a large reply. A silence closes the connection. */
+  async #require<T>(answer: Promise<T>, why: string): Promise<T | undefined> {
+    const timer = new AbortController();
+    const settled = answer.then((value) => ({ value }));
+    try {
+      for (;;) {
+        const [heard, backlog] = [this.#bytesRead, this.#sent - this.#arrived];
+        const result = await Promise.race([settled, sleep(this.#patience.msBehind(backlog), undefined, { signal: timer.signal })]);
+        if (result) return result.value;
+        if (this.#bytesRead > heard) continue;
+        this.#patience.ranOut(backlog);
+        this.close(new Error(why));
+        return undefined;
+      }
+    } finally {
+      timer.abort();
+    }
   }
 
   #send(tag: bigint, request: RequestInit): Promise<Reply | undefined> {
     if (this.failure) return Promise.resolve(undefined);
-    this.#socket?.write(frame(RequestSchema, { ...create(RequestSchema, request), tag }));
-    return new Promise((resolve) => this.#awaited.set(tag, resolve));
+    const bytes = frame(RequestSchema, { ...create(RequestSchema, request), tag });
+    this.#socket?.write(bytes);
+    const [end, started] = [(this.#sent += bytes.length), performance.now()];
+    const backlog = end - this.#arrived;
+    return new Promise((resolve) => this.#awaited.set(tag, (reply) => {
+      if (reply) {
+        this.#arrived = Math.max(this.#arrived, end);
+        this.#patience.answered(bytes.length, backlog, performance.now() - started);
+      }
+      resolve(reply);
+    }));
   }
 
   get #bytesRead(): number {
     return this.#socket?.bytesRead ?? 0;
   }
 
-  async #receive(profile: Profile, onHello: (hello: Hello) => void): Promise<never> {
+  async #receive(newest: Promise<Profile>, onHello: (hello: Hello) => void): Promise<never> {
+    const profile = await newest;
+    this.#closed.signal.throwIfAborted();
     const proxy = proxyFor(this.address);
     const way = proxy ? { socket: await tunnel(proxy, this.address, this.#closed.signal) } : parseAddress(this.address);
     // OpenSSL would check dates and host names. The certificate is checked below in its place.
@@ -145,5 +186,7 @@ export class Connection {
     }
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
+    // This node can't reach the shard. That holds even if the call has given up meanwhile.
+    if (reply.status === Reply_Status.UNAVAILABLE && reply.retryAfterMs === 0) throw new Error(`UNAVAILABLE: ${JSON.stringify(reply.detail)}`);
   }
 }

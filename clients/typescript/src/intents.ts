@@ -1,9 +1,9 @@
 // Requests that may have been sent and have no verdict yet, one in each file.
 import { randomUUID } from "node:crypto";
-import { mkdir, open, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
+import { access, mkdir, open, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { concat, equal, field, hex, sha256 } from "./bytes.js";
+import { type Bytes, concat, equal, field, hex, sha256 } from "./bytes.js";
 import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
 import type { Subject } from "./seal.js";
 
@@ -15,29 +15,28 @@ export interface Intent {
 /** A file holds H(body) ‖ body, where the body is field(object) ‖ transaction. */
 export class Intents {
   readonly #directory: string;
-  /** Set if the directory could not be made, because its place is read-only. */
-  #unmade = false;
+  #made = Promise.resolve();
 
   private constructor(directory: string) {
     this.#directory = directory;
   }
 
-  /** `directory` is absolute. If it is read-only, only saving fails, so that reads work. */
+  /** `directory` is absolute. If it is read-only or its disk is full, only saving fails, so that reads work. */
   static async open(directory: string): Promise<Intents> {
     const intents = new Intents(directory);
     try {
       await makeDurably(directory);
     } catch (error) {
-      if (!["EROFS", "EACCES", "EPERM"].includes(codeOf(error))) throw error;
-      intents.#unmade = true;
+      if (!["EROFS", "EACCES", "EPERM", "ENOSPC", "EDQUOT"].includes(codeOf(error))) throw error;
     }
     return intents;
   }
 
   /** Returns once the intent is durable. */
   async save({ object, transaction }: Intent): Promise<void> {
-    if (this.#unmade) await makeDurably(this.#directory);
-    this.#unmade = false;
+    // It may never have been made, or have been removed since. Every save waits until one has made it durably.
+    this.#made = this.#made.catch(() => makeDurably(this.#directory)).then(() => access(this.#directory).catch(() => makeDurably(this.#directory)));
+    await this.#made;
     const body = concat(field(object), toBinary(TransactionSchema, transaction));
     const temporary = join(this.#directory, `${randomUUID()}.tmp`);
     try {
@@ -61,17 +60,30 @@ export class Intents {
     await rm(this.#path(subject), { force: true });
   }
 
-  async list(): Promise<Subject[]> {
-    const subjects: Subject[] = [];
-    const names = await readdir(this.#directory).catch((error: unknown) => {
-      if (this.#unmade && codeOf(error) === "ENOENT") return [];
-      throw error;
-    });
-    for (const name of names.sort()) {
-      const intent = name.endsWith(".intent") ? await read(join(this.#directory, name)) : undefined;
-      if (intent) subjects.push({ object: intent.object, id: Buffer.from(intent.transaction.id) });
+  /** A damaged intent is listed too. Its object is empty if the damage is in that name. */
+  async list(): Promise<(Subject & { damaged: boolean })[]> {
+    const subjects = [];
+    for (const name of await this.#names()) {
+      const path = join(this.#directory, name);
+      const file = await readIfThere(path);
+      if (!file) continue;
+      const subject = { object: objectIn(file), id: Buffer.from(name.slice(0, 32), "hex") };
+      subjects.push({ ...subject, ...(this.#path(subject) !== path && { object: "" }), damaged: !isSound(file) });
     }
     return subjects;
+  }
+
+  /** Says whether any object has an intent with this ID. */
+  async knows(id: Bytes): Promise<boolean> {
+    return (await this.#names()).some((name) => name.startsWith(hex(id)));
+  }
+
+  async #names(): Promise<string[]> {
+    const names = await readdir(this.#directory).catch((error: unknown) => {
+      if (codeOf(error) === "ENOENT") return [];
+      throw error;
+    });
+    return names.filter((name) => name.endsWith(".intent")).sort();
   }
 
   #path({ object, id }: Subject): string {
@@ -80,19 +92,27 @@ export class Intents {
 }
 
 async function read(path: string): Promise<Intent | undefined> {
-  let file: Buffer;
+  const file = await readIfThere(path);
+  if (!file) return undefined;
+  if (!isSound(file)) throw new Error(`the intent ${path} is damaged: remove it, and commit again with the same ID`);
+  return { object: objectIn(file), transaction: fromBinary(TransactionSchema, file.subarray(34 + file.readUInt16BE(32))) };
+}
+
+async function readIfThere(path: string): Promise<Buffer | undefined> {
   try {
-    file = await readFile(path);
+    return await readFile(path);
   } catch (error) {
     if (codeOf(error) === "ENOENT") return undefined;
     throw error;
   }
-  const body = file.subarray(32);
-  if (!equal(sha256(body), file.subarray(0, 32))) {
-    throw new Error(`the intent ${path} is damaged: remove it, and commit again with the same ID`);
-  }
-  const end = 2 + body.readUInt16BE();
-  return { object: body.toString("utf8", 2, end), transaction: fromBinary(TransactionSchema, body.subarray(end)) };
+}
+
+function isSound(file: Buffer): boolean {
+  return equal(sha256(file.subarray(32)), file.subarray(0, 32));
+}
+
+function objectIn(file: Buffer): string {
+  return file.length < 34 ? "" : file.toString("utf8", 34, 34 + file.readUInt16BE(32));
 }
 
 function codeOf(error: unknown): string {

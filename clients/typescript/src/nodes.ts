@@ -2,12 +2,10 @@
 import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
 import { StatusError } from "./errors.js";
 import { type Hello, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
-import { type Profile, parseAddress } from "./profile.js";
+import { FIRST_PATIENCE_MS, MOST_PATIENCE_MS, Patience } from "./patience.js";
+import { type Profile, parseAddress, reread } from "./profile.js";
 import { AuthorityClock, type Deadline } from "./time.js";
 import { Views } from "./views.js";
-
-const FIRST_PATIENCE_MS = 1000;
-const MOST_PATIENCE_MS = 16_000;
 
 export function statusError({ status, detail }: Reply): StatusError {
   const names: Partial<Record<number, string>> = Status;
@@ -16,7 +14,8 @@ export function statusError({ status, detail }: Reply): StatusError {
 
 export class Nodes {
   readonly clock = new AuthorityClock();
-  readonly #profile: Profile;
+  readonly #patience = new Patience();
+  #profile: Profile;
   #addresses: readonly string[];
   #edition = 0n;
   #connection: Connection | undefined;
@@ -44,9 +43,7 @@ export class Nodes {
       const reply = await connection.ask(request, deadline, patienceMs);
       if (reply) {
         if (reply.status !== Status.BUSY && reply.status !== Status.UNAVAILABLE) return reply;
-        const error = statusError(reply);
-        trouble = error.message;
-        if (reply.status === Status.UNAVAILABLE && reply.retryAfterMs === 0) connection.close(error);
+        trouble = statusError(reply).message;
       } else if (connection.failure?.lasting) {
         refusals.set(connection.address, connection.failure);
         if (this.#addresses.every((address) => refusals.has(address))) throw connection.failure;
@@ -76,7 +73,8 @@ export class Nodes {
       views.announcesTwice = hello.level > 0;
       this.#learn(hello, address);
     };
-    this.#connection = new Connection(address, this.#profile, onHello, (reply) => {
+    const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
+    this.#connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });

@@ -7,6 +7,7 @@ import { messageOf } from "./errors.js";
 import { Trust } from "./trust.js";
 
 export interface Profile {
+  readonly path: string;
   readonly addresses: readonly string[];
   readonly trust: Trust;
   readonly identity: SecureContext;
@@ -36,13 +37,19 @@ export async function readProfile(path: string): Promise<Profile> {
     addresses.forEach(parseAddress);
     const key = "key_file" in table ? await readText(resolve(dirname(path), text("key_file"))) : text("key");
     const identity = createSecureContext({ cert: text("certificate"), key, ca: text("ca"), minVersion: "TLSv1.3" });
-    return { addresses, trust: new Trust(text("ca")), identity };
+    return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity };
   } catch (cause) {
     // The parser's own error quotes nearby lines, which may be a private key's.
     const flaw = cause instanceof TomlError ? `line ${cause.line} is not valid TOML` : messageOf(cause);
     // eslint-disable-next-line preserve-caught-error
     throw new Error(`can't use the profile ${path}: ${flaw}`);
   }
+}
+
+/** Takes up a renewed profile of the same cluster, whose CA the old one's `trust` then follows. Otherwise the old one stays. */
+export async function reread(old: Profile): Promise<Profile> {
+  const next = await readProfile(old.path).catch(() => old);
+  return old.trust.follow(next.trust) ? { ...next, trust: old.trust } : old;
 }
 
 /** Drops a byte order mark. */

@@ -34,6 +34,8 @@ export interface Fence {
 
 /** Absent hashes are empty. */
 export interface Statement {
+  /** The tag of the rehearsed restore whose CA vouches for it. It is no part of the signed bytes. */
+  readonly rehearsal?: string;
   readonly kind: Kind;
   readonly reason: Reason | undefined;
   readonly object: string;

@@ -1,6 +1,8 @@
 // Deadlines and back-off, by the monotonic clock.
 import { setTimeout as sleep } from "node:timers/promises";
 
+const MOST_TIMER_MS = 2 ** 31 - 1;
+
 export class Deadline {
   readonly #at: number;
 
@@ -14,7 +16,7 @@ export class Deadline {
   }
 
   /** Waits for a promise, and gives undefined after `ms` or at the deadline. */
-  async wait<T>(promise: Promise<T>, ms: number): Promise<T | undefined> {
+  async wait<T>(promise: Promise<T>, ms = MOST_TIMER_MS): Promise<T | undefined> {
     const timer = new AbortController();
     try {
       return await Promise.race([promise, sleep(this.#cap(ms), undefined, { signal: timer.signal })]);

@@ -19,7 +19,7 @@ export class Trust {
   readonly cluster: Bytes;
   /** The tag of the rehearsed restore that this CA was made for, or undefined for a real cluster. */
   readonly rehearsal: string | undefined;
-  readonly #ca: X509Certificate;
+  #ca: X509Certificate;
 
   constructor(caPem: string) {
     this.#ca = new X509Certificate(caPem);
@@ -27,6 +27,13 @@ export class Trust {
     check(cluster && this.#ca.ca, "the certificate is not a Ledgerlock cluster's CA");
     this.cluster = Buffer.from(cluster, "hex");
     this.rehearsal = /^OU=rehearsal ([a-z\d]{1,16})$/m.exec(this.#ca.subject)?.[1];
+  }
+
+  /** Goes by another CA from now on, if that is of the same cluster. */
+  follow(next: Trust): boolean {
+    const same = equal(next.cluster, this.cluster) && next.rehearsal === this.rehearsal;
+    if (same) this.#ca = next.#ca;
+    return same;
   }
 
   /** Ignores dates and host names, as the protocol requires. */
@@ -53,7 +60,7 @@ export class Trust {
     check(equal(merkleRoot(proof), proof.root), "the proof's path doesn't lead to its root");
     const signed = concat("ledgerlock/1/root\0", unsigned(4, proof.leaves), proof.root);
     check(verify(null, signed, signer.publicKey, proof.signature), "the proof's signature is wrong");
-    return { statement: parseStatement(proof.statement, this.cluster), proof };
+    return { statement: { ...parseStatement(proof.statement, this.cluster), ...(this.rehearsal && { rehearsal: this.rehearsal }) }, proof };
   }
 }
 

@@ -37,6 +37,8 @@ export interface Closure extends Decision {
 interface Change {
   readonly object: string;
   readonly id: string;
+  /** Present if a rehearsed restore gave the verdict, and not the real cluster. */
+  readonly rehearsal?: string;
 }
 
 /** The change happened, once. */
@@ -76,9 +78,9 @@ export type Verdict = ProvenVerdict | Unknown;
 
 /** Judges a statement against our own digests, if we know them. A refusal of those is no verdict. */
 export function judge({ statement, proof }: Proven, ours?: Digests): ProvenVerdict | undefined {
-  const { kind, reason, head } = statement;
+  const { kind, reason, head, rehearsal } = statement;
   check(kind === "receipt" || reason, `a ${kind} decides no ID`);
-  const change = { object: statement.object, id: formatId(statement.id) };
+  const change = { object: statement.object, id: formatId(statement.id), ...(rehearsal && { rehearsal }) };
   const exported = exportProof(proof);
   const position = { version: head.version, hash: hex(inFull(head.hash)) };
   const deletion = equal(statement.digest, DELETION_DIGEST) && { deleted: true as const };

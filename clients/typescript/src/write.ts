@@ -72,6 +72,11 @@ async function send(calls: Calls, intents: Intents, transaction: Transaction): P
 
 export async function resolve(calls: Calls, intents: Intents, id: Bytes): Promise<ProvenVerdict> {
   const intent = await intents.find({ object: calls.object, id });
+  // A closure on a misspelt object would pass for the verdict of a change that may have committed.
+  const unheardOf = !intent && !calls.cluster.heads.get(calls.object);
+  if (unheardOf && (await intents.knows(id)) && (await calls.read()).statement.head.version === 0n) {
+    throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending()`);
+  }
   return settle(intents, await calls.resolve(id), intent?.transaction);
 }
 

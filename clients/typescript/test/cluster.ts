@@ -64,7 +64,8 @@ export class Cluster {
   async start(...flags: string[]): Promise<void> {
     const up = spawn(command, ["up", "--dir", this.directory, ...flags], { stdio: ["ignore", "ignore", "inherit"] });
     this.#up = up;
-    while (!existsSync(join(this.directory, "node-1.log"))) {
+    // A restored cluster's machines have a tag after their names.
+    while (!(existsSync(this.directory) && readdirSync(this.directory).some((name) => /^node-1\b.*\.log$/.test(name)))) {
       assert.equal(up.exitCode, null, "ledgerlock up has ended");
       await sleep(20);
     }

@@ -6,6 +6,7 @@ import { readFileSync } from "node:fs";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect, createServer } from "node:tls";
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { concat, sha256, u64, unsigned } from "../src/bytes.js";
@@ -49,6 +50,8 @@ export class Relay {
   frames = 0;
   /** Counts the notices of rotations. */
   notices = 0;
+  /** Set to make replies trickle in. */
+  bytesPerMs: number | undefined;
   onHello: ((hello: Hello) => void) | undefined;
   /** The request goes on once this has finished. */
   onRequest: ((request: Request) => unknown) | undefined;
@@ -125,7 +128,12 @@ export class Relay {
         const request = requests.get(reply.tag);
         const lost = request && this.onReply?.(reply, request) === "lose";
         // A connection carries each certificate only once, so those outlive a lost reply, under a tag that nobody awaits.
-        client.write(frame(ReplySchema, lost ? { tag: 1n << 63n, certificates: reply.certificates } : reply));
+        const bytes = frame(ReplySchema, lost ? { tag: 1n << 63n, certificates: reply.certificates } : reply);
+        const step = this.bytesPerMs ? 50 * this.bytesPerMs : bytes.length;
+        for (let at = 0; at < bytes.length; at += step) {
+          if (at > 0) await sleep(50);
+          client.write(bytes.subarray(at, at + step));
+        }
       } else {
         const hello = fromBinary(HelloSchema, message);
         hello.nodes = undefined;

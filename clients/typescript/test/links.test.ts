@@ -1,0 +1,124 @@
+// Links that are thin or silent, and a client's files changing under it.
+import assert from "node:assert/strict";
+import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, stringify, verify } from "../src/index.js";
+import { Reply_Status as Status } from "../src/gen/client_pb.js";
+import { Cluster, newFile, newPath, openClient } from "./cluster.js";
+import { Relay } from "./relay.js";
+
+const cluster = new Cluster();
+before(() => cluster.start("--nodes", "1", "--anchors", "1"));
+after(() => cluster.stop());
+
+const ONE = Buffer.from("one");
+const NEVER = new Promise(() => undefined);
+
+async function commitsAtLast(client: Client, object: string, timeoutMs: number): Promise<void> {
+  const id = await client.newId(object, { timeoutMs }).catch(() => "");
+  for (let tries = 0; tries < 40; tries++) {
+    const verdict = await client.commit(object, ONE, { timeoutMs, ...(id && { id }) }).catch(() => undefined);
+    if (verdict?.outcome === "committed") return;
+  }
+  assert.fail("no call got a verdict");
+}
+
+test("calls with short deadlines leave a connection that has gone silent", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  await client.get("app/silent");
+  relay.onRequest = () => NEVER;
+  relay.onHello = () => (relay.onRequest = undefined);
+  await commitsAtLast(client, "app/silent", 500);
+});
+
+test("calls with short deadlines leave a node whose UNAVAILABLE comes too late for them", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  await client.get("app/cut-off");
+  relay.onRequest = (request) => request.call.case !== "ping" && sleep(700);
+  relay.onReply = (reply, request) => request.call.case !== "ping" && Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [] });
+  relay.onHello = () => (relay.onRequest = relay.onReply = undefined);
+  await commitsAtLast(client, "app/cut-off", 500);
+});
+
+test("a slow upload is sent once", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  let hellos = 0;
+  let link: Promise<unknown> = Promise.resolve();
+  await client.get("app/upload");
+  relay.onHello = () => hellos++;
+  relay.onRequest = (request) => (link = link.then(() => sleep(request.call.case === "commit" ? 4000 : 0)));
+  assert.equal((await client.commit("app/upload", Buffer.alloc(1 << 20))).outcome, "committed");
+  assert.equal(hellos, 0);
+});
+
+test("a slow download is waited for", async (t) => {
+  await cluster.run(["commit", "app/download", newFile(Buffer.alloc(1 << 20))]);
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  let reads = 0;
+  await client.get("app/none");
+  relay.bytesPerMs = 250;
+  relay.onRequest = (request) => request.call.case === "read" && reads++;
+  assert.equal((await client.get("app/download")).status, "found");
+  assert.equal(reads, 1);
+});
+
+test("a running client takes up a profile from a new CA", async (t) => {
+  const rotated = new Cluster();
+  await rotated.start("--nodes", "1", "--anchors", "1");
+  t.after(() => rotated.stop());
+  const client = await openClient(t, rotated.profile);
+  assert.equal((await client.commit("app/a", ONE)).outcome, "committed");
+  await rotated.run(["keys", "ca", "rotate"]);
+  await rotated.run(["renew", rotated.profile]);
+  await rotated.run(["keys", "ca", "retire", "--force"]);
+  await rotated.stop();
+  await rotated.start();
+  assert.equal((await client.commit("app/a", ONE)).outcome, "committed");
+});
+
+test("a state directory that is removed is made again", async (t) => {
+  const state = newPath();
+  const client = await openClient(t, cluster.profile, state);
+  rmSync(state, { recursive: true });
+  assert.deepEqual(await client.pending(), []);
+  assert.equal((await client.commit("app/removed", ONE)).outcome, "committed");
+});
+
+test("an intent keeps its ID from being closed on a misspelt object, and is listed even if damaged", async (t) => {
+  const [relay, state] = [await Relay.start(t, cluster), newPath()];
+  const interrupted = await openClient(t, relay.profile, state);
+  const [lost, committing] = [relay.loseVerdicts(), interrupted.commit("app/config", ONE)];
+  await lost;
+  interrupted.close();
+  const { id } = await committing;
+  const client = await openClient(t, cluster.profile, state);
+  assert.equal((await client.resolve("app/confg", id)).outcome, "unknown");
+
+  const file = join(state, readdirSync(state, { recursive: true, encoding: "utf8" }).find((name) => name.endsWith(".intent")) ?? "");
+  writeFileSync(file, readFileSync(file).subarray(0, -1));
+  assert.deepEqual(await client.pending(), [{ object: "app/config", id, damaged: true }]);
+  writeFileSync(file, "");
+  assert.deepEqual(await client.pending(), [{ object: "", id, damaged: true }]);
+});
+
+test("a rehearsal's verdicts say so, as the Go command's do", async (t) => {
+  const [backup, rehearsal] = [newPath(), new Cluster()];
+  await cluster.run(["backup", "create", backup]);
+  const restore = ["restore", "--rehearsal", "--from", backup, "--dir", rehearsal.directory, "--root-keys", join(cluster.directory, "node-1", "root-keys")];
+  const plan = (await cluster.run([...restore, "--json"], 1)).toString();
+  await cluster.run([...restore, "--confirm", /after-\w+/.exec(plan)?.[0] ?? ""]);
+  t.after(() => rehearsal.stop());
+  await rehearsal.start();
+  const ca = join(rehearsal.directory, "ca.pem");
+  const ours = await (await openClient(t, rehearsal.profile)).commit("app/rehearsed", ONE);
+  assert.ok(ours.rehearsal);
+  await rehearsal.run(["verify", newFile(stringify(ours)), "--ca", ca]);
+  const theirs = await rehearsal.run(["commit", "app/rehearsed", newFile(ONE), "--json"]);
+  assert.equal(verify(theirs.toString(), readFileSync(ca, "utf8")).rehearsal, ours.rehearsal);
+});
