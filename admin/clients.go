@@ -20,8 +20,10 @@ type Holder struct {
 	Write   []string  `json:"write,omitempty"`
 	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
 	// Revoked means that the name has been revoked, and not readmitted since.
-	Revoked   bool      `json:"revoked"`
-	RevokedAt time.Time `json:"revoked_at,omitzero"` // RevokedAt is when the name was last revoked, even if it has been readmitted.
+	Revoked bool `json:"revoked"`
+	// MaybeRevoked is set in its place if the first release may have enrolled the name again, which left no record. Revoke it again to be sure.
+	MaybeRevoked bool      `json:"maybe_revoked,omitempty"`
+	RevokedAt    time.Time `json:"revoked_at,omitzero"` // RevokedAt is when the name was last revoked, even if it has been readmitted.
 }
 
 // Clients lists the enrolled and the revoked names that start with a prefix, in order.
@@ -38,7 +40,10 @@ func (c *Client) Clients(ctx context.Context, prefix string) ([]Holder, error) {
 	for _, v := range m.ValuesUnder(pb.RevokedPrefix) {
 		name := strings.TrimPrefix(v.Name, pb.RevokedPrefix)
 		holder, enrolled := all[name]
-		holder.Name, holder.Revoked, holder.RevokedAt = name, holder.Revoked || !enrolled, time.Unix(int64(m.Revoked(name)), 0).UTC()
+		holder.Name, holder.RevokedAt = name, time.Unix(int64(m.Revoked(name)), 0).UTC()
+		if !enrolled {
+			holder.Revoked, holder.MaybeRevoked = m.RevokedOnRecord(name), !m.RevokedOnRecord(name)
+		}
 		all[name] = holder
 	}
 	maps.DeleteFunc(all, func(name string, _ Holder) bool { return !strings.HasPrefix(name, prefix) })

@@ -74,9 +74,15 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
 		now, _ := c.pool.Now()
 		change := &pb.MapChange{IfVersion: new(m.Version)}
-		for size := 0; len(change.Values) < len(names) && size < revokeAtOnce; {
-			v := m.Revocation(names[len(change.Values)], now.Unix())
+		for size, room := 0, m.RoomForNames(); len(change.Values) < len(names) && size < revokeAtOnce; {
+			name := names[len(change.Values)]
+			v := m.Revocation(name, now.Unix())
 			change.Values, size = append(change.Values, v), size+v.SizeVT()+4
+			if m.Revoked(name) == 0 {
+				if room -= v.SizeVT() + 4; room < 0 {
+					return fmt.Errorf("cannot revoke the last %d names: the revocations would be over the limit of the cluster's map", len(names))
+				}
+			}
 		}
 		var after *pb.ClusterMap
 		if after, err = c.pool.ChangeMap(ctx, change); err == nil {

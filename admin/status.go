@@ -166,6 +166,9 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
 		Slow: slowness(n.GetSlowness()),
 	}
+	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
+		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))
+	}
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 func anchorCommand() *cobra.Command {
@@ -115,7 +114,7 @@ func anchorRemoveCommand() *cobra.Command {
 				return topology.NoAnchor(m, name)
 			}
 		}
-		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveAnchors: names}); err != nil {
+		if err := r.resizer.RemoveAnchors(r.ctx, names); err != nil {
 			return err
 		}
 		return r.print(r.cmd, map[string]any{"removed": names}, "Removed "+strings.Join(names, ", ")+". Switch them off, and destroy their folders.")

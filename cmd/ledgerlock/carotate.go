@@ -61,20 +61,24 @@ carry on, and the proofs that they have signed still verify. First check with st
 Until the old CA has been retired, running this again only repeats step 2.`,
 	}
 	keep := cmd.Flags().StringArray("keep", nil, "also list the certificates at this `path`: of a machine that is down, or the signer of one that was removed")
+	drop := cmd.Flags().StringArray("drop", nil, "no longer list the signer with this `name`, which an earlier replacement has kept")
 	return rotationCommand(cmd, func(r *rotation) error {
-		made, err := r.Rotate(r.ctx, *keep)
+		made, err := r.Rotate(r.ctx, *keep, *drop)
 		if err != nil {
 			return err
 		}
 		if _, err := r.Install(); err != nil {
 			return err
 		}
-		if !made {
-			note(cmd, "the CA has been replaced already, and the former one has yet to be retired")
-		}
 		survey, err := r.await("copy "+quote(r.CAPath())+" into the folder of", deploy.ServesFormer, deploy.Settled)
 		if err != nil {
 			return err
+		}
+		if !made {
+			if len(survey.In(deploy.ServesFormer)) == 0 {
+				return errors.New("no new CA was made, since some machine did not answer at first, and the last replacement seemed unfinished: run this again")
+			}
+			note(cmd, "the CA has been replaced already, and the former one has yet to be retired")
 		}
 		var signers []string
 		for _, h := range r.Admin.Credentials.CA.Listed {
@@ -131,6 +135,9 @@ func checkRetirable(survey deploy.CASurvey, force bool) error {
 	if names := survey.In(deploy.Silent); len(names) > 0 {
 		return codeUnconfirmed.errorf("nothing has changed, since there is no answer from %s. To go on all the same, add --force", strings.Join(names, ", "))
 	}
+	if i := slices.IndexFunc(survey, func(m deploy.CAMachine) bool { return m.Uncounted && m.State == deploy.ServesFormer }); i >= 0 {
+		return codeUnconfirmed.errorf("nothing has changed, since the clients of %s can't be counted: see ledgerlock status. To go on all the same, add --force", survey[i].Name)
+	}
 	if i := slices.IndexFunc(survey, func(m deploy.CAMachine) bool { return len(m.Examples) > 0 }); i >= 0 {
 		return codeUnconfirmed.errorf("nothing has changed, since clients with old profiles are connected, such as %s. "+
 			"keys ca status shows more. To shut them out, add --force", quote(survey[i].Examples[0]))
@@ -185,7 +192,9 @@ func describeSurvey(survey deploy.CASurvey) string {
 	t.row("MACHINE", "STATE", "CONNECTED WITH OLD PROFILES")
 	for _, m := range survey {
 		clients := "-"
-		if m.FormerClients > 0 {
+		if m.Uncounted {
+			clients = "unknown"
+		} else if m.FormerClients > 0 {
 			clients = fmt.Sprintf("%d, such as %s", m.FormerClients, strings.Join(m.Examples, ", "))
 		}
 		t.row(m.Name, states[m.State], clients)

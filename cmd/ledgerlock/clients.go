@@ -49,6 +49,8 @@ func holdersTable(holders []admin.Holder) string {
 		}
 		if h.Revoked {
 			revoked = date(h.RevokedAt)
+		} else if h.MaybeRevoked {
+			revoked = date(h.RevokedAt) + ", but may have been enrolled again"
 		}
 		table.row(quote(h.Name), expires, revoked, rights)
 	}

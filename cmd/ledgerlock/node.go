@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -49,7 +50,7 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 		}
 		nodes := []topology.Machine{node}
 		if *topologyFile != "" {
-			if nodes, err = missingNodes(cmd, m, *topologyFile); err != nil {
+			if nodes, err = missingNodes(cmd, m, *topologyFile, r.dir); err != nil {
 				return err
 			}
 		}
@@ -68,12 +69,14 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 	})
 }
 
-func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topologyFile string) ([]topology.Machine, error) {
+func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topologyFile, dir string) ([]topology.Machine, error) {
 	t, err := topology.Load(topologyFile)
 	if err != nil {
 		return nil, err
 	}
-	nodes, removed := t.NodesNotIn(m)
+	whole := m.CloneVT()
+	whole.Nodes = slices.DeleteFunc(whole.Nodes, func(n *pb.NodeInfo) bool { return deploy.HalfAdded(dir, n.Name) })
+	nodes, removed := t.NodesNotIn(whole)
 	for _, n := range removed {
 		note(cmd, "skipping %s, which was removed. To add a node in its place, give it a new name in the file", cmp.Or(n.Name, "the node at "+n.Address))
 	}
@@ -116,7 +119,7 @@ The cluster finishes the job even if this command is interrupted. The time-out r
 		if err != nil {
 			return fmt.Errorf("%s is not removed yet: %w", name, err)
 		}
-		if err := r.resizer.Forget(node.GetAddress()); err != nil {
+		if err := r.resizer.Forget(r.ctx, node.GetAddress()); err != nil {
 			note(r.cmd, "its address is still in the profile: %v", err)
 		}
 		return r.print(r.cmd, map[string]any{"removed": name}, name+" is removed. Switch it off, and destroy its folder, which holds the root keys.")

@@ -58,22 +58,19 @@ A cluster that was made without a number of shards does this by itself as it gai
 	}
 	to := cmd.Flags().Int("to", 0, "the `number` of shards to end with")
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
-		var pick func(*pb.ClusterMap) (*pb.ShardInfo, error)
 		switch given := cmd.Flags().Changed("to"); {
 		case given == (len(args) == 1):
 			return usageErrorf("give either a shard's number, or --to")
 		case given && (*to < 1 || *to > control.MaxShards):
 			return usageErrorf("--to is 1 to %d", control.MaxShards)
-		case given:
-			pick = func(m *pb.ClusterMap) (*pb.ShardInfo, error) { return widestShard(m, *to), nil }
-		default:
+		case !given:
 			id, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil || id == control.Group {
 				return usageErrorf("%s is not a shard's number", quote(args[0]))
 			}
-			pick = once(uint32(id))
+			return r.splitOnce(uint32(id))
 		}
-		m, err := r.follow(func(m *pb.ClusterMap) (bool, error) { return r.splitNext(m, pick) })
+		m, err := r.follow(func(m *pb.ClusterMap) (bool, error) { return r.splitNext(m, widestShard(m, *to)) })
 		if err != nil {
 			return err
 		}
@@ -81,14 +78,13 @@ A cluster that was made without a number of shards does this by itself as it gai
 	})
 }
 
-// splitNext asks for the next split, once no other is under way, and reports whether none is left.
-func (r *resizing) splitNext(m *pb.ClusterMap, pick func(*pb.ClusterMap) (*pb.ShardInfo, error)) (done bool, _ error) {
+// splitNext asks for the split of s, once no other is under way, and reports whether none is left. Then s is nil.
+func (r *resizing) splitNext(m *pb.ClusterMap, s *pb.ShardInfo) (done bool, _ error) {
 	if slices.ContainsFunc(m.Shards, (*pb.ShardInfo).GetUnborn) {
 		return false, nil
 	}
-	s, err := pick(m)
 	if s == nil || !s.Settled() {
-		return s == nil, err
+		return s == nil, nil
 	}
 	// It names the map's version, so that a request that is sent twice splits once.
 	after, err := r.resizer.Change(r.ctx, &pb.MapChange{Split: s.Id, IfVersion: &m.Version})
@@ -96,21 +92,6 @@ func (r *resizing) splitNext(m *pb.ClusterMap, pick func(*pb.ClusterMap) (*pb.Sh
 		return false, nil
 	}
 	return false, err
-}
-
-// once picks a shard until its range has shrunk.
-func once(id uint32) func(*pb.ClusterMap) (*pb.ShardInfo, error) {
-	var before *pb.ShardInfo
-	return func(m *pb.ClusterMap) (*pb.ShardInfo, error) {
-		s := m.Shard(id)
-		if s == nil {
-			return nil, codeNotFound.errorf("there is no shard %d", id)
-		}
-		if before = cmp.Or(before, s); s.Last != before.Last {
-			s = nil
-		}
-		return s, nil
-	}
 }
 
 // widestShard returns nil once there are enough.

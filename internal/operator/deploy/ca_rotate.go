@@ -48,18 +48,24 @@ func OpenCARotation(admin *profile.Profile, dir string) (*CARotation, error) {
 	if admin.Path == "" {
 		return nil, errors.New("the profile is not a plain file")
 	}
-	home, err := host.OpenDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, "rotation"))
+	lock, err := lockRotation(admin)
 	if err != nil {
 		return nil, err
 	}
-	r := &CARotation{Admin: admin, Dir: cmp.Or(dir, filepath.Dir(admin.Path))}
-	if r.lock, err = home.Lock(); err != nil {
-		return nil, err
-	}
+	r := &CARotation{Admin: admin, Dir: cmp.Or(dir, filepath.Dir(admin.Path)), lock: lock}
 	if err := r.finishKey(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+// lockRotation keeps a rotation from replacing the first admin's profile.
+func lockRotation(admin *profile.Profile) (io.Closer, error) {
+	home, err := host.OpenDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, "rotation"))
+	if err != nil {
+		return nil, err
+	}
+	return home.Lock()
 }
 
 // Close releases the lock.
@@ -71,12 +77,13 @@ func (r *CARotation) CAPath() string {
 }
 
 // Rotate makes the new CA, unless an earlier rotation has yet to be finished, and reports whether it did.
-// Keep names more certificates to list, as enrolment.Certificates does. It does not need the old CA's key.
-func (r *CARotation) Rotate(ctx context.Context, keep []string) (made bool, err error) {
+// Keep names more certificates to list, as enrolment.Certificates does. Drop names signers that are to be listed no more.
+// It does not need the old CA's key.
+func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool, err error) {
 	survey, err := SurveyCA(ctx, r.Admin)
 	if r.Admin.Credentials.CA.Former != nil && (err != nil || r.unfinished(survey)) {
-		if len(keep) > 0 {
-			return false, errors.New("the CA has been made already, and can list no more keys")
+		if len(keep)+len(drop) > 0 {
+			return false, errors.Join(err, errors.New("the CA has been made already, and its list of keys can't be changed"))
 		}
 		return false, nil
 	} else if err != nil {
@@ -84,6 +91,9 @@ func (r *CARotation) Rotate(ctx context.Context, keep []string) (made bool, err 
 	}
 	holders, err := r.holders(survey, keep)
 	if err != nil {
+		return false, err
+	}
+	if drop, err = r.dropped(holders, drop); err != nil {
 		return false, err
 	}
 	if err := r.checkOwnFiles(); err != nil {
@@ -94,7 +104,25 @@ func (r *CARotation) Rotate(ctx context.Context, keep []string) (made bool, err 
 	if err := pool.RequireLevel(ctx, pb.Level); err != nil {
 		return false, err
 	}
-	return true, r.replace(holders)
+	return true, r.replace(holders, drop)
+}
+
+// dropped adds to the signers that the admin has named those of the nodes that have gone since the last rotation, whose keys may have leaked.
+func (r *CARotation) dropped(holders []pki.Holder, named []string) ([]string, error) {
+	listed := r.Admin.Credentials.CA.Listed
+	for _, name := range named {
+		if !slices.ContainsFunc(listed, func(h pki.Holder) bool {
+			return h.Role == pki.Signer && h.Name == name && !slices.ContainsFunc(holders, h.Equal)
+		}) {
+			return nil, fmt.Errorf("cannot drop %q: the CA lists no such signer, or its node is still in the cluster, or --keep names it", name)
+		}
+	}
+	for _, h := range listed {
+		if h.Role == pki.Node && !slices.ContainsFunc(holders, h.Equal) {
+			named = append(named, h.Name)
+		}
+	}
+	return named, nil
 }
 
 // unfinished reports whether a machine may still go by the former CA. A silent node's folder may tell.
@@ -196,9 +224,9 @@ func (r *CARotation) checkOwnFiles() error {
 }
 
 // replace writes the new CA's key, and a profile with a new key of its own. Replacing the profile is the step that counts.
-func (r *CARotation) replace(holders []pki.Holder) error {
+func (r *CARotation) replace(holders []pki.Holder, drop []string) error {
 	old := r.Admin
-	issuer, err := old.Credentials.CA.Successor(holders, time.Now())
+	issuer, err := old.Credentials.CA.Successor(holders, time.Now(), drop...)
 	if err != nil {
 		return err
 	}

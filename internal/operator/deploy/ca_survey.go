@@ -41,6 +41,8 @@ type CAMachine struct {
 	// FormerClients counts the names that are connected with a certificate of the former CA, and Examples has the first few.
 	FormerClients int      `json:"former_clients"`
 	Examples      []string `json:"examples,omitempty"`
+	// Uncounted is set for a node that did not tell the status who is connected to it.
+	Uncounted bool `json:"uncounted,omitempty"`
 
 	address     string
 	key, signer ed25519.PublicKey // These are nil unless it has shown them.
@@ -76,7 +78,7 @@ func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 		told := pb.ByID(status.Nodes, n.Id).GetIdentity()
 		survey = append(survey, CAMachine{
 			Name: n.Name, Role: pki.Node, FormerClients: int(told.GetFormerClients()), Examples: told.GetFormerClientNames(),
-			address: n.Address, signer: told.GetSignerKey(),
+			Uncounted: told == nil, address: n.Address, signer: told.GetSignerKey(),
 		})
 	}
 	for _, a := range status.Map.GetAnchors() {
@@ -110,8 +112,9 @@ func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 	}
 	m.key, _ = cert.PublicKey.(ed25519.PublicKey)
 	switch _, err := conn.ReceiveHello(); {
-	case err != nil && !errors.Is(err, transport.ErrRefused):
+	case transport.IsAlert(err):
 		m.State = LacksCA
+	case err != nil && !errors.Is(err, transport.ErrRefused): // A broken connection tells nothing.
 	case m.Role == pki.Node && !admin.CA.Issued(cert):
 		m.State = ServesFormer
 	default:

@@ -157,10 +157,25 @@ func (r *readdressing) addAddresses(path, name string, m *pb.ClusterMap) (noData
 	if err != nil {
 		return false, err
 	}
+	countOn(all, earlier, name)
 	text, err := folder.MarshalAddresses(all)
 	r.files = append(r.files, rewrite{filepath.Join(path, folder.AddressesFile), filepath.Join(path, folder.MapFile), text})
 	_, missing := os.Stat(filepath.Join(data, folder.StoreDir))
 	return errors.Is(missing, fs.ErrNotExist), err
+}
+
+// countOn makes a node's own move count as later than its earlier ones, which the map on an empty or restored disk lacks.
+func countOn(all, earlier pb.Addresses, name string) {
+	own := func(a *pb.NewAddress) bool { return a.Name == name }
+	i, j := slices.IndexFunc(all, own), slices.IndexFunc(earlier, own)
+	if i < 0 || j < 0 {
+		return
+	}
+	least := earlier[j].Moves
+	if earlier[j].Address != all[i].Address {
+		least++
+	}
+	all[i].Moves = max(all[i].Moves, least)
 }
 
 // withAddresses returns the map as it will be once it has these addresses, apart from those that the topology replaces.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -73,6 +72,11 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err := r.checkRetired(ctx); err != nil {
 		return err
 	}
+	for _, n := range m.Nodes {
+		if node.Name == "" && n.Address == node.Address && HalfAdded(dir, n.Name) {
+			node.Name = n.Name
+		}
+	}
 	info, err := topology.CompleteNode(m, node)
 	if err != nil {
 		return err
@@ -96,42 +100,74 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err != nil {
 		return fmt.Errorf("cannot register %s: %w", node.Name, err)
 	}
+	note := filepath.Join(dir, node.Name+addingSuffix)
+	if err := writeFile(note, nil); err != nil {
+		return err
+	}
 	if c.clusterMap, err = r.Change(ctx, &pb.MapChange{AddNode: info}); err == nil {
 		err = c.install(dir, pki.Node, node)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nRun it again with --name %s --address %s to finish", err, node.Name, node.Address)
 	}
-	// A profile that names no node is behind a load balancer.
-	if slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(r.profile.Addresses, n.Address) }) {
-		return r.setAddresses(append(r.addressesBut(node.Address), node.Address))
+	if err := os.Remove(note); err != nil {
+		return err
 	}
-	return nil
+	return r.changeAddresses(ctx, func(addresses []string) []string {
+		// A profile that names no node is behind a load balancer.
+		if !slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(addresses, n.Address) }) {
+			return addresses
+		}
+		return append(without(addresses, node.Address), node.Address)
+	})
+}
+
+// addingSuffix marks a file that stands in for a node's folder, from before the map has the node until the folder is written.
+const addingSuffix = ".adding"
+
+// HalfAdded reports whether an earlier AddNode was cut short before it had written this node's folder in dir.
+func HalfAdded(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name+addingSuffix))
+	return err == nil && MustBeFree(filepath.Join(dir, name)) == nil
+}
+
+// RemoveAnchors takes anchors out of the map, and has it remember their names.
+func (r *Resizer) RemoveAnchors(ctx context.Context, names []string) error {
+	_, err := r.Change(ctx, &pb.MapChange{RemoveAnchors: names, Values: topology.RemovedAnchors(names)})
+	return err
 }
 
 // Forget takes a removed node's address out of the profile, unless it has no other.
-func (r *Resizer) Forget(address string) error {
-	if rest := r.addressesBut(address); len(rest) > 0 && len(rest) < len(r.profile.Addresses) {
-		return r.setAddresses(rest)
+func (r *Resizer) Forget(ctx context.Context, address string) error {
+	return r.changeAddresses(ctx, func(addresses []string) []string { return without(addresses, address) })
+}
+
+func without(addresses []string, address string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == address })
+}
+
+// changeAddresses reads the profile afresh, since its certificate and key may have been replaced while the command waited.
+func (r *Resizer) changeAddresses(ctx context.Context, change func([]string) []string) error {
+	if r.profile.Credentials.Identity.FirstAdmin() {
+		lock, err := lockRotation(r.profile)
+		for errors.Is(err, host.ErrLocked) && host.Sleep(ctx, host.Real, 50*time.Millisecond) {
+			lock, err = lockRotation(r.profile)
+		}
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	return nil
-}
-
-func (r *Resizer) addressesBut(address string) []string {
-	return slices.DeleteFunc(slices.Clone(r.profile.Addresses), func(a string) bool { return a == address })
-}
-
-func (r *Resizer) setAddresses(addresses []string) error {
-	path, err := filepath.EvalSymlinks(r.path)
+	p, err := profile.Inspect(r.path)
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
+	addresses := change(p.Addresses)
+	if len(addresses) == 0 || slices.Equal(addresses, p.Addresses) {
+		return nil
 	}
-	r.profile.Addresses = addresses
-	return enrolment.ReplaceFile(path, r.profile.Marshal(), info)
+	p.Addresses = addresses
+	return writeFile(r.path, p.Marshal())
 }
 
 func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {

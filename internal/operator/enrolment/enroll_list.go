@@ -39,7 +39,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}
 		certificates[i] = old.Credentials.Identity
-		return nil, nil
+		return nil, e.checkNotEnded(p, old)
 	}, func() error { return e.record(ctx, certificates) })
 }
 

@@ -43,6 +43,18 @@ func (e *Enrolment) revoked(id pki.Identity) bool {
 	return id.Enrolled < number
 }
 
+// checkNotEnded refuses a new profile whose rights would bring back to life an old one that narrowing has ended. Old may be nil.
+func (e *Enrolment) checkNotEnded(p, old *profile.Profile) error {
+	if old == nil || e.Registrar == nil {
+		return nil
+	}
+	if id := &old.Credentials.Identity; !e.revoked(*id) && register.Superseded(e.Registrar.known, id) && p.Credentials.Identity.Covers(*id) {
+		return fmt.Errorf("%q has been given fewer rights, and these would let its ended profile back in: "+
+			"leave it out, or revoke the name first, and then enroll it with --readmit", id.Name)
+	}
+	return nil
+}
+
 // checkEarlier refuses a new profile that would readmit its name unasked, or leave a wider certificate valid.
 // Old is the profile that it replaces, or nil. It may be the only trace of a certificate from before the register.
 func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
@@ -56,6 +68,9 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if e.revoked(id) {
 		e.Registrar.note("%q has been revoked, and stays shut out: readmitting it needs a running cluster", id.Name)
 		return nil
+	}
+	if err := e.checkNotEnded(p, old); err != nil {
+		return err
 	}
 	number, stands := e.revocation(id.Name)
 	if old != nil {

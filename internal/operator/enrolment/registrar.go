@@ -109,6 +109,7 @@ func (r *Registrar) exchange(ctx context.Context) error {
 // fitting returns as many values as one change takes, and the register has room for.
 func fitting(m *pb.ClusterMap, values []*pb.Value) (some []*pb.Value) {
 	room, size := maxRegister-(&pb.ClusterMap{Values: m.ValuesUnder(register.Prefix)}).SizeVT(), 0
+	room = min(room, m.RoomForNames())
 	for _, v := range values {
 		growth := 0
 		if register.IsPage(v) {

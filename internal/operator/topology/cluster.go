@@ -114,10 +114,22 @@ func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	return &pb.NodeInfo{Name: node.Name, Address: node.Address, Zone: node.Zone, Anchors: t.AnchorsIn(node.AnchorSet)}, err
 }
 
+// removedAnchorPrefix starts the names of the map's values that keep a removed anchor's name from being used again.
+// A node's addresses.json may still have an address for that name.
+const removedAnchorPrefix = "removed-anchor/"
+
+// RemovedAnchors returns the values that go with the removal of some anchors.
+func RemovedAnchors(names []string) (values []*pb.Value) {
+	for _, name := range names {
+		values = append(values, &pb.Value{Name: removedAnchorPrefix + name, Data: []byte{1}})
+	}
+	return values
+}
+
 // FreeName returns the first default name from an index on that the cluster has never had.
 func FreeName(m *pb.ClusterMap, table string, index int) string {
 	for ; ; index++ {
-		if name := nameIn(m, defaultName(table, index)); m.NodeNamed(name) == nil && m.Anchor(name) == nil && !m.Removed(name) {
+		if name := nameIn(m, defaultName(table, index)); m.NodeNamed(name) == nil && m.Anchor(name) == nil && !m.Removed(name) && m.Value(removedAnchorPrefix+name) == nil {
 			return name
 		}
 	}

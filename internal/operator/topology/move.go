@@ -39,10 +39,11 @@ func (t *Topology) NewAddresses(m *pb.ClusterMap) (all pb.Addresses, err error) 
 		}
 		unmatched[machine] = true
 	}
-	known := m.Addresses()
+	known, changed := m.Addresses(), map[*Machine]bool{}
 	for _, machine := range after.machines {
 		now := known[slices.IndexFunc(known, func(a *pb.NewAddress) bool { return a.Name == machine.Name })]
 		if moved := t.Named(machine.Name); moved != nil {
+			changed[machine] = machine.Address != moved.Address
 			machine.Address, now.Address, now.Moves = moved.Address, moved.Address, now.Moves+1
 			delete(unmatched, moved)
 		}
@@ -55,5 +56,14 @@ func (t *Topology) NewAddresses(m *pb.ClusterMap) (all pb.Addresses, err error) 
 			return nil, fmt.Errorf("this node knows no machine %q. If the node has been down since that was added, give it a file without that machine", machine.Name)
 		}
 	}
-	return all, after.CheckMachines()
+	if err := after.CheckMachines(); err != nil {
+		return nil, err
+	}
+	var moving []Machine
+	for _, machine := range after.machines {
+		if changed[machine] {
+			moving = append(moving, *machine)
+		}
+	}
+	return all, after.CheckAliases(moving...)
 }

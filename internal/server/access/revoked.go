@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
@@ -19,17 +18,7 @@ import (
 // Revoked reports whether a map has revoked the client's certificate.
 func (c *Client) Revoked(m *pb.ClusterMap) bool {
 	who := &c.Who
-	return who.Revocable() && (m.Revoked(who.Name) > who.Enrolled || superseded(m, who))
-}
-
-// superseded reports whether a certificate from before the register allows more than its name has been enrolled with since.
-// The command could not refuse to narrow rights that it had no record of, so here the narrowing takes effect.
-func superseded(m *pb.ClusterMap, who *pki.Identity) bool {
-	if who.Recorded {
-		return false
-	}
-	entry, ok := register.Lookup(m, who.Name)
-	return ok && entry.Enrolled >= who.Enrolled && !entry.Covers(*who)
+	return who.Revocable() && (m.Revoked(who.Name) > who.Enrolled || register.Superseded(m, who))
 }
 
 // checkRevocation notes on a client's request which revocations it has passed. It returns false if it has refused the request.

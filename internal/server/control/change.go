@@ -10,11 +10,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Limits of a map. Every node gets all of it after each change.
-const (
-	MaxShards = 4096
-	maxValues = 4 << 20 // This is in bytes.
-)
+// MaxShards limits a map, which every node gets whole after each change.
+const MaxShards = 4096
 
 // Changed returns the map after a change: the same one if the change is in force already, or is refused.
 func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
@@ -62,8 +59,8 @@ func (d draft) setValues(values []*pb.Value) error {
 			d.Values = slices.Insert(d.Values, at, v)
 		}
 	}
-	if size := (&pb.ClusterMap{Values: d.Values}).SizeVT(); size > maxValues {
-		return fmt.Errorf("the map's values would take %d bytes, which is over the limit of %d", size, maxValues)
+	if size := (&pb.ClusterMap{Values: d.Values}).SizeVT(); size > pb.MaxValues {
+		return fmt.Errorf("the map's values would take %d bytes, which is over the limit of %d", size, pb.MaxValues)
 	}
 	return nil
 }

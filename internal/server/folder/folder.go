@@ -89,11 +89,21 @@ func Read(path string) (f *Folder, err error) {
 	if err = f.readSecrets(path); err != nil || f.Credentials.Identity.Role == pki.Anchor {
 		return f, err
 	}
-	f.Map, err = parseFile(path, MapFile, func(data []byte) (*pb.ClusterMap, error) {
-		m := new(pb.ClusterMap)
-		return m, protojson.Unmarshal(data, m)
-	})
+	f.Map, err = readMap(filepath.Join(path, MapFile))
 	return f, err
+}
+
+func readMap(path string) (*pb.ClusterMap, error) {
+	const maxMapFile = 128 << 20 // The largest map takes far less, even as indented JSON.
+	data, err := profile.ReadFile(path, maxMapFile)
+	if err != nil {
+		return nil, err
+	}
+	m := new(pb.ClusterMap)
+	if err := protojson.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
 }
 
 // readSecrets reads the files that may be replaced while the machine runs.

@@ -210,6 +210,7 @@ type NodeIdentity struct {
 	SignerKey         []byte   `protobuf:"bytes,170,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
 	FormerClients     uint32   `protobuf:"varint,171,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`              // the names that are connected with a certificate of a CA that has been replaced
 	FormerClientNames []string `protobuf:"bytes,172,rep,name=former_client_names,json=formerClientNames,proto3" json:"former_client_names,omitempty"` // the first few
+	ExpiresMs         int64    `protobuf:"varint,173,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`                          // the first to expire of the node's own two certificates
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -307,6 +308,13 @@ func (x *NodeIdentity) GetFormerClientNames() []string {
 	return nil
 }
 
+func (x *NodeIdentity) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
@@ -323,7 +331,7 @@ const file_identity_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x12installed_revision\x18\x02 \x01(\x04R\x11installedRevision\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12#\n" +
-	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xe4\x02\n" +
+	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\x84\x03\n" +
 	"\fNodeIdentity\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12*\n" +
 	"\x11missing_root_keys\x18\x02 \x03(\tR\x0fmissingRootKeys\x12#\n" +
@@ -334,7 +342,9 @@ const file_identity_proto_rawDesc = "" +
 	"\n" +
 	"signer_key\x18\xaa\x01 \x01(\fR\tsignerKey\x12&\n" +
 	"\x0eformer_clients\x18\xab\x01 \x01(\rR\rformerClients\x12/\n" +
-	"\x13former_client_names\x18\xac\x01 \x03(\tR\x11formerClientNamesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x13former_client_names\x18\xac\x01 \x03(\tR\x11formerClientNames\x12\x1e\n" +
+	"\n" +
+	"expires_ms\x18\xad\x01 \x01(\x03R\texpiresMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_identity_proto_rawDescOnce sync.Once

@@ -89,6 +89,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.ClientExpiresMs = m.ClientExpiresMs
 	r.Client = m.Client
 	r.FormerClients = m.FormerClients
+	r.ExpiresMs = m.ExpiresMs
 	if rhs := m.RootKeys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -259,6 +260,9 @@ func (this *NodeIdentity) EqualVT(that *NodeIdentity) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ExpiresMs != that.ExpiresMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -447,6 +451,13 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiresMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.FormerClientNames) > 0 {
 		for iNdEx := len(m.FormerClientNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerClientNames[iNdEx])
@@ -628,6 +639,9 @@ func (m *NodeIdentity) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpiresMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1257,6 +1271,25 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerClientNames = append(m.FormerClientNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresMs", wireType)
+			}
+			m.ExpiresMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1932,6 +1965,25 @@ func (m *NodeIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FormerClientNames = append(m.FormerClientNames, stringValue)
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresMs", wireType)
+			}
+			m.ExpiresMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

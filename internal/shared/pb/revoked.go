@@ -16,5 +16,23 @@ func (m *ClusterMap) Revoked(name string) uint64 {
 // Revocation is the value that revokes all the certificates that a client has in this map.
 // Its number is the time where it can be, so that it is new even to a map that has come from a backup.
 func (m *ClusterMap) Revocation(name string, unixSeconds int64) *Value {
-	return &Value{Name: RevokedPrefix + name, Data: binary.AppendUvarint(nil, max(m.Revoked(name)+1, uint64(max(unixSeconds, 0))))}
+	return &Value{Name: RevokedPrefix + name, Data: append(binary.AppendUvarint(nil, max(m.Revoked(name)+1, uint64(max(unixSeconds, 0)))), 1)}
+}
+
+// RevokedOnRecord reports whether the register would show a readmission since a name's last revocation.
+// The first release recorded none, so a revocation that is known to be a later release's has one more byte after its number.
+func (m *ClusterMap) RevokedOnRecord(name string) bool {
+	value := m.Value(RevokedPrefix + name)
+	_, size := binary.Uvarint(value)
+	return size < len(value)
+}
+
+// MaxValues is the most bytes that a map's values may take.
+const MaxValues = 4 << 20
+
+// RoomForNames is how many more bytes revocations and the register may take.
+// The rest is kept for the values without which an anchor can't be replaced, or a loss accepted.
+func (m *ClusterMap) RoomForNames() int {
+	const reserve = 64 << 10
+	return MaxValues - reserve - (&ClusterMap{Values: m.Values}).SizeVT()
 }

@@ -65,9 +65,10 @@ func (ca *CA) readList() error {
 	return nil
 }
 
-// Successor makes the CA that replaces this one. It lists these holders, and the signers that this one lists.
-func (ca *CA) Successor(holders []Holder, now time.Time) (*Issuer, error) {
-	list := slices.Concat(holders, slices.DeleteFunc(slices.Clone(ca.Listed), func(h Holder) bool { return h.Role != Signer }))
+// Successor makes the CA that replaces this one. It lists these holders, and the signers that this one lists under any name but the dropped ones.
+func (ca *CA) Successor(holders []Holder, now time.Time, dropped ...string) (*Issuer, error) {
+	goes := func(h Holder) bool { return h.Role != Signer || slices.Contains(dropped, h.Name) }
+	list := slices.Concat(holders, slices.DeleteFunc(slices.Clone(ca.Listed), goes))
 	slices.SortFunc(list, func(a, b Holder) int { return strings.Compare(a.uri().String(), b.uri().String()) })
 	uris := []*url.URL{Holder{Role: formerCA, Key: ca.Key()}.uri()}
 	for _, h := range slices.CompactFunc(list, Holder.Equal) {

@@ -28,6 +28,16 @@ func Lookup(m *pb.ClusterMap, name string) (pki.Identity, bool) {
 	return identity(terms, name), true
 }
 
+// Superseded reports whether a certificate from before the register allows more than its name has been enrolled with since.
+// The command could not refuse to narrow rights that it had no record of, so the nodes deny such a certificate.
+func Superseded(m *pb.ClusterMap, who *pki.Identity) bool {
+	if who.Recorded {
+		return false
+	}
+	entry, ok := Lookup(m, who.Name)
+	return ok && entry.Enrolled >= who.Enrolled && !entry.Covers(*who)
+}
+
 // All returns every entry, by name.
 func All(m *pb.ClusterMap) (all []pki.Identity) {
 	for page := range pages {

@@ -44,10 +44,16 @@ func (s *tlsStream) Read(p []byte) (int, error) {
 	if err == nil || s.own == nil {
 		return n, err
 	}
-	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+	if IsAlert(err) {
 		if own := s.own.Current().Identity; time.Now().After(own.Expires) {
 			return n, fmt.Errorf("%w: %w (%w)", ErrCertificate, errExpired(own), err)
 		}
 	}
 	return n, err
+}
+
+// IsAlert reports whether the other side has sent a TLS alert, as it does to refuse a certificate.
+func IsAlert(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error"
 }

@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func TestEnrollingAListAgainRevivesNoNarrowedProfile(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t, local.Options{Nodes: 1}), t.TempDir()
+	admin, wide := c.admin(), c.unrecorded("a1", "a1/")
+	kept := filepath.Join(dir, "a1.toml")
+	copyFile(t, wide.profile, kept)
+	admin.enroll("a1", "--read", "a1/")
+	eventually(t, "the wide profile is denied", func() bool { return wide.with("x").spawn("commit", "a1/x", "-").code() == failed })
+
+	admin.run(failed, "enroll", "--list", names(t, "a1", "a2"), "--write", "{name}/", "--out", dir).says("fewer rights")
+	admin.run(failed, "enroll", "a1", "--write", "a1/", "--out", kept, "--readmit").says("fewer rights")
+	wide.run(failed, "get", "a1/x").says("which ends this profile")
+}
+
+func TestClientsDoesNotVouchForTheFirstReleasesRevocations(t *testing.T) {
+	t.Parallel()
+	released, _ := buildFirstRelease(t)
+	c := start(t, local.Options{Nodes: 1})
+	admin, old := c.admin(), c.adminElsewhere().using(released)
+	p := c.AdminProfile()
+	key := must(profile.ParseFile(p.CAKeyPath(), profile.ParseKey))
+	check(t, os.WriteFile(old.profile, fmt.Appendf(p.Marshal(), "ca_key = '''\n%s'''\n", profile.KeyPEM(key)), 0o600))
+	old.run(ok, "revoke", "a1")
+	readmitted := old.enroll("a1", "--write", "a1/")
+	readmitted.commits("a1/x")
+	admin.run(ok, "clients", "--json").says(`"revoked":false,"maybe_revoked":true`)
+	admin.run(ok, "revoke", "a1")
+	admin.run(ok, "clients", "--json").says(`"revoked":true`)
+	readmitted.isRevoked("a1/x")
+}
+
+func TestRevocationsLeaveRoomToReplaceAnAnchor(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Anchors: 3})
+	admin := c.admin()
+	resizer := must(deploy.NewResizer(admin.profile))
+	defer resizer.Close()
+	for i := range 32 { // This stands for earlier revocations, which leave 100 KiB.
+		must(resizer.Change(patient(t), &pb.MapChange{Values: []*pb.Value{{Name: fmt.Sprint("filler/", i), Data: make([]byte, (4<<20-100<<10)/32)}}}))
+	}
+	for count := 2048; count > 0; count /= 2 {
+		var list strings.Builder
+		for i := range count {
+			fmt.Fprintf(&list, "%04d-%059d\n", count, i)
+		}
+		admin.with(list.String()).spawn("revoke", "--list", "-").code()
+	}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		admin.spawn("revoke", name).code()
+	}
+	admin.run(failed, "revoke", "one-more").says("over the limit")
+	check(t, c.Kill("anchor-2"))
+	eventually(t, "the anchor is missed", func() bool { return admin.spawn("status", "--strict").code() == failed })
+	admin.run(ok, "anchor", "replace", "anchor-2", "--timeout", patience.String())
+}
+
+func TestStatusNamesANodeWhoseCertificateHasExpired(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	connected := c.client()
+	must(connected.Admin().Status(patient(t)))
+	c.admin().run(ok, "renew", c.Path("node-1"), "--valid-for", "3s")
+	problem := func() string { return must(connected.Admin().Status(patient(t))).Nodes[0].Problem }
+	eventually(t, "the status names the expiry", func() bool { return strings.Contains(problem(), "certificate expired") })
+	c.admin().run(ok, "renew", c.Path("node-1"))
+	eventually(t, "the status is clear again", func() bool { return problem() == "" })
+}
+
+func TestASecondCADropsTheSignerOfARemovedNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 5})
+	admin := c.admin()
+	replace := func(flags ...string) *command {
+		rotated := admin.run(ok, append([]string{"keys", "ca", "rotate", "--json"}, flags...)...)
+		admin.run(ok, "keys", "ca", "retire", "--force")
+		return rotated
+	}
+	replace()
+	admin.run(ok, "node", "remove", "node-4", "--timeout", patience.String())
+	admin.run(ok, "node", "remove", "node-5", "--timeout", patience.String())
+	replace("--keep", c.Path("node-5/signer-certificate.pem")).says(`"signers":["node-1","node-2","node-3","node-5"]`)
+	admin.run(failed, "keys", "ca", "rotate", "--drop", "node-1").says("cannot drop")
+	replace().says(`"signers":["node-1","node-2","node-3","node-5"]`)
+	replace("--drop", "node-5").says(`"signers":["node-1","node-2","node-3"]`)
+}

@@ -1,0 +1,15 @@
+# Once the revocations were full, a dead anchor could not be replaced
+
+Status: fixed
+
+**Found by:** Independent testing of the operator's tools.
+
+**How it showed.** `anchor replace` failed with the map's limit of 4 MiB, and nothing could make room.
+
+**Cause.** Revocations, the register and the cluster's own values shared one limit.
+
+**Fix.** `revoke` and the register stop 64 KiB short of it. The rule is in the commands, since replicas of two builds must apply a change alike. So a map that an earlier release has filled to the last bytes stays full.
+
+**Test.** `e2e.TestRevocationsLeaveRoomToReplaceAnAnchor`
+
+**Cost.** About 1.5% fewer revocations fit.
