@@ -23,7 +23,7 @@ type LossError struct {
 	// taken commits again, then that version and earlier ones too may differ from those that this client was told of.
 	Kept Head
 	// KeptUnknown is set, and Kept is zero, if a history retention has since dropped that version, or if the shard
-	// does not descend from the epoch of this client's proof, as when one restore has replaced another.
+	// does not descend from the epoch of this client's proof, as when one restore has replaced another, or that proof is damaged.
 	KeptUnknown bool
 	// Uncertain is set if it has dropped so much that the shard can't tell whether Lost itself came through.
 	// It is also set, with KeptUnknown, if the proof of Lost is from a CA that the cluster can no longer verify.
@@ -54,6 +54,7 @@ func (e *LossError) Summary() string {
 func (e *LossError) Is(target error) bool { return target == ErrLost }
 
 // Proof returns the signed statement, in the form of [Verdict.Proof].
+// If the client's own proof was damaged, that states only the object's head in the new epoch.
 func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
 
 // AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.

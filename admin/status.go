@@ -92,6 +92,10 @@ type ReplicaStatus struct {
 	Commits uint64 `json:"commits"` // Commits counts those that it has answered as leader since its node started.
 	// CopiedBytes is set while it copies from a peer or a backup, and says how far it is.
 	CopiedBytes *uint64 `json:"copied_bytes,omitempty"`
+	// Damage is what its store has been found to have, while the replica goes on until it can be rebuilt.
+	Damage string `json:"damage,omitempty"`
+	// DamagedVersions counts the versions whose contents it can't read, and that no peer could supply.
+	DamagedVersions uint64 `json:"damaged_versions,omitempty"`
 }
 
 // Healthy reports whether every shard serves and every replica has joined.
@@ -119,6 +123,7 @@ func (s *Status) Problems() (problems []string) {
 		add(!shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
 		for _, r := range shard.Replicas {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
+			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
 		}
 	}
 	return problems
@@ -217,6 +222,7 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 				replica = ReplicaStatus{
 					Node: replica.Node, Joined: r.Joined, Problem: link.Printable(r.Problem),
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(), CopiedBytes: r.CopiedBytes,
+					Damage: link.Printable(r.Store.GetDamage()), DamagedVersions: r.Store.GetUnmended(),
 				}
 				if r.Figures.GetNoRoom() && s.Problem == "" {
 					s.Problem = "it takes no new commits: too many of its nodes are short of disk space"

@@ -81,7 +81,7 @@ func describeStatus(s *admin.Status) string {
 		shards.row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
-	text += describeExpiries(s.Nodes)
+	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
 	if slow := s.SlowMachines(); len(slow) > 0 {
 		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
 	}
@@ -98,6 +98,18 @@ func describeExpiries(nodes []admin.NodeStatus) (text string) {
 		line := fmt.Sprintf("\nThe certificate of %q, which is connected, expires at %s.", n.ExpiringClient, n.ClientExpires.Format(time.RFC3339))
 		if n.ExpiringClient != "" && time.Until(n.ClientExpires) < soon && !strings.Contains(text, line) {
 			text += line
+		}
+	}
+	return text
+}
+
+// describeDamagedVersions is no problem for --strict, since stopping a machine makes it no worse.
+func describeDamagedVersions(shards []admin.ShardStatus) (text string) {
+	for _, shard := range shards {
+		for _, r := range shard.Replicas {
+			if r.DamagedVersions > 0 {
+				text += fmt.Sprintf("\nOn %s, %d versions of %s have damaged contents that no peer could supply. audit names them.", r.Node, r.DamagedVersions, shard.Name())
+			}
 		}
 	}
 	return text

@@ -23,6 +23,7 @@ var known = []struct {
 	{"invalid", []error{ledgerlock.ErrInvalid, proof.ErrObjectName, ledgerlock.ErrIDInUse, admin.ErrNotRevocable}},
 	{"not_found", []error{ledgerlock.ErrNotFound, ledgerlock.ErrNoRollout}},
 	{"dropped", []error{ledgerlock.ErrDropped}},
+	{"damaged", []error{ledgerlock.ErrDamaged}},
 	{"too_old", []error{ledgerlock.ErrTooOld}},
 	{"over_quota", []error{ledgerlock.ErrOverQuota}},
 	{"lost", []error{ledgerlock.ErrLost}},

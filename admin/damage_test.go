@@ -1,0 +1,21 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestADamagedStoreIsAProblemThoughItsReplicaHasJoined(t *testing.T) {
+	info := &pb.ShardInfo{Id: 1, Members: []*pb.Member{{Node: 1}}}
+	shard := shardStatus(&pb.ClusterStatus{
+		Map:    &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1, Name: "node-1"}}},
+		Shards: []*pb.ShardStatus{{Id: 1, Serving: true}},
+		Nodes:  []*pb.NodeStatus{{Id: 1, Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true, Store: &pb.StoreStatus{Damage: "a bad block", Unmended: 2}}}}},
+	}, info)
+	status := Status{Shards: []ShardStatus{shard}}
+	must.Equal(t, strings.Join(status.Problems(), "; "), "shard 1 on node-1: its store is damaged, and waits to be rebuilt: a bad block")
+	must.Equal(t, shard.Replicas[0].DamagedVersions, 2)
+}
