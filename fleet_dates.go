@@ -33,7 +33,7 @@ func (f fleetClient) Now(ctx context.Context) (time.Time, error) {
 	return id.Time(), err
 }
 
-func (f fleetClient) MarkBegun(ctx context.Context, id ID) error {
+func (f fleetClient) Mark(ctx context.Context, id ID) error {
 	k, err := f.client.begin(ctx, proof.RolloutsBegun)
 	if err == nil {
 		_, err = k.resolve(ctx, id)

@@ -16,12 +16,12 @@ The record kept nothing about waves. A sibling: a run in waves counted only the 
 
 ## Fix
 
-A run in waves notes that in its records, and a run without waves that finds such a note refuses. If the rollout had begun without waves, a note further down holds back only its own objects, so that one appliance can't stop the rest.
+A run in waves notes that in its records, and in a mark that every writer can see, and a run without waves that finds such a note refuses. If the rollout had begun without waves, a note further down holds back only its own objects, so that one appliance can't stop the rest.
 A run in waves also counts the reports on every object to which another run gave the same change (`internal/client/fleet/earlier_waves.go`).
 
 ## Test
 
-`scenario.TestARolloutThatHasHadWavesKeepsThem` and `TestWavesCountTheCanariesOfOtherRuns`
+`scenario.TestARolloutThatHasHadWavesKeepsThem`, `TestARegionalRunKeepsToAWiderRunsWaves` and `TestWavesCountTheCanariesOfOtherRuns`
 
 ## Cost
 

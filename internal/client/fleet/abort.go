@@ -73,6 +73,9 @@ func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 // stopRecords notes the abort in the homes' records, and then in those further down, whose writers may not be able to
 // read the homes'. It reports whether all of them have it.
 func (s *survey) stopRecords(ctx context.Context) (bool, error) {
+	if err := s.setMark(ctx, markAborted); err != nil {
+		return false, err
+	}
 	if err := s.stopEach(ctx, s.homes); err != nil {
 		return false, err
 	}

@@ -17,6 +17,9 @@ func (r *run) recordWaves(ctx context.Context) error {
 	if len(r.plan.Waves) == 0 {
 		return nil
 	}
+	if err := r.setMark(ctx, markWaves); err != nil {
+		return err
+	}
 	var prefixes []string
 	for _, home := range r.homes {
 		for over := range r.covering(home) {
@@ -32,12 +35,16 @@ func (r *run) recordWaves(ctx context.Context) error {
 
 // checkWavesKept refuses a run without waves after one with them. But if the rollout began here without waves, a record
 // elsewhere may be one appliance's work, and holds back only the objects under its own prefix.
-func (r *run) checkWavesKept() error {
+func (r *run) checkWavesKept(ctx context.Context) error {
 	if len(r.plan.Waves) > 0 {
 		return nil
 	}
 	inWaves := func(other *record) bool { return other.waves }
-	anywhere := slices.ContainsFunc(slices.Collect(maps.Values(r.everywhere.records)), inWaves)
+	marked, err := r.readMark(ctx, markWaves)
+	if err != nil {
+		return err
+	}
+	anywhere := marked == Closed || slices.ContainsFunc(slices.Collect(maps.Values(r.everywhere.records)), inWaves)
 	for _, home := range r.homes {
 		if r.everywhere.covered(home, inWaves) || anywhere && !r.recorded(home) {
 			return errNeedsWaves

@@ -41,8 +41,8 @@ type Client interface {
 	Receipt(ctx context.Context, object string, version proof.Version) (proof.Statement, error)
 	// Now returns the cluster's time, as a new ID would have it.
 	Now(ctx context.Context) (time.Time, error)
-	// MarkBegun closes the ID on proof.RolloutsBegun, which the profile's own rights need not cover.
-	MarkBegun(ctx context.Context, id proof.ID) error
+	// Mark closes an ID on proof.RolloutsBegun, which the profile's own rights need not cover.
+	Mark(ctx context.Context, id proof.ID) error
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.

@@ -8,9 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // An object's starting head is certain if a record of the rollout's first run has it. Otherwise it is only presumed:
@@ -59,29 +57,12 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 
 // isUnmarked reports whether no run has begun out of the profile's sight. Runs of earlier releases left no mark,
 // so the profile must at least see the top directory, where they kept their records.
-func (r *run) isUnmarked(ctx context.Context) (unmarked bool, err error) {
+func (r *run) isUnmarked(ctx context.Context) (bool, error) {
 	if !r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) {
 		return false, nil
 	}
-	err = r.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error {
-		a, err := r.Client.Lookup(ctx, proof.RolloutsBegun, r.id)
-		unmarked = err == nil && a.State == Unknown
-		return markError(err)
-	})
-	return unmarked, err
-}
-
-// markBegun tells the profiles that can't read this run's record that there is one.
-func (r *run) markBegun(ctx context.Context) error {
-	return r.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error { return markError(r.Client.MarkBegun(ctx, r.id)) })
-}
-
-// markError lets a run go on where there can be no mark: on a node of an earlier release, or for an ID that is too old for that shard.
-func markError(err error) error {
-	if errors.Is(err, link.ErrDenied) {
-		return nil
-	}
-	return fatal(err)
+	state, err := r.readMark(ctx, markBegun)
+	return state == Unknown, err
 }
 
 // notesFor returns what the run adds to the record at a prefix, from a survey that covers it.

@@ -215,11 +215,18 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.checkPresumed(ctx); err != nil {
 		return err
 	}
-	if err := r.checkWavesKept(); err != nil {
+	if err := r.checkWavesKept(ctx); err != nil {
+		return err
+	}
+	creates := r.createsUnrecorded()
+	if err := r.checkNotAborted(ctx, creates); err != nil {
 		return err
 	}
 	if !r.plan.DryRun {
 		if err := r.storeRecords(ctx, neighbours); err != nil {
+			return err
+		}
+		if err := r.checkNotAborted(ctx, creates); err != nil { // An abort that has not seen the record has set its mark by now.
 			return err
 		}
 	}
@@ -231,7 +238,7 @@ func (r *run) prepare(ctx context.Context) error {
 
 func (r *run) storeRecords(ctx context.Context, neighbours *survey) error {
 	if slices.ContainsFunc(r.homes, func(home string) bool { return r.records[home].segments == 0 }) {
-		if err := r.markBegun(ctx); err != nil {
+		if err := r.setMark(ctx, markBegun); err != nil {
 			return err
 		}
 	}

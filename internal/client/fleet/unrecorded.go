@@ -11,8 +11,8 @@ import (
 var errUnrecorded = errors.New("the ID has committed on some objects, but the rollout has no record that this profile can read, " +
 	"so nothing shows which of the others have changed since it began: abort it, and give those that still need the change a new ID")
 
-var errAbortedElsewhere = errors.New("the ID is closed on the older objects, and the rollout has no record that this profile can read, " +
-	"so it may have been aborted under a wider prefix: give those that still need the change a new ID")
+var errAbortedElsewhere = errors.New("the ID has been closed or aborted elsewhere, and no record that this profile can read " +
+	"shows whether an abort covers this prefix: give the objects that still need the change a new ID")
 
 // checkUnrecorded looks for an earlier use of the ID under a home that has no record yet. A record that was made now
 // would take the changes since that use for starting heads, and the rollout would overwrite them.
@@ -49,6 +49,26 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 		return errAbortedElsewhere
 	}
 	return nil
+}
+
+// createsUnrecorded reports whether the run has an object with no record, on which an abort would not have closed the ID.
+func (r *run) createsUnrecorded() bool {
+	return slices.ContainsFunc(r.rest(), func(i int) bool {
+		head := r.listed(r.plan.Objects[i])
+		return (head.Version == 0 || r.isPassedBy(head)) && !r.recorded(r.plan.Objects[i]) && !r.aborted(r.plan.Objects[i])
+	})
+}
+
+// checkNotAborted refuses such a run if an abort has left its mark, unless the profile would see any that covers the prefix.
+func (r *run) checkNotAborted(ctx context.Context, creates bool) error {
+	if !creates || r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) {
+		return nil
+	}
+	state, err := r.readMark(ctx, markAborted)
+	if state == Closed {
+		return errAbortedElsewhere
+	}
+	return err
 }
 
 // contradictedElsewhere reports whether the run would take the ID to a new prefix, with other contents than the runs

@@ -7,7 +7,8 @@ import "strings"
 const RolloutRecordMark = "\x1frollout/"
 
 // RolloutsBegun names an object that never has a version. A rollout closes its ID there before it stores a record, so that
-// a profile with rights to other objects can tell that it has begun. Any writer may resolve and look up IDs on it.
+// a profile with rights to other objects can tell that it has begun. Its other marks are there too.
+// Any writer may resolve and look up IDs on it.
 const RolloutsBegun = RolloutRecordMark + "begun"
 
 // IsRolloutRecord reports whether an object is part of a rollout's record, which listings pass by.

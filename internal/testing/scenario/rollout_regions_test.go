@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -163,12 +164,34 @@ func TestARegionalRunCommitsNothingAfterAWiderAbort(t *testing.T) {
 		must.Get(r.abort(r.admin, "site/"))
 		r.admin.putTo("site/eu/3", "a new appliance")
 		r.admin.putTo("site/new/1", "a new region")
-		for _, name := range []string{"site/eu/3", "site/eu/absent", "site/ap/absent", "site/new/1"} {
+		for _, name := range []string{"site/eu/3", "site/eu/absent", "site/ap/absent", "site/new/1", "site/empty/absent"} {
 			prefix := name[:strings.LastIndex(name, "/")+1]
 			n, _ := r.writerOf(prefix).rollout(r.plan("bad", prefix, name)).wait()
 			must.Equal(t, fmt.Sprint(name, " ", n.Committed), name+" 0")
 		}
 	}
+}
+
+func TestARegionalRunKeepsToAWiderRunsWaves(t *testing.T) {
+	r := newRegions(t)
+	plan := r.plan("bad", "site/", "site/us/1")
+	plan.Waves, plan.Patience = []ledgerlock.RolloutWave{{Percent: 100}}, time.Second
+	must.Equal(t, must.Get(r.admin.rollout(plan).wait()).Stopped, ledgerlock.StoppedSilent)
+	r.refuses(r.eu, r.plan("bad", "site/eu/"), "went in waves")
+}
+
+func TestARegionalAbortStopsAWiderRunThatCreatesObjects(t *testing.T) {
+	r := newRegions(t)
+	plan, begun := r.plan("bad", "site/", "site/us/1", "site/eu/absent"), false
+	plan.Rate, plan.Each = 0.5, func(ledgerlock.Verdict) { begun = true }
+	running := r.admin.rollout(plan)
+	r.RunUntil(patience, func() bool { return begun })
+	must.Equal(t, must.Get(r.abort(r.eu, "site/eu/")).Aborted, true)
+	var broken error
+	if must.Get(running.wait()).Committed > 1 {
+		broken = errors.New("the run created site/eu/absent after the abort of site/eu/")
+	}
+	known.Issue(t, "regional-abort-misses-new-objects", broken)
 }
 
 func TestOneClosedIDDoesNotStopARegion(t *testing.T) {
