@@ -253,3 +253,9 @@ func TestALaterRunMakesAnObjectThatWasDeletedBeforeTheFirst(t *testing.T) {
 	n := must.Get(r.admin.rollout(r.plan("new", "site/us/")).wait())
 	must.Equal(t, fmt.Sprint(n.Committed, n.Moved, " ", r.contentsOf("site/us/1")), "1 1 new")
 }
+
+func TestAFirstRunUnderANarrowPrefixMakesADeletedObject(t *testing.T) {
+	r := newRegions(t)
+	get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.admin.Delete(ctx, "site/eu/2") })
+	r.commits(r.admin, r.plan("new", "site/eu/"), 2)
+}

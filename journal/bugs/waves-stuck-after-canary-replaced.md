@@ -1,0 +1,27 @@
+# A rollout could never go on once its only canary had skipped to a hotfix
+
+Status: fixed
+
+## Who found it
+
+Independent testing of the rollouts and the agent.
+
+## How it showed
+
+The canary was down when the rollout reached it, and applied a hotfix when it came back. Every later run stopped, and said that no appliance had reported.
+
+## Cause
+
+Only a report on the rollout's own version counted as a sign of life.
+
+## Fix
+
+A [verified report on a later version](waves-pass-silent-canaries-after-hotfix.md) counts too, so the next wave begins.
+
+## Test
+
+`scenario.TestARolloutGoesOnOnceItsOnlyCanaryHasReportedOnAHotfix`
+
+## Cost
+
+As for that fix.
