@@ -233,7 +233,7 @@ func (d *Directory) startSave(k key, request []byte, wake host.Notifier, next St
 	switch {
 	case d.closed:
 		return nil, d.refusal
-	case d.state.intentBytes+len(request) > maxIntentBytes:
+	case d.state.intentBytes+len(request) > maxIntentBytes && d.state.intents[k].request == nil: // A retry is how room is made.
 		return nil, fmt.Errorf("the requests without a verdict are at their limit of %d bytes: open or reconcile their objects", maxIntentBytes)
 	}
 	c := change{key: k, saved: saved{request, labelFor(k), &s.waiter}}

@@ -27,9 +27,10 @@ type Heads struct {
 
 	mu       sync.Mutex
 	attached any
-	proven   proof.Head // This is the newest head that has a proof.
-	proof    []byte     // This is a pb.Proof of that head, without the certificate.
-	epoch    uint32     // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
+	proven   proof.Head    // This is the newest head that has a proof.
+	proof    []byte        // This is a pb.Proof of that head, without the certificate.
+	epoch    uint32        // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
+	carried  proof.Version // A shard has found this version in its chain, so no earlier epoch's proof up to it is in question.
 	cursors  cursors
 	dirty    bool   // The heads differ from the log.
 	losses   uint32 // This counts how often the heads have been set back.
@@ -72,10 +73,13 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 			return false
 		}
 		if s.Head == h.proven {
-			h.epoch = max(h.epoch, s.Epoch)
+			h.epoch, h.carried = max(h.epoch, s.Epoch), s.Head.Version
 		}
 		if s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
 			return false
+		}
+		if s.Epoch > h.epoch {
+			h.carried = h.proven.Version
 		}
 		size := p.SizeVT()
 		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
@@ -90,7 +94,7 @@ func (h *Heads) Vouch(head proof.Head, epoch uint32) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.proven == head {
-		h.epoch = epoch
+		h.epoch, h.carried = epoch, head.Version
 	}
 }
 
@@ -101,7 +105,7 @@ func (h *Heads) Forget(lost proof.Head) {
 		if h.proven != lost {
 			return false
 		}
-		h.proven, h.epoch, h.proof, h.cursors = proof.Head{}, 0, nil, cursors{}
+		h.proven, h.epoch, h.carried, h.proof, h.cursors = proof.Head{}, 0, 0, nil, cursors{}
 		h.losses++
 		record = appendRecord(nil, kindHeads, h.object, binary.BigEndian.AppendUint32(make([]byte, 2*headSize), h.losses))
 		return true
@@ -173,20 +177,37 @@ func (h *Heads) appendTo(b []byte) []byte {
 	return h.appendCommandCursor(b)
 }
 
-// apply takes in a record's fields. Heads only rise between losses, so records of them may come in any order.
+// apply takes in a record's fields. Within an epoch heads only rise, so records of them may come in any order.
 func (h *Heads) apply(fields []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
 		return
 	} else if losses > h.losses {
-		h.proven, h.proof, h.cursors, h.losses = proof.Head{}, nil, cursors{}, losses
+		h.proven, h.carried, h.proof, h.cursors, h.losses = proof.Head{}, 0, nil, cursors{}, losses
 	}
 	cursor := parseHead(fields)
 	h.cursors.program, h.cursors.stored = later(h.cursors.program, cursor), later(h.cursors.stored, cursor)
-	if proven := parseHead(fields[headSize:]); proven.Version > h.proven.Version {
+	if proven := parseHead(fields[headSize:]); h.yieldsTo(proven, fields[headsSize:]) {
 		h.proven, h.epoch, h.proof = proven, 0, append(h.proof[:0], fields[headsSize:]...)
 	}
+}
+
+// yieldsTo reports whether a head of the log replaces the proven one. The higher does, unless it is of a later epoch, and the
+// process that got it can't have known the other. The shard has then not been asked about that one, which may have been lost.
+func (h *Heads) yieldsTo(logged proof.Head, itsProof []byte) bool {
+	if logged.Version > h.proven.Version {
+		return !h.dirty || h.proven.Version == 0 || h.epochOf(itsProof) <= h.epochOf(h.proof)
+	}
+	return logged != h.proven && logged.Version > h.carried && h.epochOf(itsProof) < h.epochOf(h.proof)
+}
+
+// epochOf returns the epoch in which a stored proof was made.
+func (h *Heads) epochOf(stored []byte) uint32 {
+	var p pb.Proof
+	_ = p.UnmarshalVTUnsafe(stored) // One that can't be read counts as the oldest.
+	s, _ := proof.Parse(p.Statement, h.directory.cluster)
+	return s.Epoch
 }
 
 func appendHead(b []byte, h proof.Head) []byte {

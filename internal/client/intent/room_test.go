@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // smallDir is a real directory whose files have only so much room between them.
@@ -135,4 +136,18 @@ func TestAFullDiskWithoutTheDirectoryCanBeRead(t *testing.T) {
 	if d.Save(ctx, object, id(1), request(1, 1)) == nil {
 		t.Error("an intent was saved without a directory")
 	}
+}
+
+func TestAnIntentCanBeSavedAgainAtTheLimit(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	run(t, w, func(p *machine.Process) {
+		d := open(p, w.NewDisk("state"))
+		check(t, d.Save(ctx, object, id(1), request(1, 100)))
+		d.state.intentBytes = maxIntentBytes // This stands for many other intents.
+		if d.Save(ctx, object, id(2), request(2, 1)) == nil {
+			t.Error("a new intent was saved beyond the limit")
+		}
+		check(t, d.Save(ctx, object, id(1), request(1, 100)))
+		check(t, d.Save(ctx, object, id(1), request(1, 110))) // The next attempt may be a little longer.
+	})
 }
