@@ -13,3 +13,5 @@ Status: fixed
 **Test.** In `clients/typescript/test/links.test.ts`: the two tests of "calls with short deadlines".
 
 **Cost.** None was measured.
+
+After this change a last try, cut short by the deadline, could replace the proxy's refusal in the error's text with "no reply came". The proxy's test showed that. Such a try now leaves the earlier cause.

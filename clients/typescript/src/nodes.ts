@@ -48,7 +48,8 @@ export class Nodes {
         refusals.set(connection.address, connection.failure);
         if (this.#addresses.every((address) => refusals.has(address))) throw connection.failure;
       } else {
-        trouble = connection.failure?.message ?? `${connection.address}: no reply came`;
+        // A try that the deadline has cut short tells less than the one before it.
+        if (connection.failure || tries === 0) trouble = connection.failure?.message ?? `${connection.address}: no reply came`;
         // The link may only be slow.
         if (performance.now() - started >= patienceMs) patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
       }

@@ -62,7 +62,7 @@ func Listen(c Config) (l *Listener, err error) {
 		return nil, errors.New("a socket needs no token, since only its owner can open it")
 	}
 	// An absolute path also can't name one of Linux's abstract sockets, which any user can open.
-	if l.Socket, err = filepath.Abs(path); err == nil {
+	if l.Socket, err = host.Abs(path); err == nil {
 		l.listener, err = listenOnSocket(l.Socket)
 	}
 	return l, err

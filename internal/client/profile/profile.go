@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -54,7 +55,7 @@ func Load(path string) (*Profile, error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return p, nil // A pipe can't be read twice.
 	}
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = host.Abs(path); err != nil {
 		return nil, err
 	}
 	if p.Path, err = filepath.EvalSymlinks(path); err != nil {
