@@ -36,13 +36,15 @@ type Admin struct {
 	dialer   *transport.AdaptiveDialer
 	pool     *link.Pool
 	election time.Duration // This is known after the first status.
+	// unreached says, by node, why the last dial for an offer failed.
+	unreached map[uint32]error
 }
 
 // New returns an admin, which must be closed.
 func New(c Config) *Admin {
 	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	c.Network = dialer // The pool's first dial then tells the other dials how long to wait.
-	return &Admin{Config: c, dialer: dialer, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
+	return &Admin{Config: c, dialer: dialer, unreached: map[uint32]error{}, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
 }
 
 // Close ends its connections.
@@ -62,6 +64,7 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 		if v.GetMap().GetSettings() == nil {
 			return view{}, transport.ErrProtocol
 		}
+		v.Map.Readdress(v.Moved) // Without the control group, the map never learns where a machine has moved.
 		a.election = time.Duration(v.Map.Settings.ElectionTimeoutMs) * time.Millisecond
 		if !v.shard(0).GetServing() {
 			return v, nil

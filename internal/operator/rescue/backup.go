@@ -188,7 +188,7 @@ func committedTo(shard uint32, index uint64) *pb.Promise {
 // ask asks a replica for its log, which it sends only if that keeps the request's promise.
 func (a *Admin) ask(ctx context.Context, node *pb.NodeInfo, request *pb.TransferRequest) (*peer, *pb.Offer, error) {
 	p, err := a.dial(ctx, node, pb.Hello_TRANSFER)
-	if err != nil {
+	if a.unreached[node.GetId()] = err; err != nil {
 		return nil, nil, err
 	}
 	p.Send(request)

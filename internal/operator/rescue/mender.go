@@ -24,7 +24,7 @@ func (a *Admin) newMender(v view, shard uint32, copies []offer, source offer) *m
 	m := &mender{Admin: a, shard: shard}
 	m.find = func(ctx context.Context) {
 		own := slices.DeleteFunc(slices.Clone(copies), func(o offer) bool { return o.Aside != 0 })
-		m.silent = v.silent(v.Map.Shard(shard), own)
+		m.silent = a.silent(v, v.Map.Shard(shard), own)
 		m.others = slices.DeleteFunc(a.withAsides(ctx, v, v.Map.Shard(shard), own), func(o offer) bool {
 			return o.node.Id == source.node.Id && o.Aside == source.Aside || o.Unreadable != ""
 		})

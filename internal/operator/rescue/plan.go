@@ -98,7 +98,14 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
 	}
-	offers := a.withAsides(ctx, v, lost, a.offers(ctx, v.Map, lost))
+	offers, ending := a.offers(ctx, v.Map, lost), []uint32{shard}
+	if p.Child != 0 {
+		ending = append(ending, p.Child)
+	}
+	if err := a.mustNotServe(ctx, offers, ending...); err != nil {
+		return nil, err
+	}
+	offers = a.withAsides(ctx, v, lost, offers)
 	for _, m := range lost.Members {
 		status := v.replica(m.Node, shard)
 		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}

@@ -60,10 +60,13 @@ func (a *Admin) hasLog(ctx context.Context, v view, child *pb.ShardInfo) bool {
 }
 
 // silent names the replicas that have made no offer, each with the reason.
-func (v view) silent(shard *pb.ShardInfo, offers []offer) (causes []string) {
+func (a *Admin) silent(v view, shard *pb.ShardInfo, offers []offer) (causes []string) {
 	for _, m := range shard.Members {
 		if !slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == m.Node && o.Aside == 0 }) {
 			problem := cmp.Or(v.replica(m.Node, shard.Id).GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem(), "it sends nothing")
+			if err := a.unreached[m.Node]; err != nil && v.answers(m.Node) {
+				problem = "it runs, but this machine can't reach it: " + err.Error()
+			}
 			causes = append(causes, link.Printable(v.Map.Node(m.Node).GetName()+": "+problem))
 		}
 	}
@@ -92,7 +95,7 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 			return saved, err
 		}
 	} else {
-		err = sourceError{fmt.Errorf("no replica of it offers a log (%s)", strings.Join(now.silent(shard, nil), "; "))}
+		err = sourceError{fmt.Errorf("no replica of it offers a log (%s)", strings.Join(s.silent(now, shard, nil), "; "))}
 		if s.silences++; s.silences < silentLooks {
 			return nil, err
 		}
@@ -145,7 +148,7 @@ func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadable
 // salvageBest saves the best of some copies. Only if it may settle for less does it go on to those that end earlier.
 func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, settle bool) (*pb.Part, error) {
 	shard := now.Map.Shard(c.part.Shard.Id)
-	unread := now.silent(shard, copies)
+	unread := c.silent(now, shard, copies)
 	for _, o := range copies {
 		if o.Unreadable != "" {
 			unread = append(unread, link.Printable(fmt.Sprintf("%s: %s", o, o.Unreadable)))

@@ -56,7 +56,7 @@ func (c *Cluster) Status() *pb.ClusterStatus {
 	status := &pb.ClusterStatus{
 		Map: roster.ClusterMap, KeyGeneration: state.GetKeyring().GetActive(), RetiredBelow: state.GetRetiredBelow(), RotatedMs: state.GetRotatedMs(),
 	}
-	status.Keyring = describeKeyring(state)
+	status.Keyring, status.Moved = describeKeyring(state), c.Addresses.Lacking(roster.ClusterMap)
 	for i, reply := range nodes {
 		unknown := &pb.NodeStatus{Id: roster.members[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), "it does not answer")}
 		flagDowngrade(reply.GetNodeStatus(), roster.ClusterMap)

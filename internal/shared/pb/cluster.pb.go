@@ -1401,6 +1401,7 @@ type ClusterStatus struct {
 	RetiredBelow  uint64         `protobuf:"varint,5,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
 	RotatedMs     int64          `protobuf:"varint,6,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
 	Keyring       *KeyringStatus `protobuf:"bytes,70,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	Moved         []*NewAddress  `protobuf:"bytes,230,rep,name=moved,proto3" json:"moved,omitempty"` // what the node's folder has, and the control group has yet to put in the map
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1481,13 @@ func (x *ClusterStatus) GetRotatedMs() int64 {
 func (x *ClusterStatus) GetKeyring() *KeyringStatus {
 	if x != nil {
 		return x.Keyring
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetMoved() []*NewAddress {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -2200,7 +2208,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
 	"\temergency\x18\x02 \x01(\bR\temergency\"\x13\n" +
 	"\x11ClusterStatusCall\"\x10\n" +
-	"\x0eNodeStatusCall\"\xb8\x02\n" +
+	"\x0eNodeStatusCall\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.ledgerlock.NodeStatusR\x05nodes\x12/\n" +
@@ -2209,7 +2217,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rretired_below\x18\x05 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\x06 \x01(\x03R\trotatedMs\x123\n" +
-	"\akeyring\x18F \x01(\v2\x19.ledgerlock.KeyringStatusR\akeyring\"\x90\x01\n" +
+	"\akeyring\x18F \x01(\v2\x19.ledgerlock.KeyringStatusR\akeyring\x12-\n" +
+	"\x05moved\x18\xe6\x01 \x03(\v2\x16.ledgerlock.NewAddressR\x05moved\"\x90\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
@@ -2335,21 +2344,22 @@ var file_cluster_proto_depIdxs = []int32{
 	19, // 26: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
 	18, // 27: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
 	27, // 28: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	20, // 29: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	22, // 30: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	28, // 31: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	29, // 32: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	30, // 33: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	21, // 34: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	30, // 35: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	31, // 36: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	32, // 37: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	11, // 38: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	3,  // 29: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	20, // 30: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	22, // 31: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	28, // 32: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	29, // 33: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	30, // 34: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	21, // 35: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	30, // 36: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	31, // 37: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	32, // 38: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	11, // 39: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
