@@ -39,6 +39,9 @@ If the command is interrupted, run it again.`,
 			return usageErrorf("a shard is named by its number, not %s", quote(args[0]))
 		}
 		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
+			if err := admin.AvoidTroubledNodes(c.ctx); err != nil {
+				return err
+			}
 			plan, err := admin.Assess(c.ctx, uint32(shard), folder.ReadOnly(*from))
 			if err != nil {
 				return err

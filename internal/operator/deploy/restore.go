@@ -261,6 +261,9 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 			return c, err
 		}
 		r.registrar.CarryOver(c.clusterMap)
+		if err := rescue.MakeRoom(c.clusterMap); err != nil {
+			return c, err
+		}
 		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.First == shard.First })]

@@ -31,11 +31,18 @@ import (
 func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 	var refused error
 	if !p.Begun {
+		m, err := a.pool.ChangeMap(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkRoom(m); err != nil {
+			return nil, fmt.Errorf("the new epoch could never be released, so nothing has been changed: restore the cluster from a salvage instead: %w", err)
+		}
 		if _, refused = a.pool.ChangeMap(ctx, p.change); refused != nil && !errors.Is(refused, link.ErrInvalid) {
 			return nil, refused
 		}
 	}
-	for silent := map[uint32]int{}; ; {
+	for tries := (&releasing{silent: map[uint32]int{}}); ; {
 		v, err := a.look(ctx)
 		if err != nil {
 			return nil, err
@@ -51,7 +58,7 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 			return shard, nil
 		default:
 			waitingFor = fmt.Sprintf("shard %d to serve (%q)", shard.Id, v.shard(shard.Id).GetProblem())
-			if err = errors.Join(a.seed(ctx, v, shard, p), a.release(ctx, v, shard, silent)); err != nil {
+			if err = errors.Join(a.seed(ctx, v, shard, p), a.release(ctx, v, shard, tries)); err != nil {
 				waitingFor += ": " + err.Error()
 			}
 		}
@@ -135,10 +142,16 @@ func outvoted(loss *pb.Loss, deleted func(node uint32) bool) bool {
 	return left <= voters/2
 }
 
-// silentLooks is how often a node must fail to answer before it is taken for gone.
+// silentLooks is how often a node must fail to answer, or report a problem, before it is taken for gone.
 const silentLooks = 3
 
-func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent map[uint32]int) (err error) {
+// releasing is what one try at a release leaves for the next.
+type releasing struct {
+	silent   map[uint32]int // This counts the looks in a row at which each node was troubled.
+	outvoted bool
+}
+
+func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, p *releasing) (err error) {
 	if control.ReleaseOf(v.Map, shard.Id) != nil {
 		return nil
 	}
@@ -148,9 +161,9 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 	}
 	isDeleted := func(node uint32) bool { return deleted[node] }
 	for _, node := range loss.OldNodes {
-		if v.answers(node) {
-			silent[node] = 0
-		} else if silent[node]++; silent[node] >= silentLooks && !outvoted(loss, isDeleted) {
+		if deleted[node] || !v.troubled(node) { // One that answers from a read-only or full disk may never anchor the deletion itself.
+			p.silent[node] = 0
+		} else if p.silent[node]++; p.silent[node] >= silentLooks && !outvoted(loss, isDeleted) {
 			failure := a.deleteFor(ctx, m, node)
 			deleted[node], err = failure == nil, errors.Join(err, failure)
 		}
@@ -164,12 +177,12 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 		if !v.answers(node.Id) {
 			continue
 		}
-		p, err := a.dial(ctx, node, pb.Hello_REQUESTS)
+		peer, err := a.dial(ctx, node, pb.Hello_REQUESTS)
 		if err != nil {
 			return err
 		}
-		p.close()
-		clock, earliest = max(clock, p.hello.TimeMs), max(earliest, p.hello.EarliestMs)
+		peer.close()
+		clock, earliest = max(clock, peer.hello.TimeMs), max(earliest, peer.hello.EarliestMs)
 	}
 	if clock == 0 {
 		return errors.New("no node tells its time")
@@ -179,7 +192,10 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, silent
 		settings.LeastGeneration += ledger.GenerationGap
 	}
 	release := &pb.Release{Epoch: loss.Epoch, FloorMs: ledger.FloorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
-	a.Progress("the old replicas can never serve again")
+	if !p.outvoted { // Progress restarts the time-out, which a release that is always refused must still reach.
+		p.outvoted = true
+		a.Progress("the old replicas can never serve again")
+	}
 	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
 		return ctx.Err()
 	}

@@ -62,7 +62,10 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
 	}
 	slices.SortFunc(m.Values, func(a, b *pb.Value) int { return strings.Compare(a.Name, b.Name) })
-	return m, CheckWhole(b)
+	if err := CheckWhole(b); err != nil {
+		return nil, err
+	}
+	return m, MakeRoom(m)
 }
 
 // CheckWhole makes sure that a backup's parts cover every hash.

@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"context"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/node"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// onlyOffer restarts a node as one that has found its disk read-only.
+func (s *server) onlyOffer() {
+	c := s.cluster
+	s.kill()
+	s.process = s.Start(s.identity, func(p *machine.Process) {
+		_ = node.Run(p.Context(), node.Config{
+			ID: c.layout.NodeNamed(s.Name).Id, Map: c.layout, Credentials: c.issue(s.identity), Signer: c.issue(pki.Identity{Role: pki.Signer, Name: s.Name}),
+			RootKeys: s.roots, Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: p.Dir(s.disk), Logger: quiet,
+			StoreFS: s.store, StoreDir: "store", Sizes: replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}, TuneStore: s.tuneStore, ReadOnly: true,
+		})
+	})
+}
+
+// They answer, and can never record the deletion themselves. The admin's first connection is to one of them.
+func TestALossIsAcceptedWhileNodesOnReadOnlyDisksRun(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.fill(1, 3)
+	d := c.newDesk()
+	d.backUp(false)
+	each(c.nodes[1:], (*server).onlyOffer)
+	c.RunFor(patience)
+	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
+		config := admin.Config
+		config.Addresses = []string{"b"}
+		admin = rescue.New(config)
+		must.Do(admin.AvoidTroubledNodes(ctx))
+		_, err := admin.Accept(ctx, must.Get(admin.Assess(ctx, 1, p.Dir(d.disk))))
+		return err
+	}))
+	c.ends(c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")).put("v4"), "v4")
+}
+
+// fullOf fills a map's values, as an earlier release could, with one that stands for many of its kind.
+func fullOf(m *pb.ClusterMap, name string) {
+	filler := &pb.Value{Name: name, Data: make([]byte, 3<<20)}
+	m.Values = register.With(m.Values, []*pb.Value{filler})
+	filler.Data = make([]byte, len(filler.Data)+4<<20-(&pb.ClusterMap{Values: m.Values}).SizeVT())
+}
+
+func TestAFullMapRefusesALossBeforeItsShardIsDropped(t *testing.T) {
+	c := newCluster(t, controlOnA, func(m *pb.ClusterMap) { fullOf(m, pb.RevokedPrefix+"many") })
+	d := c.newDesk()
+	d.backUp(false)
+	each(c.nodes[1:], (*server).kill)
+	must.Fail(t, d.acceptLoss(), "nothing has been changed")
+	must.Equal(t, c.currentMap().Shard(1) != nil, true)
+}
+
+func restoreFullOf(t *testing.T, name string) (*cluster, *desk, *pb.Backup) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	d := c.newDesk()
+	b := d.backUp(false)
+	fullOf(b.Map, name)
+	return c, d, b
+}
+
+func TestARestoreOfAFullMapGivesUpTheRegisterToServe(t *testing.T) {
+	c, d, b := restoreFullOf(t, register.Prefix+"00")
+	c.switchTo(c.writeFolders(d, b))
+	c.fill(2, 2)
+}
+
+func TestAMapThatIsFullOfRevocationsIsRestored(t *testing.T) {
+	c, _, b := restoreFullOf(t, pb.RevokedPrefix+"many")
+	machines := &pb.ClusterMap{Settings: &pb.Settings{Replicas: 1}, Nodes: []*pb.NodeInfo{{Name: "new"}}}
+	_, broken := rescue.Restored(b, machines, machine.Epoch.Add(c.Now()))
+	known.Issue(t, "full-revocations-strand-accept-loss", broken)
+}
