@@ -72,7 +72,7 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	for len(names) > 0 && err == nil {
 		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
-		now, _ := c.pool.Now()
+		now := c.pool.Clock()
 		change := &pb.MapChange{IfVersion: new(m.Version)}
 		for size, room := 0, m.RoomForNames(); len(change.Values) < len(names) && size < revokeAtOnce; {
 			name := names[len(change.Values)]

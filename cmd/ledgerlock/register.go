@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,17 @@ func (c *invocation) syncRegister() {
 	if err != nil && c.ctx.Err() == nil {
 		note(c.cmd, "cannot bring %s up to date: %v", profile.RegisterDir, err)
 	}
+}
+
+// syncRegisterAfterFailure is syncRegister for a command whose change may have been recorded, though its time is up or it was interrupted.
+// A restore knows of a revocation that is newer than its backup only from the admin's copy.
+func (c *invocation) syncRegisterAfterFailure() {
+	const grace = 5 * time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), grace)
+	defer cancel()
+	after := *c
+	after.ctx = ctx
+	after.syncRegister()
 }
 
 // operatorCommands are all that an operator may run. The nodes refuse its other calls. This list also covers

@@ -3,8 +3,9 @@ package deploy
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,7 @@ type CAMachine struct {
 	Uncounted bool `json:"uncounted,omitempty"`
 
 	address     string
+	outdated    bool              // It has shown that its release is below this one's feature level.
 	key, signer ed25519.PublicKey // These are nil unless it has shown them.
 }
 
@@ -59,6 +61,20 @@ func (s CASurvey) In(states ...CAState) (names []string) {
 		}
 	}
 	return names
+}
+
+// checkAnchors refuses a rotation that an anchor of the first release could not start under. The feature level covers only nodes.
+func (s CASurvey) checkAnchors() error {
+	var names []string
+	for _, m := range s {
+		if m.Role == pki.Anchor && m.outdated {
+			names = append(names, m.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("an anchor of the first release can't start under a new CA, so nothing has changed: upgrade %s", strings.Join(names, ", "))
+	}
+	return nil
 }
 
 func connect(admin *profile.Profile) *link.Pool {
@@ -111,10 +127,12 @@ func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 		return
 	}
 	m.key, _ = cert.PublicKey.(ed25519.PublicKey)
-	switch _, err := conn.ReceiveHello(); {
+	hello := new(pb.Hello) // ReceiveHello would not return one that refuses.
+	err = conn.Receive(hello, transport.MaxRequest)
+	switch m.outdated = err == nil && hello.Level < pb.Level; {
 	case transport.IsAlert(err):
 		m.State = LacksCA
-	case err != nil && !errors.Is(err, transport.ErrRefused): // A broken connection tells nothing.
+	case err != nil: // A broken connection tells nothing.
 	case m.Role == pki.Node && !admin.CA.Issued(cert):
 		m.State = ServesFormer
 	default:

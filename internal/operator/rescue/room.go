@@ -2,11 +2,9 @@ package rescue
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Earlier releases let revocations fill a map's values. A new epoch serves only once the map holds its release.
@@ -18,14 +16,11 @@ func checkRoom(m *pb.ClusterMap) error {
 	return err
 }
 
-// MakeRoom drops pages of the register from a restored cluster's map, until that can be changed. No access depends on them.
-func MakeRoom(m *pb.ClusterMap) error {
-	for err := checkRoom(m); err != nil; err = checkRoom(m) {
-		page := slices.IndexFunc(m.Values, register.IsPage)
-		if page < 0 {
-			return fmt.Errorf("the restored cluster could never serve, so restore an earlier backup, with fewer revocations: %w", err)
-		}
-		m.Values = slices.Delete(m.Values, page, page+1)
+// CheckRestoredRoom refuses a restored cluster's map that could not take its date. No value can go to make room:
+// the revocations and the register both end some clients' access.
+func CheckRestoredRoom(m *pb.ClusterMap) error {
+	if err := checkRoom(m); err != nil {
+		return fmt.Errorf("the restored cluster could never serve, since its revocations leave no room: %w", err)
 	}
 	return nil
 }

@@ -47,15 +47,15 @@ func TestALossIsAcceptedWhileNodesOnReadOnlyDisksRun(t *testing.T) {
 	c.ends(c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")).put("v4"), "v4")
 }
 
-// fullOf fills a map's values, as an earlier release could, with one that stands for many of its kind.
-func fullOf(m *pb.ClusterMap, name string) {
-	filler := &pb.Value{Name: name, Data: make([]byte, 3<<20)}
+// fillValues fills a map, as an earlier release could, with one value that stands for many revocations.
+func fillValues(m *pb.ClusterMap) {
+	filler := &pb.Value{Name: pb.RevokedPrefix + "many", Data: make([]byte, 3<<20)}
 	m.Values = register.With(m.Values, []*pb.Value{filler})
-	filler.Data = make([]byte, len(filler.Data)+4<<20-(&pb.ClusterMap{Values: m.Values}).SizeVT())
+	filler.Data = make([]byte, len(filler.Data)+pb.MaxValues-(&pb.ClusterMap{Values: m.Values}).SizeVT())
 }
 
 func TestAFullMapRefusesALossBeforeItsShardIsDropped(t *testing.T) {
-	c := newCluster(t, controlOnA, func(m *pb.ClusterMap) { fullOf(m, pb.RevokedPrefix+"many") })
+	c := newCluster(t, controlOnA, fillValues)
 	d := c.newDesk()
 	d.backUp(false)
 	each(c.nodes[1:], (*server).kill)
@@ -63,24 +63,12 @@ func TestAFullMapRefusesALossBeforeItsShardIsDropped(t *testing.T) {
 	must.Equal(t, c.currentMap().Shard(1) != nil, true)
 }
 
-func restoreFullOf(t *testing.T, name string) (*cluster, *desk, *pb.Backup) {
-	c := newCluster(t)
-	c.fill(1, 1)
-	d := c.newDesk()
-	b := d.backUp(false)
-	fullOf(b.Map, name)
-	return c, d, b
-}
-
-func TestARestoreOfAFullMapGivesUpTheRegisterToServe(t *testing.T) {
-	c, d, b := restoreFullOf(t, register.Prefix+"00")
-	c.switchTo(c.writeFolders(d, b))
-	c.fill(2, 2)
-}
-
 func TestAMapThatIsFullOfRevocationsIsRestored(t *testing.T) {
-	c, _, b := restoreFullOf(t, pb.RevokedPrefix+"many")
+	c := newCluster(t)
+	b := c.newDesk().backUp(false)
+	fillValues(b.Map)
 	machines := &pb.ClusterMap{Settings: &pb.Settings{Replicas: 1}, Nodes: []*pb.NodeInfo{{Name: "new"}}}
 	_, broken := rescue.Restored(b, machines, machine.Epoch.Add(c.Now()))
+	must.Fail(t, broken, "its revocations leave no room")
 	known.Issue(t, "full-revocations-strand-accept-loss", broken)
 }
