@@ -14,7 +14,8 @@
 //	case ledgerlock.Unknown: // no proof yet: repeat the call WithID(verdict.ID), or Resolve it
 //	}
 //
-// A write returns an error only if it sent nothing. Every call keeps trying until its context ends.
+// A write returns an error only if it sent nothing. A call keeps trying until its context ends,
+// unless it meets an error that no other try could mend, such as [ErrDenied].
 package ledgerlock
 
 import (
