@@ -97,7 +97,7 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 			Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term}},
 		}
 		patched := store.IsDamage(err) && r.askForPatch(ctx, request, func(source answer) bool {
-			rows, moved := own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil()})
+			rows, moved := own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
 			all = append(all, rows...)
 			return moved
 		})
@@ -161,7 +161,7 @@ func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Stor
 			return err
 		}
 	}
-	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: &pb.Patch{Until: patch.Until}}})
+	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: patch.Patch}})
 }
 
 // changesUntil returns what may change between a snapshot and an entry that is committed, if that is later.
@@ -188,7 +188,7 @@ func (r *Replica) changesUntil(snapshot *store.Snapshot, t *tail, at store.Point
 // changesBy returns what some entries may change. A request changes no object but its own.
 // The commonest ones change no value either, unless they may be the first of an epoch.
 func changesBy(entries []*raftpb.Entry, afterLoss bool) (c store.Changes, known bool) {
-	c.Objects = map[string]bool{}
+	c.Objects = map[string]uint64{}
 	for _, e := range entries {
 		requests, err := RequestsIn(toTransfer(e))
 		if err != nil {
@@ -200,11 +200,15 @@ func changesBy(entries []*raftpb.Entry, afterLoss bool) (c store.Changes, known 
 			if request.UnmarshalVT(logged.Data) != nil {
 				return c, false
 			}
-			switch c.Objects[request.Object] = true; request.Call.(type) {
-			case *pb.Request_Commit, *pb.Request_Resolve, *pb.Request_Lookup, *pb.Request_Open, *pb.Request_Read, *pb.Request_Probe:
+			opened := c.Objects[request.Object]
+			switch request.Call.(type) {
+			case *pb.Request_Commit, *pb.Request_Resolve, *pb.Request_Lookup, *pb.Request_Read, *pb.Request_Probe:
+			case *pb.Request_Open:
+				opened = e.GetIndex()
 			default:
-				c.Values = true
+				opened, c.Values = e.GetIndex(), true
 			}
+			c.Objects[request.Object] = opened
 		}
 	}
 	return c, true

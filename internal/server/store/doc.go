@@ -19,6 +19,7 @@
 //	collect.go, sweep.go                 dropping records, and contents
 //	snapshot.go, split.go, import.go     sending rows to another store, and taking them
 //	scrub.go, mend.go, lost.go           finding damage, mending contents, and going on without them
-//	aside.go, readonly.go, patch.go      damaged stores, reading them, and filling their gaps
+//	aside.go, readonly.go                damaged stores, and reading them
+//	patch.go, forward.go                 filling their gaps from a peer's
 //	check.go                             verifying a backup's rows
 package store

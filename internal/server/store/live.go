@@ -63,13 +63,17 @@ func (l *liveSums) count(o *Object) {
 	}
 }
 
+// partOf returns the part of a receipt whose request has some size.
+func partOf(receipt *proof.Statement, size int) livePart {
+	if receipt.Author == "" || receipt.Deletes() {
+		return livePart{}
+	}
+	return newLivePart(receipt.Author, size)
+}
+
 // replaceHead gives an object the part of its new head. The caller holds the lock.
 func (s *Store) replaceHead(o *Object, receipt *proof.Statement, size int) {
-	var part livePart
-	if receipt.Author != "" && !o.Deleted {
-		part = newLivePart(receipt.Author, size)
-	}
-	old := o.livePart()
+	part, old := partOf(receipt, size), o.livePart()
 	if o.setLivePart(part); part != old && s.live != nil {
 		s.live.add(old.author, -old.bytes())
 		s.live.add(part.author, part.bytes())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,17 +17,18 @@ import (
 //   - A later store knows that from the row, which names the entry that last changed it. No such row is ever deleted.
 //   - An earlier store is told which objects the entries in between are about.
 //
-// For any other key the patch has an empty row. The snapshot then looks up its own, which works unless that is the damaged one.
+// For any other key the patch has an empty row. The snapshot then looks up its own. If that is the damaged one,
+// an earlier head can still be brought forward by the snapshot's own records (forward.go).
 
 // Patch is the rows of one kind from some key up to another.
 type Patch struct {
-	Rows  []*pb.Transfer_Row
-	Until []byte
+	Rows []*pb.Transfer_Row
+	*pb.Patch
 }
 
 // Changes is what the entries between two stores may have changed.
 type Changes struct {
-	Objects map[string]bool
+	Objects map[string]uint64 // Each has the last entry that may have moved its fence without a record, or 0.
 	Values  bool
 }
 
@@ -37,18 +39,22 @@ func (s *Snapshot) Patch(from []byte, index uint64, later Changes, size int) (Pa
 		return Patch{}, ErrBadRow
 	}
 	if from[0] == valueRow && later.Values {
-		return Patch{Until: from}, nil
+		return Patch{Patch: &pb.Patch{Until: from}}, nil
 	}
 	f, until, end := frame{room: size}, from, []byte{from[0] + 1}
+	earlier := map[string][]byte{}
 	err := s.store.db.use(func(*pebble.DB) error {
 		return scan(s.snapshot, from, end, func(key, row []byte) error {
 			if f.room <= 0 {
 				end = until
 				return errStop
 			}
-			if modifiedIn(row) > index {
+			switch _, changed := later.Objects[string(key[1:])]; {
+			case modifiedIn(row) > index:
 				f.add(bytes.Clone(key), nil)
-			} else if key[0] != objectRow || !later.Objects[string(key[1:])] {
+			case changed && key[0] == objectRow:
+				earlier[string(key[1:])], f.room = bytes.Clone(row), f.room-2*len(key)-len(row)
+			default:
 				f.add(bytes.Clone(key), bytes.Clone(row))
 			}
 			until = keyAfter(key)
@@ -60,13 +66,15 @@ func (s *Snapshot) Patch(from []byte, index uint64, later Changes, size int) (Pa
 	} else if !IsDamage(err) {
 		return Patch{}, err
 	}
+	answer := &pb.Patch{Index: s.Index, Until: until}
 	for _, object := range slices.Sorted(maps.Keys(later.Objects)) { // This store may have no row for them yet.
 		if key := namedKey(objectRow, object); bytes.Compare(from, key) <= 0 && bytes.Compare(key, until) < 0 {
 			f.add(key, nil)
+			answer.Earlier = append(answer.Earlier, &pb.Patch_Earlier{Key: key, Row: earlier[object], Opened: later.Objects[object]})
 		}
 	}
 	slices.SortFunc(f.rows, func(a, b *pb.Transfer_Row) int { return bytes.Compare(a.Key, b.Key) })
-	return Patch{f.rows, until}, nil
+	return Patch{f.rows, answer}, nil
 }
 
 // keyAfter returns the least key above one.
@@ -78,16 +86,21 @@ func (s *Snapshot) NamedFrom() []byte { return s.spans[0].from }
 // TakePatch goes on with a patch that starts at NamedFrom, as far as its rows are certain. It returns those, and whether it has moved on.
 func (s *Snapshot) TakePatch(p Patch) (rows []*pb.Transfer_Row, moved bool) {
 	span := &s.spans[0]
-	if bytes.Compare(p.Until, span.to) > 0 {
+	if p.Patch == nil || bytes.Compare(p.Until, span.to) > 0 {
 		return nil, false
 	}
+	forward := sync.OnceValue(func() map[string][]byte { return s.bringForward(p.Patch) })
 	for _, row := range p.Rows {
 		if len(row.Value) == 0 {
 			err := s.store.db.use(func(*pebble.DB) (err error) {
 				row.Value, err = get(s.snapshot, row.Key)
 				return err
 			})
-			if err != nil {
+			known := err == nil
+			if !known {
+				row.Value, known = forward()[string(row.Key)]
+			}
+			if !known {
 				p.Until = row.Key
 				break
 			}

@@ -114,17 +114,23 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 	if err != nil {
 		return err
 	}
-	o.Head, o.Fence = st.Head, st.Fence
-	if st.ID.Compare(o.highestID) > 0 {
-		o.highestID = st.ID
-	}
 	s.active.add(o, s.objects.names.of(o), s.next, st, request)
-	if st.Kind == proof.Receipt {
-		o.headAt, o.Deleted = s.next, st.Deletes()
+	if o.follow(st, s.next); st.Kind == proof.Receipt {
 		s.replaceHead(&o.Object, st, len(request.Data))
 	}
 	s.next++
 	return nil
+}
+
+// follow changes an object as a record does, but for its live bytes.
+func (o *Object) follow(st *proof.Statement, at position) {
+	o.Head, o.Fence = st.Head, st.Fence
+	if st.ID.Compare(o.highestID) > 0 {
+		o.highestID = st.ID
+	}
+	if st.Kind == proof.Receipt {
+		o.headAt, o.Deleted = at, st.Deletes()
+	}
 }
 
 // Value returns what SetValue last stored under a name, or nil.

@@ -583,9 +583,10 @@ func (x *Progress) GetPatch() *Patch {
 type Patch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`    // in the request
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // in the request, with the term: the entry that the asker's store is at
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Until         []byte                 `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"` // in the answer: it has every row before this key
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // the entry that the sender's store is at
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`   // in the request: that entry's
+	Until         []byte                 `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`  // in the answer: it has every row before this key
+	Earlier       []*Patch_Earlier       `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +649,13 @@ func (x *Patch) GetUntil() []byte {
 	return nil
 }
 
+func (x *Patch) GetEarlier() []*Patch_Earlier {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // Mark is an entry of the log, with the monotonic time that has certainly passed since, and its leader's wall clock.
 type Retention_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -705,6 +713,67 @@ func (x *Retention_Mark) GetAgeMs() int64 {
 func (x *Retention_Mark) GetWallMs() int64 {
 	if x != nil {
 		return x.WallMs
+	}
+	return 0
+}
+
+// Earlier is a head that may have changed between the answering store's entry and the asker's.
+type Patch_Earlier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`        // empty if the object did not exist yet
+	Opened        uint64                 `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"` // the last entry in between that may have moved its fence without a record, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch_Earlier) Reset() {
+	*x = Patch_Earlier{}
+	mi := &file_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch_Earlier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch_Earlier) ProtoMessage() {}
+
+func (x *Patch_Earlier) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch_Earlier.ProtoReflect.Descriptor instead.
+func (*Patch_Earlier) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Patch_Earlier) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Patch_Earlier) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Patch_Earlier) GetOpened() uint64 {
+	if x != nil {
+		return x.Opened
 	}
 	return 0
 }
@@ -772,12 +841,17 @@ const file_storage_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
 	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12(\n" +
-	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"[\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\xd7\x01\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\fR\x05untilB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x05until\x18\x04 \x01(\fR\x05until\x123\n" +
+	"\aearlier\x18\x05 \x03(\v2\x19.ledgerlock.Patch.EarlierR\aearlier\x1aE\n" +
+	"\aEarlier\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
+	"\x06opened\x18\x03 \x01(\x04R\x06openedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -791,7 +865,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),      // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
@@ -801,6 +875,7 @@ var file_storage_proto_goTypes = []any{
 	(*Progress)(nil),       // 5: ledgerlock.Progress
 	(*Patch)(nil),          // 6: ledgerlock.Patch
 	(*Retention_Mark)(nil), // 7: ledgerlock.Retention.Mark
+	(*Patch_Earlier)(nil),  // 8: ledgerlock.Patch.Earlier
 }
 var file_storage_proto_depIdxs = []int32{
 	7, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
@@ -808,11 +883,12 @@ var file_storage_proto_depIdxs = []int32{
 	2, // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
 	3, // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
 	6, // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 5: ledgerlock.Patch.earlier:type_name -> ledgerlock.Patch.Earlier
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -826,7 +902,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -310,3 +310,25 @@ func TestAWipedReplicaCopiesAStoreThatItsPeerCannotRebuild(t *testing.T) {
 	each(c.nodes, (*server).start)
 	must.Equal(t, c.unreadable(40), 0)
 }
+
+// busyHeads stops the stores at three entries, with every object changed in between, and damages another new head in each.
+func (c *sites) busyHeads(change func()) {
+	stopped, damaged := map[*server]data{}, map[*server][]byte{}
+	for i, s := range c.nodes {
+		change()
+		c.RunFor(30 * time.Second)
+		stopped[s], damaged[s] = s.save(), c.headRow(7+10*i)
+	}
+	each(c.nodes, (*server).kill)
+	each(c.nodes, func(s *server) {
+		s.store = stopped[s].store
+		s.rotInStore(damaged[s])
+	})
+	each(c.nodes, (*server).start)
+}
+
+func TestHeadsThatHaveChangedBetweenTheStoresAreBroughtForward(t *testing.T) {
+	c := newSites(t)
+	c.busyHeads(c.putAll)
+	c.recovers()
+}

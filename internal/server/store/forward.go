@@ -1,0 +1,78 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Only two things change an object: a record, and the opening of a session, which moves the fence and leaves no record.
+// Every record states the fence. So an earlier row and the records since give the present row, unless a session came last.
+// A refusal that has been dropped makes no difference, since a later record has its ID.
+
+// forwarded is an object on its way from an earlier store's entry to the snapshot's.
+type forwarded struct {
+	Object
+	*pb.Patch_Earlier
+	modified uint64           // This is the entry of its last record since, or 0.
+	receipt  *proof.Statement // This is the last receipt since, or nil.
+}
+
+// bringForward returns the rows, by key, of those earlier heads that the records make certain. A nil row does not exist.
+func (s *Snapshot) bringForward(p *pb.Patch) map[string][]byte {
+	objects, rows := map[string]*forwarded{}, map[string][]byte{}
+	for _, e := range p.Earlier {
+		if len(e.Key) == 0 {
+			return nil
+		}
+		name := string(e.Key[1:])
+		if o, err := parseObject(name, namedValue(e.Row)); err == nil || len(e.Row) == 0 {
+			objects[name] = &forwarded{Object: o, Patch_Earlier: e}
+		}
+	}
+	from := firstOf(p.Index + 1)
+	_ = s.store.db.use(func(*pebble.DB) error { // After an error, fewer rows are certain.
+		if collected, err := getPosition(s.snapshot, collectedRow); err != nil || collected > from || p.Index >= s.Index {
+			return err
+		}
+		err := scan(s.snapshot, from.key(recordsRow), firstOf(s.Index+1).key(recordsRow), func(key, row []byte) error {
+			return eachRecord(key, row, func(r *Found) {
+				if o := objects[r.Object]; o != nil {
+					o.follow(&r.Statement, r.position)
+					if o.modified = r.position.index(); r.Kind == proof.Receipt {
+						o.receipt = new(r.Statement)
+					}
+				}
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for _, o := range objects {
+			if o.modified == 0 && o.Opened == 0 {
+				rows[string(o.Key)] = o.Row
+			} else if o.modified > o.Opened && s.restoreLivePart(o) {
+				rows[string(o.Key)] = o.appendTo(binary.AppendUvarint(nil, o.modified))
+			}
+		}
+		return nil
+	})
+	return rows
+}
+
+// restoreLivePart gives an object the live bytes of its new head, if it has one. It fails if the size of that is not known.
+func (s *Snapshot) restoreLivePart(o *forwarded) bool {
+	if o.receipt == nil {
+		return true
+	}
+	contents, _ := contentsAt(s.snapshot, s.log, o.headAt, readPointedOrLost) // After an error there are none.
+	size := len(contents)
+	if isPlaceholder(contents) {
+		size = parsePlaceholder(o.headAt.key(contentsRow), contents).size
+	}
+	o.setLivePart(partOf(o.receipt, size))
+	return size > 0 || o.receipt.Author == ""
+}
