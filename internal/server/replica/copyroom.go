@@ -152,3 +152,14 @@ func (r *Replica) restartCopy(rows *store.Import) error {
 	r.copyRoom = copyRoom{leastSwept: math.MaxUint64, restarts: r.restarts + 1}
 	return cmp.Or(rows.Abandon(), error(sourceError{errNoRoom}))
 }
+
+// dropLeftovers gives back the space of a copy that the replica has given up for its own log, if the disk is short.
+// A full follower takes no entries and may have no room to sweep, so it would never learn that it must copy again.
+func (r *Replica) dropLeftovers() error {
+	s := r.store.Load()
+	if !r.Log.Disk().Short || !r.fitsCheckpoint(0) || !s.HasLeftovers() {
+		return nil
+	}
+	r.Logger.Info("giving back the space of an unfinished copy")
+	return s.Import().Abandon()
+}

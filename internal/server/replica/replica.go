@@ -236,7 +236,7 @@ func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
 	r.Log.wal.Stored(r.shard, stored)
 	r.Log.wal.ForgetFragments(r.shard)
 	r.store.Load().DropUnlisted()
-	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect())
+	return errors.Join(r.dropAside(), r.dropSeed(), r.Log.wal.Collect(), r.dropLeftovers())
 }
 
 func (r *Replica) noteAnchored(w *write) {

@@ -17,6 +17,18 @@ func (s *Store) Size() int64 {
 // Flush writes the rows that the import holds in memory, so that the disk's free space accounts for them.
 func (im *Import) Flush() error { return im.store.db.write(0, true, im.writeGathered) }
 
+// HasLeftovers reports whether copies have left contents beyond the store's last entry.
+func (s *Store) HasLeftovers() (found bool) {
+	from := firstOf(s.Stored().Index + 1).key(contentsRow)
+	_ = s.db.use(func(p *pebble.DB) error { // What can't be read is left to the scrub.
+		return scan(p, from, []byte{contentsRow + 1}, func(_, _ []byte) error {
+			found = true
+			return errStop
+		})
+	})
+	return found
+}
+
 // Abandon deletes the contents that copies have brought beyond the store's last entry, and gives back their space.
 // The progress of every import is void afterwards.
 func (im *Import) Abandon() error {

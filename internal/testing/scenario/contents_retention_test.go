@@ -39,3 +39,15 @@ func TestAShardWithoutALeaderStillMakesRoom(t *testing.T) {
 	c.RunFor(time.Minute)
 	c.ends(c.newClient().put("last"), "v225")
 }
+
+// Its own log keeps its promise, so after the restart it joins, with a disk that is full of rows which it can't use.
+func TestAnUnfinishedCopyDoesNotKeepAFollowerFullForEver(t *testing.T) {
+	c := newCluster(t)
+	c.outgrow()
+	before := c.c.replica().Figures.DiskBytes
+	each(c.nodes, (*server).kill)
+	c.c.start()
+	c.RunFor(time.Second)
+	status := c.c.replica()
+	must.Equal(t, status.GetJoined() && status.Figures.DiskBytes < before-4<<20, true)
+}

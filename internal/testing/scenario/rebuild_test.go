@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -149,31 +150,34 @@ func TestDamagedHeadsAndDamagedValuesLoseNothing(t *testing.T) {
 	c.recovers()
 }
 
+// stopCheckpoints keeps a node's store at its entry.
+func (s *server) stopCheckpoints() { s.tableErr.Store(new(error(syscall.EIO))) }
+
+// restartWith damages one row on each node.
+func (c *sites) restartWith(damaged [][]byte) {
+	each(c.nodes, (*server).kill)
+	for i, s := range c.nodes {
+		s.tableErr.Store(nil)
+		s.rotInStore(damaged[i])
+	}
+	each(c.nodes, (*server).start)
+}
+
 // Each store is at another entry. In between, a head and a fence have moved in rows that one of them can't read.
 func TestHeadsAreRebuiltFromStoresAtDifferentEntries(t *testing.T) {
 	c := newSites(t)
-	damaged, stopped := [][]byte{c.headRow(7), c.headRow(17), nil}, map[*server]data{}
-	k := c.newClient()
-	stopped[c.a] = c.a.save()
+	damaged, k := [][]byte{c.headRow(7), c.headRow(17), c.headRow(27)}, c.newClient()
+	c.a.stopCheckpoints()
 	c.verdicts[28] = c.ends(c.beginPut(k, 28), "v2")
 	c.verdicts[7] = c.ends(c.beginPut(k, 7), "v2")
 	old := get(k, func(ctx context.Context) (*ledgerlock.Session, error) { return k.Open(ctx, site(26)) })
 	c.RunFor(30 * time.Second)
-	stopped[c.b] = c.b.save()
+	c.b.stopCheckpoints()
 	c.verdicts[17] = c.ends(c.beginPut(k, 17), "v2")
 	other := c.newClient()
 	get(other, func(ctx context.Context) (*ledgerlock.Session, error) { return other.Open(ctx, site(26)) })
 	c.RunFor(30 * time.Second)
-	damaged[2] = c.headRow(27)
-
-	each(c.nodes, (*server).kill)
-	for i, s := range c.nodes {
-		if earlier, ok := stopped[s]; ok {
-			s.store = earlier.store // Its log still has the entries that follow, since they share a segment.
-		}
-		s.rotInStore(damaged[i])
-	}
-	each(c.nodes, (*server).start)
+	c.restartWith(damaged)
 	c.RunFor(3 * time.Minute)
 	c.ends(k.commit(old, "fenced out"), "closed fenced")
 	c.recovers()
@@ -313,18 +317,14 @@ func TestAWipedReplicaCopiesAStoreThatItsPeerCannotRebuild(t *testing.T) {
 
 // busyHeads stops the stores at three entries, with every object changed in between, and damages another new head in each.
 func (c *sites) busyHeads(change func()) {
-	stopped, damaged := map[*server]data{}, map[*server][]byte{}
+	var damaged [][]byte
 	for i, s := range c.nodes {
 		change()
 		c.RunFor(30 * time.Second)
-		stopped[s], damaged[s] = s.save(), c.headRow(7+10*i)
+		damaged = append(damaged, c.headRow(7+10*i))
+		s.stopCheckpoints()
 	}
-	each(c.nodes, (*server).kill)
-	each(c.nodes, func(s *server) {
-		s.store = stopped[s].store
-		s.rotInStore(damaged[s])
-	})
-	each(c.nodes, (*server).start)
+	c.restartWith(damaged)
 }
 
 func TestHeadsThatHaveChangedBetweenTheStoresAreBroughtForward(t *testing.T) {
