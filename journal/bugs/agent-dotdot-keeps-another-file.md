@@ -17,10 +17,11 @@ The agent ran in `/srv/current`, a link to `releases/5`, with `--file ../app.con
 ## Fix
 
 The agent leaves a path that has `..` as it is, and resolves it link by link, as the kernel does.
+The gateway's socket and the profile's path had the same mistake, and all three now use `host.Abs`.
 
 ## Test
 
-`agent.TestAParentDirectoryIsThatOfALinksTarget`
+`agent.TestAParentDirectoryIsThatOfALinksTarget` and `gateway.TestASocketIsWhereItsPathLeadsThroughALink`
 
 ## Cost
 

@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -26,17 +24,9 @@ type target struct {
 
 // findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
 func findTarget(path string) (t target, err error) {
-	if t.named = path; !filepath.IsAbs(path) { // Abs would take a ".." to undo the link before it.
-		dir, err := os.Getwd()
-		if err != nil {
-			return t, err
-		}
-		t.named = dir + string(filepath.Separator) + path
+	if t.named, err = host.Abs(path); err == nil {
+		t.path, err = resolveLinks(t.named)
 	}
-	if !slices.Contains(strings.Split(t.named, string(filepath.Separator)), "..") {
-		t.named = filepath.Clean(t.named)
-	}
-	t.path, err = resolveLinks(t.named)
 	return t, err
 }
 
