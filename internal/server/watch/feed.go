@@ -16,7 +16,6 @@ import (
 
 const (
 	maxInterests = 1024 // This is the limit for one Follow.
-	maxFetching  = 256  // This many reads may be under way for one feed.
 	// deliveryTime is a generous estimate of what it takes to write one watcher its answer.
 	deliveryTime = 40 * time.Microsecond
 	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
@@ -34,7 +33,8 @@ type feed struct {
 	subscription *subscription
 	notYet       time.Duration // After a failed Follow, none is sent until then.
 
-	unread   []*group // These have moved, and wait for their reads.
+	queues   map[*Count]*queue // These hold the groups that have moved, and wait for their reads. See reads.go.
+	line     []*queue
 	fetching int
 
 	resting   []*group      // These were reported as moved, but had not.
@@ -61,7 +61,7 @@ func (h *Hub) follow(g *group) {
 	shard := h.router.ShardAt(proof.Locate(g.object))
 	f := h.feeds[shard]
 	if f == nil {
-		f = &feed{hub: h, shard: shard, wake: h.Runtime.NewSignal(), groups: map[uint64]*group{}, subscription: new(subscription)}
+		f = &feed{hub: h, shard: shard, wake: h.Runtime.NewSignal(), groups: map[uint64]*group{}, queues: map[*Count]*queue{}, subscription: new(subscription)}
 		h.feeds[shard] = f
 		h.Goroutines.Go(f.run)
 	}
@@ -69,7 +69,7 @@ func (h *Hub) follow(g *group) {
 		f.confirmed, f.trouble = h.Runtime.Elapsed(), nil
 	}
 	h.lastID++
-	g.feed, g.id, g.sent, g.moved = f, h.lastID, false, false
+	g.feed, g.id, g.sent, g.moved, g.reading = f, h.lastID, false, false, false
 	if s := f.subscription; sparse(len(f.groups), len(s.add)) { // Watches come and go faster than the leader is told.
 		s.add = slices.DeleteFunc(s.add, func(id uint64) bool { return f.groups[id] == nil })
 	}
@@ -119,11 +119,7 @@ func (f *feed) run() {
 
 // advance makes the calls that are due. A feed without groups asks for no confirmation, and so ends.
 func (f *feed) advance(now time.Duration) {
-	for ; len(f.unread) > 0 && f.fetching < maxFetching; f.unread = f.unread[1:] {
-		if g := f.unread[0]; g.feed == f {
-			f.fetch(g)
-		}
-	}
+	f.startReads()
 	if now >= f.restUntil {
 		for _, g := range f.resting {
 			if g.feed == f {
@@ -204,17 +200,23 @@ func (f *feed) await(s *subscription) {
 		}
 		for _, id := range followed.Moved {
 			if g := f.groups[id]; g != nil && !g.moved {
-				g.moved, f.unread = true, append(f.unread, g)
+				g.moved = true
+				f.queueRead(g)
 			}
 		}
 	})
 }
 
 // fetch reads what a group has not seen, and answers it.
-func (f *feed) fetch(g *group) {
-	h := f.hub
+func (f *feed) fetch(q *queue, g *group) {
+	h, charge := f.hub, q.share.guess
+	g.reading = true
 	f.fetching++
+	f.charge(q, charge)
 	f.ask(h.forWatchers(g.read()), func(reply *pb.Reply) {
+		q.share.guess = max(reply.SizeVT(), q.share.guess/4*3, leastGuess)
+		f.charge(q, -charge)
+		f.lineUp(q)
 		if f.fetching--; g.feed != f {
 			return
 		}
@@ -255,6 +257,9 @@ func (f *feed) giveUp() {
 		watchers = append(watchers, h.end(f.groups[id])...)
 	}
 	f.tell(watchers, why)
+	for _, q := range f.queues {
+		f.dropQueue(q)
+	}
 	delete(h.feeds, f.shard)
 }
 

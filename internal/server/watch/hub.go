@@ -59,11 +59,14 @@ type Hub struct {
 	feeds  map[uint32]*feed // These are keyed by shard. Invariant: each has a goroutine that runs.
 	count  int              // Invariant: this is the number of watchers in all groups.
 	lastID uint64
+
+	shares  map[*Count]*share
+	charged int // Invariant: this is the sum of the shares' charges.
 }
 
 // NewHub returns a hub without watches.
 func NewHub(env *nodeenv.Env, router Router) *Hub {
-	return &Hub{Env: env, router: router, groups: map[key]*group{}, feeds: map[uint32]*feed{}}
+	return &Hub{Env: env, router: router, groups: map[key]*group{}, feeds: map[uint32]*feed{}, shares: map[*Count]*share{}}
 }
 
 const (
@@ -88,6 +91,7 @@ type group struct {
 	id       uint64 // This names it in that feed.
 	sent     bool   // The leader has been told of it.
 	moved    bool   // Its read is under way, or waits for its turn.
+	reading  bool   // Its read has been started.
 }
 
 type watcher struct {
@@ -133,6 +137,7 @@ func (h *Hub) Watch(from *Conn, c *frontend.Call) {
 	from.mostWatches = max(from.mostWatches, len(from.watches))
 	from.name.watches++
 	h.count++
+	g.feed.hurry(from.name, g)
 	c.Answer(nil) // The answer is pushed, once there is one.
 }
 

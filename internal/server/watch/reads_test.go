@@ -1,0 +1,62 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// slowLeader holds the reads too.
+type slowLeader struct {
+	leader
+	held []func(*pb.Reply)
+}
+
+func (l *slowLeader) Ask(request *pb.Request, done func(*pb.Reply)) {
+	if request.GetRead() == nil {
+		l.leader.Ask(request, done)
+	} else {
+		l.held = append(l.held, done)
+	}
+}
+
+func TestOneNamesLargeReadsAreBoundedAndHoldUpNoOther(t *testing.T) {
+	const watches = 300
+	large := &pb.Reply{Head: &pb.Head{Version: 1}, Proofs: []*pb.Proof{{}, {}}, Contents: []*pb.Sealed{{Key: make([]byte, 1<<20)}}}
+	envtest.Run(t, func(r *envtest.Rig) {
+		l, greedy, other, late := new(slowLeader), new(client), new(client), new(client)
+		hub := NewHub(r.Env, l)
+		watch := func(c *client, first, last int) {
+			conn := NewConn(c, new(Count))
+			for n := first; n <= last; n++ {
+				request := &pb.Request{Tag: uint64(n), Object: fmt.Sprint(n), Call: &pb.Request_Watch{Watch: &pb.Watch{Contents: true}}}
+				hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}))
+			}
+			r.Sleep(time.Millisecond)
+		}
+		answer := func() {
+			held := l.held
+			l.held = nil
+			for _, done := range held {
+				done(large)
+			}
+			r.Sleep(time.Millisecond)
+		}
+		watch(greedy, 1, watches)
+		watch(other, watches+1, watches+1)
+		l.waiting(&pb.Reply{Followed: &pb.Followed{Token: 7, Moved: l.interests}})
+		watch(late, watches, watches) // That group already waits, behind all of the greedy client's.
+		must.Equal(t, len(l.held) <= 18, true)
+		answer()
+		must.Equal(t, len(other.told)+len(late.told), 2)
+		for len(l.held) > 0 {
+			must.Equal(t, len(l.held) <= 4, true)
+			answer()
+		}
+		must.Equal(t, len(greedy.told), watches)
+	})
+}
