@@ -156,7 +156,7 @@ func (w *write) next(r result) action {
 // attempt starts to build a request, unless the write may make no more.
 func (w *write) attempt() action {
 	if w.number = 1; w.last != nil {
-		if w.number = w.last.Attempt + 1; w.single || w.made >= max(w.attempts, 1) || w.number == 0 {
+		if w.number = w.last.Attempt + 1; w.single || w.made >= max(w.attempts, 1) || w.last.Attempt >= pb.MaxAttempt {
 			return w.giveUp()
 		}
 	}

@@ -19,7 +19,8 @@ type WriteOption func(*write)
 // WithID names the change. A write that is repeated with its ID, at any time and from any machine, takes effect at most once.
 func WithID(id ID) WriteOption { return func(w *write) { w.id, w.named = id, true } }
 
-// WithAttempts sets how many attempts a Put or an Update makes before it closes its ID. The default is 1,000.
+// WithAttempts sets how many attempts a Put or an Update makes before it closes its ID. The default is 1,000,
+// and no ID gets more than 4,096.
 func WithAttempts(n int) WriteOption { return func(w *write) { w.attempts = n } }
 
 // Put commits contents on whatever the object's head is. It fences the object's open session, if there is one.

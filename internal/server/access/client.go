@@ -9,6 +9,7 @@
 package access
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 // Listener says how much room a node has for connections. It is a part of transport.Listener.
 type Listener interface {
 	ClientSlots() int
+	ReserveFiles(files int) (enough bool)
 	SpareHandshakes() int
 	GiveWay(overloaded func() bool)
 }
@@ -35,6 +37,7 @@ type Clients struct {
 	rounds      *host.Pace // This says whether the node is busy.
 	quotas      quotas
 	invitations invitations
+	reserved    atomic.Int64 // This many files are set aside for the disk.
 	served      atomic.Int64 // This many connections are with the event loops.
 
 	generation atomic.Uint64 // This is the newest key generation that any reply has named.
@@ -127,11 +130,15 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		c.heard.Store(int64(call.Arrived))
 		call.Request.Caller = c.Who.Name
 	}
+	if err := cmp.Or(call.Refusal, checkLogOnly(call.Request)); err != nil {
+		call.Fail(pb.Reply_INVALID, "%v", err)
+		return false
+	}
 	if status, err := permit(c.Who, call.Request); err != nil {
 		call.Fail(status, "%v", err)
 		return false
 	}
-	if err := checkSize(call.Request, call.Size); err != nil {
+	if err := checkSize(call.Request, sizeAsSent(c.Who, call)); err != nil {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}

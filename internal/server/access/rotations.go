@@ -46,6 +46,7 @@ func (s *Clients) noteGeneration(generation uint64) {
 func (s *Clients) FollowMap(latest *pb.ClusterMap) {
 	_, floor := control.LatestLoss(latest)
 	s.lossFloor.Store(floor)
+	s.reserveFiles(latest)
 }
 
 // describeRotation adds to a reply with keys when the next rotation is due, and the floor of a loss that was just accepted.

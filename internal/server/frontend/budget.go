@@ -35,6 +35,8 @@ const (
 	callOverhead = 2 << 10
 	// These stand for the search of an ID's records, and for the two signatures that are checked to admit evidence.
 	searchCharge, evidenceCharge = 6 << 10, 64 << 10
+	// attemptCharge stands for the search of one refusal, of which a commit's ID may have one for each earlier attempt.
+	attemptCharge = 16
 	// firstReplyGuess is the expected size of a connection's first reply with history.
 	firstReplyGuess = 8 << 10
 	// An admin's tools and a node's forwarding each stand for many callers.
@@ -139,6 +141,8 @@ func (c *Conn) chargeOf(call *Call) int {
 		return call.Weight() + searchCharge
 	case request.GetEvidence() != nil:
 		return call.Weight() + evidenceCharge
+	case request.GetCommit().GetAttempt() > 1:
+		return call.Weight() + attemptCharge*int(min(request.GetCommit().Attempt, pb.MaxAttempt))
 	}
 	return call.Weight()
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ type Call struct {
 	Conn    *Conn // This is nil for a call of the node's own.
 	// Size is that of the encoded request.
 	Size int
+	// Refusal says why the request was not decoded, unless it is nil. Request then has only the tag.
+	Refusal error
 	// Arrived is when the request was read, and Deadline is when the router stops looking for a leader.
 	// Deadline is 0 for a call that another node has forwarded, since that node does the looking.
 	Arrived, Deadline time.Duration
@@ -159,8 +162,15 @@ func (c *Call) Fits(queued, limit int) bool {
 
 var spareCalls = sync.Pool{New: func() any { return new(Call) }}
 
-// newCall decodes a copy of a frame.
-func newCall(frame []byte) (c *Call, err error) {
+// newCall decodes a copy of a frame. Only admins and nodes have calls with many fields, so anyone else's frame is screened first.
+func newCall(frame []byte, from pki.Role) (c *Call, err error) {
+	if from != pki.Admin && from != pki.Node {
+		if tag, err := pb.Screen(frame); errors.Is(err, pb.ErrTooManyFields) || errors.Is(err, pb.ErrGroup) {
+			return &Call{Request: &pb.Request{Tag: tag}, Size: len(frame), Refusal: err}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	c = spareCalls.Get().(*Call)
 	c.frame, c.Size = append(c.frame[:0], frame...), len(frame)
 	c.Request, err = c.decoder.Decode(c.frame)

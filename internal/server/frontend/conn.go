@@ -24,10 +24,11 @@ type Conn struct {
 	held    int      // These bytes are charged to the connection.
 	settled int      // This much of held is also in the account's and the node's totals.
 
-	input      []byte // These bytes have been read, and are not yet calls. See inputCharge.
-	needs      int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.
-	replyGuess int    // This is the expected size of a reply that brings history.
-	broken     bool   // It has broken the protocol, and is never read again.
+	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
+	needs        int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.
+	replyGuess   int    // This is the expected size of a reply that brings history.
+	withinRecord bool   // The last read ended within a TLS record.
+	broken       bool   // It has broken the protocol, and is never read again.
 
 	firstReply, lastReply *Call   // These calls are to be written in this round.
 	queue                 []chunk // These bytes wait for the socket, oldest first.

@@ -25,8 +25,10 @@ func (l *loop) read(c *Conn) (more bool) {
 	// It reads only as much as it can make calls of, whatever frame comes last. The rest of a frame is paid for already.
 	size := min(max((c.credit()-transport.MaxRequest)/2, cap(c.input)-len(c.input), minRead), maxRead)
 	n, err := c.socket.Read(l.in[maxCarried:][:size+transport.ReadSlack])
-	if n > 0 {
+	if c.withinRecord = c.socket.WithinRecord(); c.withinRecord || n > 0 {
 		c.progress = l.now
+	}
+	if n > 0 {
 		if start := maxCarried - len(c.input); start >= 0 {
 			copy(l.in[start:], c.input)
 			l.parse(c, l.in[start:maxCarried+n])
@@ -58,7 +60,7 @@ func (l *loop) parse(c *Conn, data []byte) {
 		if size == 0 || size > len(rest) {
 			break
 		}
-		call, err := newCall(rest[transport.FrameHeader:size])
+		call, err := newCall(rest[transport.FrameHeader:size], c.account.key.role)
 		if err != nil {
 			l.reject(c, fmt.Errorf("%w: malformed frame: %w", transport.ErrProtocol, err))
 			return
@@ -111,6 +113,8 @@ func (l *loop) pause(c *Conn, needs int) {
 		c.socket.Pause(needs > 0)
 		if needs > 0 {
 			l.paused = append(l.paused, c)
+		} else if c.withinRecord { // The rest may have arrived long ago.
+			c.progress = l.now
 		}
 	}
 	c.needs = needs

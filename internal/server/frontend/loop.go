@@ -228,7 +228,7 @@ func (c *Conn) stallLimit() time.Duration {
 	switch waitsForCalls := c.needs > 0 && (c.inputCharge() == 0 || c.held > c.inputCharge()); {
 	case c.broken:
 		return c.loop.sweepEvery()
-	case c.unsent == 0 && (len(c.input) == 0 || waitsForCalls):
+	case c.unsent == 0 && (len(c.input) == 0 && !c.withinRecord || waitsForCalls):
 		return math.MaxInt64
 	case int(b.held.Load()) > b.Node/8*7, int(a.held.Load()) > a.shares*b.Name/8*7: // Others are short of credit.
 		return b.Stall / 12

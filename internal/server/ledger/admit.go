@@ -53,6 +53,7 @@ func (l *Ledger) Admit(request *pb.Request, env *AdmitEnv) (*pb.Request, error) 
 
 // AdmitWith is Admit without allocation for a commit or a read. Its result is valid until the scratch space is used again.
 func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv) (*pb.Request, error) {
+	request.DropUnknown()
 	switch call := request.Call.(type) {
 	case *pb.Request_Commit:
 		return l.admitCommit(scratch, request, env)

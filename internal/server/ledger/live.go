@@ -1,6 +1,23 @@
 package ledger
 
+import "github.com/ledgerlock/ledgerlock/internal/shared/pki"
+
 // LiveAbove is store.LiveAbove, for the objects that the shard owns.
 func (l *Ledger) LiveAbove(limit int64, author, object string, size int) (live int64, above bool) {
 	return l.store.LiveAbove(limit, author, object, size)
+}
+
+// OwnHeadHolds reports whether an object's head is an author's, and has a ciphertext of at least some size.
+// It reads the disk. Trouble with the store is for Apply to find.
+func (l *Ledger) OwnHeadHolds(cluster pki.ClusterID, author, object string, size int) bool {
+	o, err := l.store.Object(object)
+	if err != nil || o.Deleted {
+		return false
+	}
+	receipt, err := l.store.ByVersion(object, o.Head.Version)
+	if err != nil || receipt.Kind == 0 || receipt.Author != author {
+		return false
+	}
+	logged, err := l.request(cluster, &receipt)
+	return err == nil && len(logged.GetCommit().GetCiphertext()) >= size
 }

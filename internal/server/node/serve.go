@@ -22,7 +22,7 @@ func (n *node) accept(stream transport.Stream) {
 	}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)
-	hello, err := conn.ReceiveHello()
+	hello, err := conn.ReceiveHelloWithin(transport.MaxDial)
 	from := n.router.PeerWho(who)
 	switch {
 	case err != nil:

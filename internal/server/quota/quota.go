@@ -25,6 +25,8 @@ const (
 	recordSize = 200
 	// A client without allowance may still end its doubts and delete: one call in each slowPace, and slowBurst of them at once.
 	slowPace, slowBurst = 20 * time.Millisecond, 100
+	// A call that is larger than slowSize, as evidence is, takes longer in proportion.
+	slowSize = 512
 	// minSweep is the fewest accounts that are worth a search for those that can be forgotten.
 	minSweep = 4096
 )
@@ -122,7 +124,7 @@ func (m *Meter) AdmitSmall(w Write) error {
 	}
 	key := xxhash.Sum64String(w.Client)
 	a := m.accounts[key]
-	a.slowedUntil = max(a.slowedUntil, w.Now) + slowPace
+	a.slowedUntil = max(a.slowedUntil, w.Now) + slowPace*time.Duration(max(w.Size, slowSize))/slowSize
 	if wait := a.slowedUntil - w.Now - slowBurst*slowPace; wait > 0 {
 		return &SlowedError{ExceededError{m.describeGrowth(w) + ", so its calls are slowed"}, wait}
 	}

@@ -89,6 +89,9 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Re
 		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
 			return g.admitWithoutRoom(request, lacking, b)
 		}
+		if request.GetCommit().GetAttempt() > pb.MaxAttempt {
+			return g.admitPastLastAttempt(request, b)
+		}
 		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.admitEnv)
 	}
 	if control.Changes(request.GetControl()) {
@@ -124,8 +127,10 @@ func (s *Set) period() time.Duration {
 
 // overdue reports whether the shard has missed several rotations. It reads no wall clock.
 func (g *Shard) overdue() bool {
-	return g.set.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > 3*g.set.period()+time.Minute
+	return g.set.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > g.set.keyDeadline()
 }
+
+func (s *Set) keyDeadline() time.Duration { return 3*s.period() + time.Minute }
 
 // prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
 func (g *Shard) prepare(c *frontend.Call) {
@@ -183,6 +188,15 @@ func (g *Shard) admitWithoutRoom(request *pb.Request, lacking uint32, b *Batch) 
 	logged, err := g.admitRepeat(request, b)
 	if errors.Is(err, ledger.ErrNotARepeat) {
 		err = noRoomError{g.Id, g.set.Map().Node(lacking).GetName()}
+	}
+	return logged, err
+}
+
+// admitPastLastAttempt admits only a commit whose ID has its answer already, as it may have from an earlier release.
+func (g *Shard) admitPastLastAttempt(request *pb.Request, b *Batch) (*pb.Request, error) {
+	logged, err := g.admitRepeat(request, b)
+	if errors.Is(err, ledger.ErrNotARepeat) {
+		err = fmt.Errorf("an ID may have %d attempts: resolve it, and use a new one", pb.MaxAttempt)
 	}
 	return logged, err
 }

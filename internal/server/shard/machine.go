@@ -16,8 +16,10 @@ import (
 // No answer to a logged request or a read is made anywhere else, so nothing speculative can leak.
 type machine struct {
 	*Shard
-	store  *store.Store
-	ledger *ledger.Ledger // This is nil in the control group.
+	store    *store.Store
+	ledger   *ledger.Ledger // This is nil in the control group.
+	resumed  silence        // This is the note that it started from, or zero.
+	proposed bool           // This process proposed the entry that is being applied, and has not applied it before.
 
 	// These are reused from one request to the next.
 	decoder pb.RequestDecoder
@@ -40,7 +42,7 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	}
 	g.retained.Store(int64(g.set.Runtime.Elapsed()))
 	g.ledger.Store(m.ledger)
-	g.keyed.Store(int64(g.set.Runtime.Elapsed()))
+	m.resumeSilence()
 	return m, m.noteRoots(0)
 }
 
@@ -51,6 +53,7 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	if !e.Resumed() {
 		m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
 		m.store.Warm(requests)
+		m.proposed = m.metrics.proposedHere(e, m.store.Term())
 	}
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
 		m.touched += len(c.(*frontend.Call).Entry)
@@ -126,14 +129,16 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		m.saveHalt(request, at)
 	}
 	if m.result.Committed {
-		m.watchers.Committed(request.Object)
+		if m.watchers.Committed(request.Object); m.proposed {
+			m.metrics.commits.Add(1)
+		}
 	}
 	if request.GetInstallKeys() != nil {
 		if err := m.noteRoots(at.Index); err != nil {
 			return err
 		}
 		now := int64(s.Runtime.Elapsed())
-		if m.keyed.Store(now); before != 0 && m.ledger.Generation() != before {
+		if m.heardFromControl(at, now); before != 0 && m.ledger.Generation() != before {
 			m.rotated.Store(now)
 		}
 		if m.ledger.Generation() != before {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"math"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -14,7 +15,8 @@ import (
 // hasQuota reports whether a call counts against one. A node of the first release doesn't say whose call it forwards.
 func hasQuota(c *frontend.Call) bool {
 	r := c.Request
-	return (r.GetCommit() != nil || r.GetOpen() != nil || r.GetResolve() != nil) && r.Caller != "" && !access.ForAdmin(c)
+	logged := r.GetCommit() != nil || r.GetOpen() != nil || r.GetResolve() != nil || r.GetEvidence() != nil
+	return logged && r.Caller != "" && !access.ForAdmin(c)
 }
 
 // withinQuota charges an admitted call to its client, and returns the form in which it may enter the log.
@@ -27,15 +29,27 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	if t := logged.GetCommit(); t.GetCiphertext() == nil || seal.IsDeletion(t) {
 		return logged, g.meter.AdmitSmall(w)
 	}
+	// A head counts as its whole request, whose other parts vary. So the contents decide whether a replacement is larger.
+	if _, above := l.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
+		if !b.mayRead {
+			return nil, errNeedsReader
+		}
+		if l.OwnHeadHolds(s.Cluster, w.Client, w.Object, len(logged.GetCommit().Ciphertext)) {
+			w.Quota.Live = math.MaxInt64
+		}
+	}
 	exceeded := g.meter.AdmitCommit(w, l)
 	if exceeded == nil {
 		return logged, nil
 	}
 	repeat, err := g.admitRepeat(request, b)
 	if errors.Is(err, ledger.ErrNotARepeat) {
-		err = exceeded
+		return nil, exceeded
+	} else if err != nil {
+		return nil, err
 	}
-	return repeat, err
+	w.Size = repeat.SizeVT()
+	return repeat, g.meter.AdmitSmall(w)
 }
 
 // answerOverQuota answers a call that a quota has turned away, and reports whether it was one.

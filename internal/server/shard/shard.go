@@ -67,6 +67,7 @@ type Set struct {
 	scheduler control.Scheduler
 	reads     readers
 	metrics   metrics
+	noting    atomic.Bool  // This is set once noteSilences has been started.
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
 
 	quotas      quota.Limits
@@ -131,15 +132,17 @@ type Shard struct {
 	replica atomic.Pointer[replica.Replica] // This is nil unless the node has a replica.
 
 	// Only the replica's machine writes these. They keep their last values after it has gone.
-	ledger   atomic.Pointer[ledger.Ledger]   // This is nil in the control group.
-	control  atomic.Pointer[pb.ControlState] // This is nil in any other.
-	roots    atomic.Pointer[rootsNeeded]
-	keyed    atomic.Int64 // This is when the shard last heard from the control group.
-	rotated  atomic.Int64 // This is when it last went from one key generation to another.
-	retained atomic.Int64 // This is when the shard's clock last moved, or later.
-	metrics  shardMetrics
+	ledger     atomic.Pointer[ledger.Ledger]   // This is nil in the control group.
+	control    atomic.Pointer[pb.ControlState] // This is nil in any other.
+	roots      atomic.Pointer[rootsNeeded]
+	keyed      atomic.Int64  // This is when the shard last heard from the control group.
+	keyedIndex atomic.Uint64 // This is the entry that it heard by, or 0 if that is not known.
+	rotated    atomic.Int64  // This is when it last went from one key generation to another.
+	retained   atomic.Int64  // This is when the shard's clock last moved, or later.
+	metrics    shardMetrics
 
 	reporting atomic.Bool // This is set while a report to the control group is under way.
+	noted     atomic.Bool // There may be a note of its silence on the disk.
 	watchers  *watch.Registry
 	meter     quota.Meter
 	readiness readiness

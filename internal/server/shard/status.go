@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -25,14 +26,28 @@ func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
 }
 
 // shardMetrics are the frequent counts, which only the replica's goroutine adds to.
-type shardMetrics struct{ commits, reads atomic.Uint64 }
+type shardMetrics struct {
+	commits, reads atomic.Uint64
+	// These are the last term in which this process has led, and the last entry that it has counted.
+	ledTerm, counted atomic.Uint64
+}
+
+// proposedHere reports whether an entry's commits count on this node. They do if it led in the entry's term,
+// even if it has since lost the lead, and with that the entry's calls.
+func (m *shardMetrics) proposedHere(e *replica.Entry, term uint64) bool {
+	if len(e.Calls) > 0 {
+		m.ledTerm.Store(term)
+	} else if term != m.ledTerm.Load() || e.Index <= m.counted.Load() {
+		return false
+	}
+	m.counted.Store(e.Index)
+	return true
+}
 
 // decided counts the result of a call at an index of the log.
 func (g *Shard) decided(result *ledger.Result, index uint64) {
 	switch s, f := &result.Statement, &g.set.metrics; {
-	case result.Committed:
-		g.metrics.commits.Add(1)
-	case s.Kind == 0:
+	case result.Committed, s.Kind == 0:
 	case s.Kind == proof.State:
 		g.metrics.reads.Add(1)
 	case s.Kind == proof.Receipt || s.Index != index:

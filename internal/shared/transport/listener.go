@@ -93,6 +93,8 @@ func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.exp
 
 func (l *tlsListener) ClientSlots() int { return l.sockets.clientSlots() }
 
+func (l *tlsListener) ReserveFiles(files int) (enough bool) { return l.sockets.reserve(files) }
+
 // SpareHandshakes is about a tenth of what the node's threads could do.
 func (l *tlsListener) SpareHandshakes() int { return 400 * max(1, runtime.GOMAXPROCS(0)/2) }
 

@@ -38,6 +38,9 @@ type Listener interface {
 	GiveWay(overloaded func() bool)
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
+	// ReserveFiles keeps connections from taking the last so many of the files that the process may open.
+	// It reports false if the limit is too low for that.
+	ReserveFiles(files int) (enough bool)
 	// SpareHandshakes is how many handshakes a second take only a small share of this machine's processors.
 	SpareHandshakes() int
 	Close() error

@@ -40,6 +40,8 @@ type Socket interface {
 	// Write takes all of p, and sends what the network accepts. It returns how many bytes are still unsent,
 	// of this call and earlier ones. An empty p only sends those on.
 	Write(p []byte) (unsent int, err error)
+	// WithinRecord reports whether bytes have arrived that Read can't deliver until more follow. Only epoll can tell.
+	WithinRecord() bool
 	// Pause stops or resumes the events for bytes that arrive.
 	Pause(paused bool)
 	// Close ends the connection, and drops what is unsent.

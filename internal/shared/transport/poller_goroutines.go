@@ -134,6 +134,8 @@ func (s *goroutineSocket) send(batch []byte) {
 	}
 }
 
+func (*goroutineSocket) WithinRecord() bool { return false }
+
 func (s *goroutineSocket) Pause(paused bool) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()

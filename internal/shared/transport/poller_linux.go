@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -114,7 +115,7 @@ func (p *epoller) Add(stream Stream, token uint32) (Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &epollSocket{poller: p, stream: tls, accepted: accepted, token: token, interest: unix.EPOLLIN}
+	s := &epollSocket{poller: p, stream: tls, record: recordBuffer(tls.Conn), accepted: accepted, token: token, interest: unix.EPOLLIN}
 	failure := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = errors.Join(failure, err); err != nil {
 		return nil, err
@@ -133,7 +134,8 @@ func (p *epoller) Add(stream Stream, token uint32) (Socket, error) {
 type epollSocket struct {
 	poller   *epoller
 	stream   *tlsStream
-	fd       int // Only the loop changes this, under closing. It is -1 once closed.
+	record   *bytes.Buffer // This is the TLS layer's own.
+	fd       int           // Only the loop changes this, under closing. It is -1 once closed.
 	token    uint32
 	interest uint32 // These are the events that the set reports.
 	paused   bool
@@ -214,6 +216,8 @@ func transfer(call func(fd int, p []byte) (int, error), fd int, p []byte) (int, 
 	}
 	return n, err
 }
+
+func (s *epollSocket) WithinRecord() bool { return s.record != nil && s.record.Len() > 0 }
 
 func (s *epollSocket) Pause(paused bool) {
 	s.paused = paused

@@ -14,9 +14,10 @@ import (
 // sockets keeps accepted connections from using up the file descriptors that the disk needs,
 // and keeps clients and unauthenticated connections from shutting out peers and admins.
 type sockets struct {
-	limit int // of them all. Clients may have seven eighths.
+	files int // This is the process's limit.
 
 	mu              sync.Mutex
+	limit, slots    int // These bound all the sockets, and those of clients.
 	open            int
 	clients         int
 	unauthenticated list.List // These sockets are still in their handshake. The oldest is first.
@@ -40,13 +41,45 @@ type socket struct {
 }
 
 func newSockets() (*sockets, error) {
-	const maxFiles, maxReserve = 1 << 24, 1024
+	const maxFiles = 1 << 24
 	files, err := fileLimit()
-	limit := int(min(files, maxFiles))
-	return &sockets{limit: limit - min(limit/2, maxReserve)}, err
+	s := &sockets{files: int(min(files, maxFiles))}
+	s.reserve(0)
+	return s, err
 }
 
-func (s *sockets) clientSlots() int { return s.limit / 8 * 7 }
+// However many files the disk needs, there is room for the sockets of a few peers and admins, and for a few clients.
+const leastForPeers, leastForClients = 32, 16
+
+// reserve sets so many files aside, or the usual number if that is more. It closes the newest clients that no longer have room,
+// and reports whether the process's limit is high enough.
+func (s *sockets) reserve(files int) (enough bool) {
+	const usual = 1024
+	s.mu.Lock()
+	s.limit = s.files - min(s.files/2, usual)
+	s.slots = s.limit / 8 * 7
+	if left := max(s.files-files, leastForPeers+leastForClients); left < s.limit {
+		s.limit, s.slots = left, min(left/8*7, left-leastForPeers)
+	}
+	enough = s.limit+files <= s.files
+	var surplus []*socket
+	for e := s.admitted.Back(); e != nil && s.clients-len(surplus) > s.slots; e = e.Prev() {
+		if c := e.Value.(*socket); c.client {
+			surplus = append(surplus, c)
+		}
+	}
+	s.mu.Unlock()
+	for _, c := range surplus {
+		_ = c.Close()
+	}
+	return enough
+}
+
+func (s *sockets) clientSlots() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.slots
+}
 
 // add counts a new connection. At the limit, the oldest that has not shown a certificate makes way.
 func (s *sockets) add(conn net.Conn) *socket {
@@ -70,7 +103,7 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, log *slog.Lo
 	if c.closed {
 		return false
 	}
-	if role == pki.Client && s.clients >= s.clientSlots() {
+	if role == pki.Client && s.clients >= s.slots {
 		if time.Since(s.warned) > time.Minute {
 			s.warned = time.Now()
 			log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)

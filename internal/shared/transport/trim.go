@@ -25,8 +25,13 @@ func trim(conn *tls.Conn) {
 }
 
 // handshakeBuffer returns the buffer in which a connection gathers handshake messages, or nil if it has no such field.
-func handshakeBuffer(conn *tls.Conn) *bytes.Buffer {
-	field := reflect.ValueOf(conn).Elem().FieldByName("hand")
+func handshakeBuffer(conn *tls.Conn) *bytes.Buffer { return bufferOf(conn, "hand") }
+
+// recordBuffer is handshakeBuffer for the bytes that have arrived, and are not yet a whole record.
+func recordBuffer(conn *tls.Conn) *bytes.Buffer { return bufferOf(conn, "rawInput") }
+
+func bufferOf(conn *tls.Conn, name string) *bytes.Buffer {
+	field := reflect.ValueOf(conn).Elem().FieldByName(name)
 	if !field.IsValid() || field.Type() != reflect.TypeFor[bytes.Buffer]() {
 		return nil
 	}

@@ -76,6 +76,9 @@ func (l *listener) ClientSlots() int { return 1024 }
 
 func (l *listener) SpareHandshakes() int { return 20 }
 
+// ReserveFiles implements transport.Listener. Simulated files have no limit.
+func (l *listener) ReserveFiles(int) bool { return true }
+
 // GiveWay implements transport.Listener. Simulated handshakes cost nothing.
 func (l *listener) GiveWay(func() bool) {}
 

@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestClientsMakeWayForTheFilesOfMoreReplicas(t *testing.T) {
+	s := &sockets{files: 4096}
+	s.reserve(0)
+	connect := func(role pki.Role) bool {
+		conn, _ := net.Pipe()
+		c := s.add(conn)
+		return c.admit(pki.Identity{Role: role}, nil, slog.New(slog.DiscardHandler)) || c.Close() != nil
+	}
+	for connect(pki.Client) {
+	}
+	must.Equal(t, s.open, (4096-1024)/8*7)
+
+	must.Equal(t, s.reserve(3000), true)
+	must.Equal(t, s.open, (4096-3000)/8*7)
+	must.Equal(t, connect(pki.Client), false)
+
+	must.Equal(t, s.reserve(5000), false)
+	must.Equal(t, s.open, leastForClients)
+	for range leastForPeers {
+		must.Equal(t, connect(pki.Node), true)
+	}
+}

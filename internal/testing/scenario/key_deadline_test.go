@@ -1,0 +1,29 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRestartDoesNotRenewOverdueKeys(t *testing.T) {
+	const period = 20 * time.Second
+	c := newClusterWithControlApart(t, period)
+	control, replicas := c.nodes[3], c.nodes[:3]
+	c.fill(1, 1)
+	control.kill()
+	c.RunFor(2 * period)
+	each(replicas, (*server).restart)
+	c.fill(2, 2)
+	c.RunFor(2*period + time.Minute)
+	each(replicas, (*server).restart)
+	k := c.newClient()
+	v := c.ends(k.put("v3"), "unknown")
+	c.holds(2)
+
+	control.start()
+	c.ends(k.put("v3", withID(v.ID)), "v3")
+	c.RunFor(2 * time.Second)
+	control.kill()
+	each(replicas, (*server).restart)
+	c.fill(4, 4)
+}

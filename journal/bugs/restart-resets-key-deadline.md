@@ -1,0 +1,29 @@
+# A restart let a shard with long overdue keys commit again
+
+Status: fixed
+
+## Who found it
+
+Independent testing of the storage.
+
+## How it showed
+
+With the control group down, a shard rightly refused commits after three rotation periods and a minute. Once its nodes were restarted, it committed for as long again.
+
+## Cause
+
+The time since the shard had heard from the control group was only in memory, and applying an old entry again reset it too.
+
+## Fix
+
+Once a shard has missed a rotation, each replica notes the length of the silence in a file beside the log, and goes on from that when it starts (`internal/server/shard/silence.go`). A restart before the first note, which comes after 1¼ periods and 5 s, still starts the count afresh. So does a replica with a new disk.
+
+The wall clock was rejected, since a wrong one, or a cluster that was switched off, would then stop commits. The store's age is saved only at a checkpoint, and an idle shard makes none.
+
+## Test
+
+`TestRestartDoesNotRenewOverdueKeys` in `internal/testing/scenario`.
+
+## Cost
+
+A few small writes for each shard while the control group is away. It was not measured.
