@@ -40,3 +40,14 @@ func TestAReplicaRepairsARecordWithoutRoomForASecondStore(t *testing.T) {
 	c.RunFor(time.Minute)
 	known.Issue(t, "repair-needs-room-for-a-copy", c.b.stillOut())
 }
+
+func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	for i, s := range c.nodes {
+		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { clear(b[len(b)*(i+1)/5:][:16]); return b })
+	}
+	each(c.nodes, (*server).start)
+	known.Issue(t, "manifests-damaged-on-every-replica", c.a.stillOut())
+}
