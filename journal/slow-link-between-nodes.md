@@ -21,4 +21,4 @@ We found it by reading, and `scenario/slowlink_test.go` showed it at 2 MiB/s. Th
 A link that is closed while it has a call that may be large makes the next wait four times as long, up to a minute, as a client's does. The first large call that is answered in time ends that.
 The longer wait delays no failover, since the probe does not depend on it.
 
-Raft's own link has no such allowance. A follower whose heartbeats wait that long behind an entry would campaign anyway.
+Raft's own link had no such allowance at first. [It now has another](bugs/large-commit-stops-shard-on-slow-links.md).

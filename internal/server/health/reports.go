@@ -37,6 +37,9 @@ type peer struct {
 	unechoedAt time.Duration
 	worstTrip  time.Duration // This is of the current interval.
 	roundTrips window
+
+	// These are when the link from the peer, and the link to it, were last seen to be backlogged. They are 0 if it never was.
+	inboundAt, outboundAt time.Duration
 }
 
 // Hear takes a peer's report, and reports whether it shows that one of this node's has arrived there.

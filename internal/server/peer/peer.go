@@ -57,6 +57,7 @@ type link struct {
 	dialed  time.Duration   // This is when that goroutine began.
 	notYet  time.Duration   // No dial starts until then. It is 0 until the first goroutine has ended.
 	greeted bool            // The peer's Hello has come back on conn. Only the link for Raft notes that.
+	pongs   int             // The peer has yet to answer this many pings on conn. Only the link for Raft counts them.
 	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
 	owed, pinged bool
 	heard        time.Duration
@@ -142,6 +143,7 @@ func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*fron
 		case silence > e.Timeout()/2 && !l.pinged:
 			// The time-out runs from the ping, so that this node's own pause doesn't count against the peer.
 			if l.pinged, l.heard = true, now; l == &p.raft {
+				l.pongs++
 				l.conn.SendParts()
 			} else {
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
@@ -180,7 +182,7 @@ func (p *Peer) SendRaft(group uint32, m *raftpb.Message) {
 	}
 }
 
-// watchRaft reads the answers to pings, which is all that comes back on this connection.
+// watchRaft reads the answers to pings, and the receipts for long frames, which is all that comes back on this connection.
 func (p *Peer) watchRaft(conn *transport.Conn) error {
 	p.mu.Lock()
 	for _, f := range p.early {
@@ -189,8 +191,11 @@ func (p *Peer) watchRaft(conn *transport.Conn) error {
 	p.early = nil
 	p.mu.Unlock()
 	_, err := conn.ReceiveHello()
-	for ; err == nil; err = conn.Receive(new(raftFrame), 0) {
+	for err == nil {
 		p.raftAnswered(true)
+		if err = conn.Receive(new(raftFrame), 0); err == nil {
+			p.hearEmptyFrame()
+		}
 	}
 	return err
 }
@@ -207,6 +212,7 @@ func (p *Peer) raftAnswered(onOwnConn bool) {
 
 // ReceiveRaft passes the peer's messages to their replicas. None is ever created for a message.
 func (p *Peer) ReceiveRaft(conn *transport.Conn, replicaOf func(group uint32) *replica.Replica) error {
+	p.sendReceipts(conn)
 	for {
 		var f raftFrame
 		if err := conn.Receive(&f, transport.MaxFrame); err != nil {

@@ -12,7 +12,7 @@ import (
 
 // raftFrame is what a Raft connection carries: a group's ID, a sized Raft message without its entries,
 // and then each entry's index, term, type and sized data. Numbers are unsigned varints. The entries stand
-// apart so that the receiver need not copy them. An empty frame is a ping, or its answer.
+// apart so that the receiver need not copy them. An empty frame is a ping, its answer, or a receipt.
 type raftFrame struct {
 	group   uint32
 	message *raftpb.Message // This is set in a frame that was received.

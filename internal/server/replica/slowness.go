@@ -115,7 +115,11 @@ func (m *member) tickRaft() {
 	status := m.raft.BasicStatus()
 	quiet := m.Runtime.Elapsed() - max(m.votedAt, m.heard[status.Lead])
 	switch {
-	case status.RaftState == raft.StateLeader || m.voteAnchored() && quiet >= writesPerElection*m.electionWrite(status.Lead):
+	case status.RaftState == raft.StateLeader:
+		m.excuseBacklogged()
+		m.raft.Tick()
+	case m.heartbeatsHeldUp(status.Lead):
+	case m.voteAnchored() && quiet >= writesPerElection*m.electionWrite(status.Lead):
 		m.raft.Tick()
 	case status.Lead != raft.None && quiet > m.Timeout():
 		_ = m.raft.ForgetLeader() // Raft grants no vote until it misses its leader, which takes ticks.

@@ -59,6 +59,7 @@ type Conn struct {
 	length   [FrameHeader]byte
 	canDelay bool          // The connection carries requests, which can wait a moment. Every commit waits for the other kinds.
 	wroteAt  time.Duration // Only flush uses this.
+	progress
 
 	mu       sync.Mutex
 	queued   *[]byte       // This is nil if nothing waits.
@@ -201,7 +202,7 @@ func (c *Conn) Receive(m Incoming, limit int) error {
 		return err
 	}
 	frame := make([]byte, size-FrameHeader)
-	if _, err := io.ReadFull(c.stream, frame); err != nil {
+	if err := c.readBody(frame); err != nil {
 		return c.cause(err)
 	}
 	if err := m.UnmarshalVTUnsafe(frame); err != nil {

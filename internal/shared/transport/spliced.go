@@ -50,12 +50,15 @@ func (c *Conn) write(queue []byte, spliced []splice) error {
 	}
 	parts = append(parts, queue[from:])
 	if stream, ok := c.stream.(*tlsStream); ok {
-		return stream.writeParts(parts)
+		return stream.writeParts(parts, c.moved)
 	}
 	for _, part := range parts {
 		for piece := range slices.Chunk(part, maxWrite) {
 			if _, err := c.stream.Write(piece); err != nil {
 				return err
+			}
+			if len(part) > maxWrite {
+				c.moved()
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -135,14 +136,14 @@ const maxWrite = 256 << 10
 
 // Write sends all of p's TLS records with one system call for each maxWrite bytes.
 func (s *tlsStream) Write(p []byte) (int, error) {
-	if err := s.writeParts([][]byte{p}); err != nil {
+	if err := s.writeParts([][]byte{p}, func() {}); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
-// writeParts is Write for the parts in a row.
-func (s *tlsStream) writeParts(parts [][]byte) error {
+// writeParts is Write for the parts in a row. It calls moved after each piece of a long part.
+func (s *tlsStream) writeParts(parts [][]byte, moved func()) error {
 	const record = 16 << 10
 	if len(parts) == 1 && len(parts[0]) <= record {
 		_, err := s.Conn.Write(parts[0])
@@ -150,8 +151,13 @@ func (s *tlsStream) writeParts(parts [][]byte) error {
 	}
 	s.raw.cork()
 	for _, part := range parts {
-		if _, err := s.Conn.Write(part); err != nil {
-			return errors.Join(err, s.raw.uncork())
+		for piece := range slices.Chunk(part, maxWrite) {
+			if _, err := s.Conn.Write(piece); err != nil {
+				return errors.Join(err, s.raw.uncork())
+			}
+			if len(part) > maxWrite {
+				moved()
+			}
 		}
 	}
 	return s.raw.uncork()

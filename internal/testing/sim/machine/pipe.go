@@ -27,12 +27,15 @@ type Pipe struct {
 	Back     *Pipe
 	// OnWrite, if set, sees the bytes as they leave. It may keep them.
 	OnWrite func([]byte)
+	// Rate, if set, is how many bytes it carries in a second.
+	Rate int
 
 	world          *World
 	flying         []chunk
 	arrived        []byte
 	unread         int // flying and arrived
 	held           int
+	busyUntil      time.Duration // when all that is flying has left, at its Rate
 	timer          timer
 	closed         bool  // From has closed its end, or died
 	end            error // what To reads after arrived
@@ -82,8 +85,21 @@ func (p *Pipe) send(c chunk) {
 	for wait := retransmission; loss > 0 && p.world.Chance(loss); wait *= 2 {
 		c.due += wait
 	}
-	p.flying = append(p.flying, c)
+	if p.Rate > 0 && c.end == nil {
+		p.pace(c)
+	} else {
+		p.flying = append(p.flying, c)
+	}
 	p.advance()
+}
+
+// pace sends bytes at the pipe's Rate, in pieces the size of a TLS record.
+func (p *Pipe) pace(c chunk) {
+	now := p.world.now
+	for piece := range slices.Chunk(c.data, 16<<10) {
+		p.busyUntil = max(p.busyUntil, now) + time.Duration(len(piece))*time.Second/time.Duration(p.Rate)
+		p.flying = append(p.flying, chunk{due: p.busyUntil + c.due - now, data: piece})
+	}
 }
 
 // advance delivers what is due, in order, and sets the timer for the rest.
