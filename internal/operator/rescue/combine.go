@@ -88,7 +88,7 @@ func further(newer, older loaded, shard *pb.ShardInfo) (loaded, *pb.Part, error)
 	if errors.Is(err, errForeign) {
 		return newer, nil, fmt.Errorf("%s does not go with %s: %w", older.dir, newer.dir, err)
 	}
-	if err != nil || own != nil && own.Log.LastIndex >= other.Log.LastIndex {
+	if err != nil || own != nil && !reachesFurther(other, own) {
 		return newer, own, nil
 	}
 	census, err := Verify(older.dir, other)
@@ -96,6 +96,15 @@ func further(newer, older loaded, shard *pb.ShardInfo) (loaded, *pb.Part, error)
 		return newer, own, err
 	}
 	return older, other, nil
+}
+
+// reachesFurther compares two parts of one shard's history. A parent's log goes on after a split, but only for its own range,
+// so the indexes of two shards' logs can't be compared. A shard has a higher ID than its ancestors, and starts with all that they had.
+func reachesFurther(part, than *pb.Part) bool {
+	if part.LogOf().Id != than.LogOf().Id && part.Log.LastIndex > 0 && than.Log.LastIndex > 0 {
+		return part.LogOf().Id > than.LogOf().Id
+	}
+	return part.Log.LastIndex > than.Log.LastIndex
 }
 
 // standIn labels an older backup's part as a shard's. It keeps the gaps of the part that it replaces, which may be nil.
