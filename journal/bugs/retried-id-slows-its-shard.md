@@ -18,7 +18,7 @@ Each refusal adds an entry to the index of IDs, and every later request for the 
 
 An ID may have 4,096 attempts. The leader answers a higher one only if the ID has its answer already, and otherwise with `INVALID`. That is decided at admission, so replicas of all releases apply entries alike. The Go library closes the ID at that number.
 
-With that limit alone, the flood still held the other client at 165 ms (90th percentile). So a commit also counts against its connection's byte budget by its attempt.
+With that limit alone, the flood still held the other client at 165 ms (90th percentile). So a commit also counts against its connection's byte budget by its attempt, and the figure is now 23 ms.
 
 ## Test
 
