@@ -15,14 +15,15 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Format numbers the format.
-const Format = 1
+// The formats. Only a manifest that has a part with a source needs the second, since earlier releases would skip that field.
+const plainFormat, sourceFormat = 1, 2
 
 const (
 	heading = "ledgerlock backup %d\n"
@@ -42,7 +43,7 @@ func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
 var ErrDamaged = errors.New("it is damaged or cut short")
 
 // save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
-func save(dir host.Dir, name string, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
+func save(dir host.Dir, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
 	digest := sha256.New()
 	err = host.Replace(dir, name, name+".tmp", func(f host.File) error {
 		add := func(b []byte) error {
@@ -53,7 +54,7 @@ func save(dir host.Dir, name string, frames func(write func(transport.Outgoing) 
 			}
 			return err
 		}
-		if err := add(fmt.Appendf(nil, heading, Format)); err != nil {
+		if err := add(fmt.Appendf(nil, heading, format)); err != nil {
 			return err
 		}
 		return frames(func(m transport.Outgoing) error {
@@ -71,7 +72,11 @@ func save(dir host.Dir, name string, frames func(write func(transport.Outgoing) 
 
 // SaveManifest finishes a backup.
 func SaveManifest(dir host.Dir, b *pb.Backup) error {
-	_, _, err := save(dir, Manifest, func(write func(transport.Outgoing) error) error { return write(b) })
+	format := plainFormat
+	if slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Source != nil }) {
+		format = sourceFormat
+	}
+	_, _, err := save(dir, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })
 	return err
 }
 
@@ -94,8 +99,8 @@ func Open(dir host.Dir, name string) (*Reader, error) {
 	var format int
 	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
 		err = ErrDamaged
-	} else if format != Format {
-		err = fmt.Errorf("it has format %d, and this release reads format %d", format, Format)
+	} else if format != plainFormat && format != sourceFormat {
+		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, sourceFormat)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -154,7 +159,7 @@ func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
 
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
 func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
-	sum, size, err := save(dir, name, func(write func(transport.Outgoing) error) error {
+	sum, size, err := save(dir, name, plainFormat, func(write func(transport.Outgoing) error) error {
 		err := write(part)
 		for frame := new(pb.Transfer); err == nil && !frame.End; {
 			frame.Reset()
