@@ -18,6 +18,8 @@ A node set aside a fixed number of files, at most 1,024. But each replica's stor
 
 The reserve follows the map: 320 files, 12 for each replica and 4 for each node, if that is more than before. When it grows, the newest clients that no longer have room are closed. A node always keeps 48 sockets, 16 of them for clients, and warns if the limit leaves less.
 
+With that alone the case above still reached 1,024 files, since the cache of open tables could take 192. That cache now shrinks with a low limit, and the peak is 939.
+
 Refusing to start was rejected, since a node that served before an upgrade would then stay down. A limit below what the stores alone need still stops a node.
 
 ## Test

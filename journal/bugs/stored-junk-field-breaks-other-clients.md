@@ -16,11 +16,11 @@ The generated decoder skips a group without matching its end, and keeps it as an
 
 ## Fix
 
-A client's request with a group is `INVALID`. Admission drops all unknown fields from a commit, an `Open` and a `Resolve`, so that none is logged.
+A client's request with a group is `INVALID`. Admission drops all unknown fields from a commit, an `Open` and a `Resolve`, so that none is logged. Reads drop them too, from the versions that earlier releases stored.
 
 ## Test
 
-`TestUnknownFieldsAreNotStored` in `internal/testing/scenario/admission_test.go`.
+`TestUnknownFieldsAreNotStored` in `internal/testing/scenario/admission_test.go`, and `TestUnknownFieldsThatAnEarlierReleaseLoggedAreNotServed` in `internal/server/ledger`.
 
 ## Cost
 

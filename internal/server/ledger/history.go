@@ -110,5 +110,6 @@ func (l *Ledger) request(cluster pki.ClusterID, receipt *store.Found) (*pb.Reque
 		proof.Binding(cluster, receipt.Object, request.GetCommit()) != receipt.Binding {
 		return nil, fmt.Errorf("%w: the version made by entry %d lacks its contents", store.ErrCorrupt, receipt.Index)
 	}
+	request.DropUnknown() // Earlier releases logged such fields, even malformed ones.
 	return request, nil
 }

@@ -107,8 +107,9 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer disk.Close()
 	c.LogDir = beside{c.LogDir}
+	tables := max(min(storeFiles, c.Listener.ClientSlots()/5), 2) // A low limit on open files has room for fewer.
 	stores := store.Config{
-		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, storeFiles), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
+		FS: c.StoreFS, Cache: pebble.NewCache(storeCache), Files: pebble.NewFileCache(2, tables), Tune: c.TuneStore, Bulk: c.Sizes.Checkpoint / 128,
 		Objects: c.Sizes.Objects, Elapsed: c.Runtime.Elapsed,
 	}
 	defer stores.Cache.Unref()
