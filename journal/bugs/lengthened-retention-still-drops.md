@@ -21,6 +21,7 @@ Having heard from a leader lately is not enough, since a node that wakes reads o
 
 A replica that is short of space, or has no leader, asks the nodes of its group instead, and needs most of them to know of no later map.
 Our first version did that only for replicas that were short or out of their group. `e2e.TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns` then failed once. From its logs, the one whole replica had no leader, never shrank, and so its peer's copy never fitted.
+The simulator also showed a follower passing such a question on in the name of a deleted replica, so only a leader takes one.
 
 ## Test
 

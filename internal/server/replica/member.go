@@ -200,6 +200,9 @@ func (m *member) step(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
 		return // The leader will send the entries again.
 	}
+	if message.GetType() == raftpb.MsgReadIndex && m.raft.BasicStatus().RaftState != raft.StateLeader {
+		return // Raft would pass it on in the asker's name, which no node accepts. The asker tries again.
+	}
 	if message.GetType() == raftpb.MsgSnap {
 		// Raft must never restore one, since it has no data. It only answers one that the log has passed.
 		status := m.raft.BasicStatus()
