@@ -89,8 +89,6 @@ func TestAnIntentStaysForTheKindOfCallerThatSentIt(t *testing.T) {
 		"open": func(s *stage, c *Client, _ ID) {
 			s.equal("settled", len(must.Get(c.Open(s.ctx, object)).Settled()), 1)
 		},
-		"resolve": func(s *stage, c *Client, id ID) { must.Get(c.Resolve(s.ctx, object, id)) },
-		"resend":  func(s *stage, c *Client, id ID) { s.put(c, "a", WithID(id)) },
 	}
 	for name, settle := range settlers {
 		for _, byLine := range []bool{false, true} {
@@ -124,6 +122,40 @@ func TestAnIntentStaysForTheKindOfCallerThatSentIt(t *testing.T) {
 					s.equal("once its owner has been told", s.inDoubt(owner(), "a"), "[]")
 				})
 			})
+		}
+	}
+}
+
+func TestAVerdictToldToACallerThatNamesItsIDIsNeverInDoubtAgain(t *testing.T) {
+	kinds := map[string]func(*stage, *machine.Disk) *Client{
+		"program": func(s *stage, d *machine.Disk) *Client { return s.clientOn(d) },
+		"line":    func(s *stage, d *machine.Disk) *Client { return s.lineOn(d) },
+		"gateway": func(s *stage, d *machine.Disk) *Client { return s.commandOn(d) },
+	}
+	askers := map[string]func(*stage, *Client, ID){
+		"resolve": func(s *stage, c *Client, id ID) { must.Get(c.Resolve(s.ctx, object, id)) },
+		"resend":  func(s *stage, c *Client, id ID) { s.put(c, "a", WithID(id)) },
+	}
+	for _, owner := range []string{"program", "line"} {
+		for other := range kinds {
+			for name, ask := range askers {
+				t.Run(fmt.Sprint(owner, " ", other, " ", name), func(t *testing.T) {
+					play(t, func(s *stage) {
+						disk := s.NewDisk("state")
+						c := kinds[owner](s, disk)
+						id := s.doubt(c, "a", true)
+						s.end(c)
+						c = kinds[owner](s, disk)
+						s.equal("at first", s.inDoubt(c, "a"), []ID{id})
+						s.end(c)
+
+						c = kinds[other](s, disk)
+						ask(s, c, id)
+						s.end(c)
+						s.equal("once it has been told", s.inDoubt(kinds[owner](s, disk), "a"), "[]")
+					})
+				})
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (c *Client) resolveID(ctx context.Context, object string, id ID, mayBeMissp
 	}
 	v := w.settle(ctx, id, saved)
 	if v.Outcome != Unknown {
-		c.drop(v)
+		c.intents.Settle(object, id) // A caller that knows the ID speaks for its sender, of whatever kind.
 	}
 	return w.report(v), nil
 }

@@ -12,11 +12,11 @@ A `commit` ended `unknown`. A program on the same state directory then called `O
 
 ## Cause
 
-Whoever learned a verdict dropped the intent, though its sender had not been told. `Resolve`, and a write with that ID, did so too.
+Whoever learned a verdict dropped the intent, though its sender had not been told.
 
 ## Fix
 
-An intent that may have committed is dropped only by [its owner's kind](parallel-expect-commits-both-win.md). Any other caller marks it as listed, so that `Open` and `reconcile` report it once, as before. A closed one is dropped by anyone, since a repeat may safely take a new ID.
+An intent that may have committed is dropped only by [its owner's kind](parallel-expect-commits-both-win.md). The exception is [a caller that names its ID](gateway-told-intent-swallows-next-change.md). Any other marks it as listed, so that `Open` and `reconcile` report it once, as before. A closed one is dropped by anyone, since a repeat may safely take a new ID.
 
 ## Test
 

@@ -15,7 +15,8 @@ import (
 
 // A caller that keeps no IDs takes an intent with its contents for its own earlier call, which ended untold.
 // So each verdict must reach one caller, of the kind that sent the request. These rules see to that:
-//   - An intent has an owner, who alone finds it by its contents, and alone drops it if it may have committed.
+//   - An intent has an owner, who alone finds it by its contents. If it may have committed, it is dropped only by
+//     the owner, or by a caller that names its ID, and so speaks for the sender. Listing an object's intents is not enough.
 //   - While a call may still tell the verdict, its process holds the lock that the intent names as its sender.
 //     It lets go of that only once the drop is durable. Nobody else is given such an intent.
 //   - A drop is never given up. If the log can't take it, it is set aside (aside.go), or Close fails.
@@ -118,12 +119,13 @@ func (d *Directory) IsUnderWay(object string, id proof.ID) bool {
 
 // Conclude is Settle for a request whose verdict the caller is about to be given. Unless it is proven never to commit,
 // the intent stays for an owner of another kind, who would otherwise make the change again.
+// It does not stay if this process is writing under that ID, which its caller must have named.
 // It reports whether the directory has let go of every request that it has made durable under that ID.
 func (d *Directory) Conclude(object string, id proof.ID, mayHaveCommitted bool) (dropped bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c := change{key: key{object, id}}
-	if mayHaveCommitted && d.isAnothers(d.state.intents[c.key].label) {
+	if mayHaveCommitted && d.isAnothers(d.state.intents[c.key].label) && d.calls.open[c.key] == 0 {
 		c.left, c.label = true, label{listed: true, sender: d.calls.sender}
 	}
 	return d.conclude(c)
