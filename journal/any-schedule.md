@@ -44,7 +44,7 @@ Four tries at a script failed to hit the window, since a simulated read lets no 
 |---|---|---|
 | `TestALossIsAccepted` | 1 of about 530 seeds of the two tests on losses | Damage to a client's state directory takes a signing certificate, and leaves the head that it signed. The client then has no evidence to send. After an accepted loss it reports a rollback, which can't be acknowledged. |
 | `TestSeeds` | 1 of about 20,000 | The only source for a repair has rotten contents, since the other disks were restored. The shard goes on without them, as it should. The simulated operator returns good disks only to a shard that refuses, so a reader of those versions never ends. |
-| `TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower` | 2 of 120 | In the one that we traced, a sync of the follower took 350 ms just as the overload began, when the leader had 270 ms of credit. |
+| `TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower` | 2 of 120 | In the one that we traced, a sync of the follower took 350 ms just as the overload began, when the leader had 270 ms of credit. [Since fixed](bugs/overload-drops-healthy-follower.md). |
 
 The first is a fault of the product, though a loud one. Forgetting such a head would hide real rollbacks. Letting the shard state a loss without evidence would let any client obtain such a statement.
 The likely fix is a way to acknowledge a head whose proof is damaged, once a signed statement shows a later epoch.

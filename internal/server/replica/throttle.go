@@ -17,6 +17,7 @@ import (
 //   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, slow, short of space, or given up.
 //   - It waits only on credit. It earns credit while it has full entries under way, and spends it at all other times.
 //     So a leader with time to spare never waits, and an overloaded one is idle for at most a quarter of the time.
+//     An overload that follows a calm begins with all the credit, so one slow write of a follower does not use it up.
 //     When the credit runs out, it gives the follower up.
 //
 // This changes only when entries are proposed, so no safety rule depends on it.
@@ -24,8 +25,7 @@ import (
 // workPerWait is how long a leader must be busy for each unit of time that it may wait.
 const workPerWait = 3
 
-// headStart is how many times as fast it earns while all followers are close. An overload then begins with some credit,
-// and the first slow write of a follower does not end it.
+// headStart is how many times as fast it earns while all followers are close. So a heavy load has some credit before it fills the pipeline.
 const headStart = 8
 
 // maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
@@ -36,6 +36,7 @@ type throttle struct {
 	credit   time.Duration
 	earning  bool          // A full entry was under way at the last look.
 	lookedAt time.Duration // This is the time of that look.
+	calmAt   time.Duration // An overload after this time is a new one.
 	lastFull uint64        // This is the index of the newest full entry.
 }
 
@@ -58,6 +59,12 @@ func (m *member) throttled() bool {
 			gain *= headStart
 		}
 	}
+	if m.overloaded() {
+		if now >= m.calmAt {
+			gain = m.maxCredit()
+		}
+		m.calmAt = now + workPerWait*m.maxCredit()
+	}
 	had := m.credit
 	if m.credit = min(max(had+gain, 0), m.maxCredit()); had > 0 && m.credit == 0 {
 		m.reviewFollowers() // By the next tick it would have earned some again.
@@ -67,6 +74,11 @@ func (m *member) throttled() bool {
 		return false
 	}
 	return m.tooFarBehind(m.slowestInStep())
+}
+
+// overloaded reports whether the leader has all the entries under way that it may, and calls for another full one.
+func (m *member) overloaded() bool {
+	return m.earning && len(m.proposals) >= m.maxProposals() && m.Backlog() >= fullEntry
 }
 
 // tooFarBehind reports whether a follower that has the log up to an index lacks nearly as much as every replica keeps.
