@@ -83,6 +83,7 @@ type agent struct {
 
 	checkRunner, hookRunner runner
 	rewritten               bool // The file has been written since the hook last began.
+	rerun                   bool // The hook's last run succeeded, but the file was put back during it.
 	hookEdits               bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
 
 	keeping
@@ -249,7 +250,7 @@ func (a *agent) admit() error {
 	if a.unwritten == nil {
 		a.before = a.keeping
 	}
-	a.unwritten, a.writes, a.steps = candidate, retry{}, retry{}
+	a.unwritten, a.writes, a.steps, a.rerun = candidate, retry{}, retry{}, false
 	a.candidate, a.contents, a.placed, a.reported = nil, value.Contents, false, false
 	a.record = record{Version: v, Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
 	return nil
@@ -310,11 +311,14 @@ func (a *agent) finish() error {
 	}
 	r := &a.record
 	if !r.Done {
+		given := a.target.seen
 		a.rewritten = false
-		if err := a.runHook(r.Version); err != nil {
+		err := a.runHook(r.Version)
+		// The very file that the hook was given may be there again, if it was only moved aside.
+		if a.rerun = err == nil && a.rewritten && !unchanged(a.target.path, given); err != nil {
 			a.hookEdits = a.target.touched()
 			return a.failed(r.Version, "hook", fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err))
-		} else if a.rewritten || !a.placed {
+		} else if a.rerun || !a.placed {
 			return nil
 		}
 		a.step("hooked")

@@ -31,5 +31,5 @@ func (a *agent) runCheck(value ledgerlock.Value) error {
 	defer input.Close()
 	cmd := shell(a.Check, "sh", v.File)
 	cmd.Stdin = input
-	return a.runCommand(&a.checkRunner, cmd, v)
+	return a.runCommand(&a.checkRunner, cmd, v, a.lookAfterFile)
 }

@@ -21,7 +21,11 @@ func (a *agent) runHook(v Version) error {
 	if a.Hook == "" {
 		return nil
 	}
-	return a.runCommand(&a.hookRunner, shell(a.Hook), v)
+	meanwhile := a.lookAfterFile
+	if a.rerun { // The hook itself may be what changes the file, and each put-back would then call for another run.
+		meanwhile = func() {}
+	}
+	return a.runCommand(&a.hookRunner, shell(a.Hook), v, meanwhile)
 }
 
 // commandError is the failure of a check or a hook, with the end of its output.
@@ -31,11 +35,11 @@ type commandError struct {
 }
 
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
-func (a *agent) runCommand(r *runner, cmd *exec.Cmd, v Version) error {
+func (a *agent) runCommand(r *runner, cmd *exec.Cmd, v Version, meanwhile func()) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
 	var last tail
-	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, a.lookAfterFile); err != nil {
+	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, meanwhile); err != nil {
 		return commandError{err, last.String()}
 	}
 	return nil
