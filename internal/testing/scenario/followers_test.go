@@ -78,10 +78,12 @@ func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
 }
 
 func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
-	// measure watches three overloaded seconds, soon after the trouble began. Single seconds differ by over a tenth.
+	// measure watches three overloaded seconds, soon after the trouble began. The disks are steady, since chance alone
+	// would make two runs differ by a tenth now and then.
 	// So that the average hides no wait, it also finds the longest time without a commit.
 	measure := func(trouble func(*cluster)) (commits int, gap time.Duration) {
 		c := newBoundedCluster(t)
+		each(c.nodes, func(s *server) { s.disk.Steady = true })
 		l := c.saturate()
 		c.RunFor(time.Second / 2)
 		trouble(c)
@@ -96,6 +98,7 @@ func TestLeaderDoesNotWaitForADeadOrReallySlowFollower(t *testing.T) {
 	}
 	dead, deadGap := measure(func(c *cluster) { c.c.kill() })
 	slow, slowGap := measure(func(c *cluster) { c.c.disk.SyncTime = time.Second })
+	t.Logf("%d commits and a gap of %v beside a dead follower, and %d and %v beside a slow one", dead, deadGap, slow, slowGap)
 	if dead < 3*writers || slow < dead*9/10 || slowGap > deadGap+time.Second/10 {
 		t.Errorf("%d commits and a gap of %v beside a dead follower, but %d and %v beside a slow one", dead, deadGap, slow, slowGap)
 	}

@@ -99,7 +99,11 @@ func (d dir) sync(name string, keep, lose func()) error {
 		disk.nextSync = w.now + queued + time.Second/time.Duration(disk.SyncsPerSecond)
 	}
 	queued = max(queued, disk.readUntil-w.taskTime())
-	w.wait(context.Background(), queued+w.around(disk.SyncTime))
+	took := disk.SyncTime
+	if !disk.Steady {
+		took = w.around(took)
+	}
+	w.wait(context.Background(), queued+took)
 	for disk.stalls > 0 {
 		d.waitStalled()
 	}

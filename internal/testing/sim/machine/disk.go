@@ -23,6 +23,8 @@ type Disk struct {
 	Name string
 	// SyncTime is the usual time that a sync takes.
 	SyncTime time.Duration
+	// Steady makes every sync take just that long, so that two runs can be compared.
+	Steady bool
 	// SyncsPerSecond caps their rate, as a cloud disk's IOPS do, unless it is 0.
 	SyncsPerSecond int
 	// ReadTime is how long a read takes, and many can be under way at once. But all of them together get only
