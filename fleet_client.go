@@ -105,7 +105,7 @@ func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.A
 func answerOf(v Verdict, err error) (fleet.Answer, error) {
 	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Hash: v.Receipt.Head().Hash, Earlier: v.Earlier, Verdict: v}
 	if v.Closure != nil {
-		a.Version = v.Closure.Head.Version
+		a.Version, a.ClosedAt = v.Closure.Head.Version, v.Closure.Time
 	}
 	if !errors.Is(v.Cause, ErrNoVerdict) {
 		a.Cause = v.Cause

@@ -33,6 +33,8 @@ func (f fleetClient) Now(ctx context.Context) (time.Time, error) {
 	return id.Time(), err
 }
 
+func (f fleetClient) Clock() time.Time { return f.client.pool.Clock() }
+
 func (f fleetClient) Mark(ctx context.Context, id ID) error {
 	k, err := f.client.begin(ctx, proof.RolloutsBegun)
 	if err == nil {

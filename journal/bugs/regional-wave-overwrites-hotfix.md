@@ -25,7 +25,7 @@ Before it stores anything, a run reads the receipt of each presumed head that it
   A narrower profile doesn't rely on that, since earlier releases leave no closure. Nor does any on a node of an earlier release, which denies the call.
 - Marking a record is needed because a run records more objects than it names. Without it, a canary run would pass the hotfix off as a starting head for the next run.
 - A first run waits until the cluster's clock has reached its ID's date. Otherwise a fast clock could date the ID after a hotfix.
-- After an accepted loss, all IDs have one date that lies ahead of the clock. So the head's own ID must be older too.
+- After an accepted loss, all IDs have one date that lies ahead of the clock. So the head's own ID must be older too. That was [not enough](regional-run-overwrites-hotfix-after-loss.md).
 
 The record keeps format 1. Records of the second release have no mark and stay trusted, so its rollouts finish. Its clients get no new protection.
 

@@ -41,6 +41,8 @@ type Client interface {
 	Receipt(ctx context.Context, object string, version proof.Version) (proof.Statement, error)
 	// Now returns the cluster's time, as a new ID would have it.
 	Now(ctx context.Context) (time.Time, error)
+	// Clock returns the cluster's time, once any call has been answered. After a loss it is behind Now for some minutes.
+	Clock() time.Time
 	// Mark closes an ID on proof.RolloutsBegun, which the profile's own rights need not cover.
 	Mark(ctx context.Context, id proof.ID) error
 	// Lookup returns the ID's verdict, if it has one.
@@ -81,6 +83,8 @@ type Answer struct {
 	Version proof.Version
 	// Hash is that of the version that the ID committed.
 	Hash proof.Hash
+	// ClosedAt is the time on the leader's clock when the ID was closed.
+	ClosedAt time.Time
 	// Earlier is set if another run brought the verdict about.
 	Earlier bool
 	// Cause is why the state is Unknown. It is nil if the ID simply has no verdict yet.

@@ -34,18 +34,24 @@ func (s *survey) setMark(ctx context.Context, m mark) error {
 
 // readMark returns Closed if the mark is set, Unknown if it is not, and the empty state if there can be none.
 // A profile that may read every record has no use for marks, and doesn't ask.
-func (s *survey) readMark(ctx context.Context, m mark) (state State, err error) {
+func (s *survey) readMark(ctx context.Context, m mark) (State, error) {
 	if s.Identity.CanRead("") {
 		return "", nil
 	}
+	a, err := s.lookUpMark(ctx, m)
+	return a.State, err
+}
+
+// lookUpMark returns the zero Answer if there can be no mark.
+func (s *survey) lookUpMark(ctx context.Context, m mark) (found Answer, err error) {
 	err = s.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error {
 		a, err := s.Client.Lookup(ctx, proof.RolloutsBegun, m.of(s.id))
 		if err == nil {
-			state = a.State
+			found = a
 		}
 		return markError(err)
 	})
-	return state, err
+	return found, err
 }
 
 // markError lets a call go on where there can be no mark: on a node of an earlier release, or for an ID that is too old for that shard.

@@ -15,6 +15,15 @@ import (
 // an earlier run may have named another directory, or have kept its record where this profile can't read it.
 // No run is older than its ID, so a presumed head that is older than the ID is safe to replace. A later one may be
 // a hotfix, or the ID may just have been minted early. So dates only ever cause a refusal, and never close an ID.
+//
+// For some minutes after an accepted loss or a restore, every new ID is dated ahead of the clock. A run may then be
+// older than its ID, so the mark that it sets must say whether one has begun, and when.
+
+// floorLead is more than a loss puts the date of new IDs ahead of the clock.
+const floorLead = 12 * time.Minute
+
+// isDatedAhead reports whether the ID's date lies ahead, by more than two nodes' clocks usually differ.
+func (r *run) isDatedAhead() bool { return r.id.Time().Sub(r.Client.Clock()) > time.Second }
 
 // awaitDate keeps a first run from being older than its ID, which a fast clock may have minted.
 func (r *run) awaitDate(ctx context.Context) error {
@@ -56,9 +65,10 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 }
 
 // isUnmarked reports whether no run has begun out of the profile's sight. Runs of earlier releases left no mark,
-// so the profile must at least see the top directory, where they kept their records.
+// so the profile must at least see the top directory, where they kept their records. An ID that is dated ahead is the
+// exception, since it is only minutes old, and its date would rule out every version since the loss.
 func (r *run) isUnmarked(ctx context.Context) (bool, error) {
-	if !r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) {
+	if !r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) && !r.isDatedAhead() {
 		return false, nil
 	}
 	state, err := r.readMark(ctx, markBegun)
@@ -115,11 +125,17 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 			objects = append(objects, r.plan.Objects[i])
 		}
 	}
-	minted := r.id.Time()
-	err := r.sweep(maxCalls, nil).run(ctx, len(objects), func(ctx context.Context, i int) error {
+	if len(objects) == 0 {
+		return nil, nil
+	}
+	start, err := r.earliestStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = r.sweep(maxCalls, nil).run(ctx, len(objects), func(ctx context.Context, i int) error {
 		receipt, err := r.Client.Receipt(ctx, objects[i], r.head(objects[i]))
-		// For some minutes after an accepted loss, every ID has one date, which is ahead of the clock. So the head's ID counts too.
-		if err == nil && receipt.TimeMillis <= minted.UnixMilli() && receipt.ID.Time().Before(minted) {
+		// The leader's clock may have been slow, so the date of the head's ID counts too.
+		if err == nil && receipt.TimeMillis <= start.UnixMilli() && receipt.ID.Time().Before(start) {
 			objects[i] = ""
 		} else if errors.Is(err, ErrDropped) {
 			return nil
@@ -127,4 +143,16 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 		return err
 	})
 	return slices.DeleteFunc(objects, func(object string) bool { return object == "" }), err
+}
+
+// earliestStart returns a time before which no run began.
+func (r *run) earliestStart(ctx context.Context) (time.Time, error) {
+	switch begun, err := r.lookUpMark(ctx, markBegun); {
+	case begun.State == Closed && begun.ClosedAt.Before(r.id.Time()):
+		return begun.ClosedAt, err
+	case r.isDatedAhead():
+		return r.id.Time().Add(-floorLead), err
+	default:
+		return r.id.Time(), err
+	}
 }
