@@ -285,6 +285,7 @@ func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
 	c := newCluster(t)
 	c.sealedVersions(12, 14<<10)
 	c.a.kill()
+	segments := c.a.disk.Names() // The store may point into these, and into none that a later start begins.
 	c.a.move("store/shard-1/"+c.a.manifest("store/shard-1"), "gone")
 	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
 	c.a.start()
@@ -293,7 +294,7 @@ func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
 	if unread := d.backUp(true).Parts[0].Unread; len(unread) != 1 || !strings.HasPrefix(unread[0], "a's store that is aside") {
 		t.Errorf("the salvage says that it could not read %q", unread)
 	}
-	segments, tables := c.a.disk.Names(), c.a.tables("store/shard-1.damaged")
+	before, tables := len(c.a.disk.Names()), c.a.tables("store/shard-1.damaged")
 	must.Do(d.acceptLoss())
 	for round := range 2 {
 		c.fill(1+40*round, 40+40*round)
@@ -302,8 +303,8 @@ func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
 		must.Equal(t, slices.ContainsFunc(segments, func(name string) bool { return !slices.Contains(c.a.disk.Names(), name) }), false)
 		c.a.restart()
 	}
-	if now := len(c.a.disk.Names()); now > len(segments)+6 {
-		t.Errorf("%d segments stay, and only %d are older than the loss", now, len(segments))
+	if now := len(c.a.disk.Names()); now > before+6 {
+		t.Errorf("%d segments stay, and only %d are older than the loss", now, before)
 	}
 
 	c.a.kill()
