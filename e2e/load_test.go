@@ -79,8 +79,7 @@ func (l *load) outwaited(w *writer, v ledgerlock.Verdict, took time.Duration) bo
 	if n := len(w.committed); n > 0 && v.Closure.KeyGeneration < w.committed[n-1].Receipt.KeyGeneration+2 {
 		return false
 	}
-	const twoElections = 600 * time.Millisecond
-	apart := min(l.rotateEvery/2, twoElections) // at least, on a shard that is catching up
+	apart := l.rotateEvery / 2 // This is the least time between two, even on a shard that is catching up.
 	return v.Closure.Reason == ledgerlock.KeyRetired && apart > 0 && took >= apart
 }
 

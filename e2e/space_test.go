@@ -115,6 +115,21 @@ func (c cluster) servesAllButCommits(id string) {
 	check(c.t, c.Crashed())
 }
 
+// logBlock is the least that a write to a node's log takes.
+const logBlock = 4 << 10
+
+// entries adds up how far the logs of all groups have been applied.
+func (c cluster) entries() (sum int64) {
+	for _, shard := range must(c.client().Admin().Status(patient(c.t))).Shards {
+		var applied uint64
+		for _, r := range shard.Replicas {
+			applied = max(applied, r.Applied)
+		}
+		sum += int64(applied)
+	}
+	return sum
+}
+
 func TestAClusterThatHasFilledItsDisksServesUntilARetentionMakesRoom(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
@@ -132,9 +147,15 @@ func TestAClusterThatHasFilledItsDisksServesUntilARetentionMakesRoom(t *testing.
 		d.restart()
 	}
 	reader := c.client()
-	for range 3000 { // Each look-up takes a block of the log, so these take more than is free.
+	var free int64
+	for _, d := range disks {
+		free = max(free, d.free())
+	}
+	before, blocks := c.entries(), free/logBlock
+	for range max(3000, blocks+1) { // Each look-up takes a block of the log, so these take more than is free.
 		must(reader.Lookup(patient(t), "a", must(ledgerlock.ParseID(id))))
 	}
+	eventually(t, "the look-ups have written more than was free", func() bool { return c.entries()-before > blocks })
 	c.servesAllButCommits(id)
 
 	sh.run(ok, "retention", "--contents", "1s")

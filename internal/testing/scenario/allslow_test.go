@@ -95,8 +95,7 @@ func TestSlowNodesElectALeader(t *testing.T) {
 				trouble(c)
 				c.RunFor(moment)
 				before, began := l.commits, c.Now()
-				// A start, an election and a few commits take about 20 writes in a row, and now and then 35.
-				if !c.RunUntil(60*write, func() bool { return l.commits > before+4 }) {
+				if !c.RunUntil(5*time.Second+25*write, func() bool { return l.commits > before+4 }) {
 					t.Fatalf("%d commits in %v", l.commits-before, c.Now()-began)
 				}
 				t.Log("commits went on after", c.Now()-began)

@@ -80,23 +80,30 @@ func (c *cluster) finishes(backedUp func() bool) {
 	c.t.Fatalf("the background work never ends: backup %t, repair %t, split %t", backedUp(), c.c.hasJoined(1), c.c.hasJoined(2))
 }
 
-func TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup(t *testing.T) {
-	c := newFullCluster(t)
+// shareBesideBackgroundWork counts a writer's commits, first alone and then beside a repair, a split and a backup.
+func (c *cluster) shareBesideBackgroundWork() (alone, beside int, backedUp func() bool) {
 	l := c.startLoad(1, 100, 10*time.Millisecond)
 	c.RunFor(wholeRead)
-	alone := l.commits
+	alone = l.commits
 
 	c.c.restore(c.empty())
-	backedUp := c.beginBackup()
+	backedUp = c.beginBackup()
 	c.RunFor(wholeRead / 10)
 	c.beginSplit()
 	l.commits = 0
+	c.RunFor(wholeRead)
+	l.stopped = true
+	return alone, l.commits, backedUp
+}
+
+func TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup(t *testing.T) {
+	c := newFullCluster(t)
+	alone, beside, backedUp := c.shareBesideBackgroundWork()
 	// A commit needs two disks, and each gives up to half of its time to steps that last as long as five commits.
 	// That leaves about a quarter. Work that never rested would leave a thirtieth.
-	if c.RunFor(wholeRead); l.commits < alone/8 {
-		t.Errorf("%d commits beside the background work, and %d without it", l.commits, alone)
+	if t.Logf("%d commits beside the background work, and %d without it", beside, alone); beside < alone/5 {
+		t.Error("that is less than a fifth")
 	}
-	l.stopped = true
 	c.finishes(backedUp)
 }
 
@@ -116,7 +123,7 @@ func TestARepairThatAQuorumWaitsForGoesFirst(t *testing.T) {
 
 func TestCallersWaitLittleAfterAPowerCutAmidARepairASplitAndABackup(t *testing.T) {
 	c := newFullCluster(t)
-	l := c.startLoad(2, 100, 20*time.Millisecond)
+	l := c.startLoad(4, 100, 10*time.Millisecond)
 	c.c.restore(c.empty())
 	backedUp := c.beginBackup()
 	c.RunFor(wholeRead / 10)
@@ -126,7 +133,7 @@ func TestCallersWaitLittleAfterAPowerCutAmidARepairASplitAndABackup(t *testing.T
 	each(c.nodes, (*server).losePower)
 	before := l.commits
 	c.RunFor(5 * time.Second)
-	if l.stopped = true; l.commits < before+25 {
+	if l.commits < before+100 {
 		t.Errorf("%d commits in the 5 s after the power cut", l.commits-before)
 	}
 	c.finishes(backedUp)

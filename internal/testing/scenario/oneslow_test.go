@@ -133,6 +133,7 @@ func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 				return // From outside, an anchor that is late in everything has no one cause.
 			}
 			status := c.a.status()
+			must.Equal(t, status.Anchors[0].Slowness != nil, true)
 			// The cause comes with an answer, for which the node must first have doubled its time-out a few times.
 			for end := c.Now() + time.Minute; status.Anchors[0].Slowness.GetCause() == pb.Slowness_UNKNOWN && c.Now() < end; status = c.a.status() {
 				c.RunFor(time.Second)

@@ -39,7 +39,7 @@ func TestCallsForALeaderlessShardHoldUpNoOthersOnTheirConnection(t *testing.T) {
 	for range 3000 { // These are about twice what a connection may have under way.
 		put(2, 1)
 	}
-	for range 4 {
+	for range 8 {
 		c.RunFor(time.Second / 2)
 		began := c.Now()
 		c.ends(put(1, 1), "v1")

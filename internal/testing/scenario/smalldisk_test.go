@@ -73,8 +73,9 @@ func (c *cluster) retainContents(d time.Duration) {
 // The retention first frees the node's own versions, so its copy goes on, with versions that its source has dropped meanwhile.
 func TestACopyThatDoesNotFitStartsAgainOnceItsSourcesHaveShrunk(t *testing.T) {
 	for name, meanwhile := range map[string]func(*cluster){
-		"soon":          func(c *cluster) { c.RunFor(2 * time.Second) },
-		"after a while": func(c *cluster) { c.RunFor(5 * time.Minute) },
+		"soon":            func(c *cluster) { c.RunFor(2 * time.Second) },
+		"after a while":   func(c *cluster) { c.RunFor(5 * time.Minute) },
+		"after a restart": func(c *cluster) { c.c.restart(); c.RunFor(2 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)

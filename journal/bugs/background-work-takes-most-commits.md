@@ -1,0 +1,18 @@
+# Background work can take over two thirds of a writer's commits
+
+Status: open
+
+**Found by** a review of the tests. This one's bound had gone from a third to an eighth after it failed.
+
+Known issue: While a repair, a split and a backup all run on disks that they saturate, a writer may make only a fifth to a half as many commits as usual. Nothing is lost. Put off splits and backups until a repair has ended.
+
+**How it showed.** With seeds 1 to 12, a writer made 21 to 35 commits in a second, and 82 or 83 without the background work. The fewest in any run were 18.
+
+**Cause.** A commit needs two disks, and each gives up to half of its time to steps that last as long as five commits.
+
+**Fix.** None was tried, for lack of time. Shorter steps should help, at some cost to a copy's speed.
+
+**Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. It makes up to 30 tries, and needed at most 6 with seeds 1 to 10.
+`TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup` requires a fifth.
+
+**Cost.** None.
