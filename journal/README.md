@@ -144,8 +144,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Open bugs
 
+- [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A new CA can list a thief's key.
+- [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status names an anchor with few fsyncs a second only on and off.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can be neither accepted nor restored.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
@@ -155,8 +157,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [names-share-live-bytes](bugs/names-share-live-bytes.md): Two names with one hash share a limit on live bytes.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
+- [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [regional-abort-misses-new-objects](bugs/regional-abort-misses-new-objects.md): A regional abort does not stop a wider run that is creating objects there.
+- [released-rollout-hotfix-overwritten](bugs/released-rollout-hotfix-overwritten.md): A rollout that the second release began elsewhere can overwrite a hotfix.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
@@ -165,6 +169,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A slow node can keep its shards, or be late to give them up.
+- [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks may lose their first leader after a power cut.
+- [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
 
 ## Fixed bugs
 
@@ -233,6 +239,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [lengthened-retention-still-drops](bugs/lengthened-retention-still-drops.md): A paused node dropped contents under a retention that had been turned off.
 - [list-rerun-revives-narrowed-profile](bugs/list-rerun-revives-narrowed-profile.md): Running `enroll --list` again revived a profile that narrowing had ended.
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
+- [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
 - [manifest-bit-deletes-tables](bugs/manifest-bit-deletes-tables.md): One flipped bit in a manifest made a node delete the store's tables.
 - [marker-lost-with-shard](bugs/marker-lost-with-shard.md): After one shard's loss, a rollout overwrote agents' reports.
@@ -262,7 +269,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reader-cannot-acknowledge-loss](bugs/reader-cannot-acknowledge-loss.md): A read-only client could not acknowledge a loss.
 - [reader-fills-the-disk-past-its-quota](bugs/reader-fills-the-disk-past-its-quota.md): A read-only client filled every replica's disk, past its quota.
 - [reads-hang-on-leader-without-anchors](bugs/reads-hang-on-leader-without-anchors.md): A quiet leader that had lost its anchors kept the lead, and answered no read.
+- [regional-rollout-refused-after-loss](bugs/regional-rollout-refused-after-loss.md): After a restore, a regional profile could not roll out twice.
 - [regional-run-commits-after-abort](bugs/regional-run-commits-after-abort.md): A regional profile's run committed after the admin's abort.
+- [regional-run-overwrites-hotfix-after-loss](bugs/regional-run-overwrites-hotfix-after-loss.md): After an accepted loss, a regional run overwrote a hotfix.
 - [regional-wave-overwrites-hotfix](bugs/regional-wave-overwrites-hotfix.md): A regional profile's run overwrote a hotfix that the rollout's record knew of.
 - [release-restores-combined-backup](bugs/release-restores-combined-backup.md): The second release restored a combined backup into a shard that never served.
 - [removed-nodes-block-accept-loss](bugs/removed-nodes-block-accept-loss.md): After `node remove` of two dead nodes, `accept-loss` could never finish.
@@ -304,6 +313,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [status-misses-expired-node-certificates](bugs/status-misses-expired-node-certificates.md): `status --strict` passed with every node's certificate expired.
 - [stopped-rollout-rerun-without-waves](bugs/stopped-rollout-rerun-without-waves.md): A stopped rollout went to the whole fleet when it was run again without waves.
 - [stored-junk-field-breaks-other-clients](bugs/stored-junk-field-breaks-other-clients.md): A commit with invalid protobuf was stored, and other clients could not read it.
+- [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [typescript-never-rereads-profile](bugs/typescript-never-rereads-profile.md): A running TypeScript client never took up a new profile.

@@ -13,8 +13,8 @@ reported that it led, at 20.5 s. It stepped down at 24.4 s, and led again from 3
 
 **Fix.** None was tried, for lack of time.
 
-**Test.** `TestSlowNodesElectALeader` has its old limit, so it fails with some seeds until this is fixed. No test is marked as expected to fail.
-We wrote one that cut the power until the limit was missed, but it needed 121 cuts and 28 s, which is too long under the race detector.
-A fixed seed would not do, since any change to what is sent gives it another run.
+**Test.** `TestSlowNodesElectALeader` has its old limit, so it fails with some seeds until this is fixed. `TestStarvedNodesKeepTheirFirstLeaderAfterAPowerCut` is expected to fail.
+An earlier one cut the power until the limit was missed, but it needed 121 cuts and 28 s, which is too long under the race detector.
+A fixed seed would not do, since any change to what is sent gives it another run, so it searches from a seed that showed the bug.
 
 **Cost.** None.
