@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,7 +136,7 @@ func (c *Conn) settle() {
 func (c *Conn) chargeOf(call *Call) int {
 	switch request := call.Request; {
 	case c.account.key.role == pki.Node:
-	case bringsHistory(request):
+	case bringsHistory(request) && !c.sharesGuess(request):
 		return call.Weight() + c.replyGuess
 	case request.GetResolve() != nil, request.GetLookup() != nil:
 		return call.Weight() + searchCharge
@@ -150,4 +151,27 @@ func (c *Conn) chargeOf(call *Call) int {
 // bringsHistory reports whether the size of a request's reply can't be known beforehand. All such requests are safe to refuse.
 func bringsHistory(request *pb.Request) bool {
 	return request.GetRead().GetLimit() > 0 || request.GetList() != nil
+}
+
+// sharesGuess reports whether a request is an Update's read, and another of the same object has been charged for its reply.
+// Such reads wait in line, and are answered one by one. A charge for each would leave no credit for the commit that they wait for.
+func (c *Conn) sharesGuess(request *pb.Request) bool {
+	return request.TurnToken != 0 && c.turnReads[request.Object] != nil
+}
+
+// noteTurnRead takes a call that brings history, once it has been charged.
+func (c *Conn) noteTurnRead(call *Call) {
+	if r := call.Request; r.TurnToken != 0 && !c.sharesGuess(r) {
+		if c.turnReads == nil {
+			c.turnReads = map[string]*Call{}
+		}
+		c.turnReads[strings.Clone(r.Object)] = call
+	}
+}
+
+// release gives back the charge of a call that has ended.
+func (c *Conn) release(call *Call) {
+	if c.held -= call.charge; c.turnReads[call.Request.Object] == call {
+		delete(c.turnReads, call.Request.Object)
+	}
 }

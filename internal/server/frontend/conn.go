@@ -23,6 +23,8 @@ type Conn struct {
 	account *account // This is nil before the loop has the connection, and once it is closed and holds nothing.
 	held    int      // These bytes are charged to the connection.
 	settled int      // This much of held is also in the account's and the node's totals.
+	// turnReads has, for each object, the one read of an Update that is charged for its reply.
+	turnReads map[string]*Call
 
 	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
 	needs        int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.

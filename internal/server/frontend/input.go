@@ -73,6 +73,7 @@ func (l *loop) parse(c *Conn, data []byte) {
 		c.held, reserved, rest = c.held+call.charge, 0, rest[size:]
 		if bringsHistory(call.Request) {
 			c.overdrawn.Store(false)
+			c.noteTurnRead(call)
 		}
 		call.Conn, call.loop, call.Arrived = c, l, l.now
 		l.handler.Handle(call)

@@ -71,7 +71,7 @@ func (l *loop) sign() {
 // writeReplies sends a connection all its replies of this turn, and ends their calls.
 func (l *loop) writeReplies(c *Conn) {
 	for call := c.firstReply; call != nil; {
-		c.held -= call.charge
+		c.release(call)
 		if call.built != 0 {
 			c.countBuilt(-call.built)
 			call.built = 0
