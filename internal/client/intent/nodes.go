@@ -20,13 +20,16 @@ func (d *Directory) Nodes(ctx context.Context) *pb.NodeList {
 	return d.state.nodes.list
 }
 
-// KeepNodes keeps a list, if it is the newest. That alone is no reason to open the directory.
+// KeepNodes keeps a list, if it is the newest. It opens the directory for that, since a process that never needs
+// its state may be the only one to hear of a change.
 func (d *Directory) KeepNodes(list *pb.NodeList) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n := &d.state.nodes; n.list == nil || list.Edition > n.list.Edition {
 		if *n = (nodes{list, true}); d.loaded.Load() {
 			d.changed()
+		} else if d.open != nil && !d.closed {
+			d.join(&d.readers, &waiter{wake: d.rt.NewSignal()})
 		}
 	}
 }
