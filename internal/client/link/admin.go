@@ -2,6 +2,9 @@ package link
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -16,7 +19,59 @@ func (p *Pool) Ask(ctx context.Context, request *pb.Request) (*pb.Reply, error) 
 }
 
 // ClusterStatus has a node ask every other about itself, and every group commit an entry. It is for admins.
+// A node that is cut off would blame the others. So if it may be, the pool moves on, and returns the fullest view that it gets.
 func (p *Pool) ClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	best, err := p.askStatus(ctx)
+	for asked := []string(nil); err == nil && mayBeCutOff(best) && p.moveOn(ctx, &asked); {
+		other, err := p.askStatus(ctx)
+		if err != nil {
+			break
+		}
+		if !mayBeCutOff(other) || unreached(other) < unreached(best) {
+			best = other
+		}
+	}
+	return best, err
+}
+
+// mayBeCutOff reports whether a status is from a node that reaches neither the control group nor every other node.
+func mayBeCutOff(s *pb.ClusterStatus) bool {
+	const controlGroup = 0
+	return !pb.ByID(s.GetShards(), controlGroup).GetServing() && unreached(s) > 0
+}
+
+func unreached(s *pb.ClusterStatus) (n int) {
+	for _, node := range s.GetNodes() {
+		if strings.HasPrefix(node.Problem, "unreachable") {
+			n++
+		}
+	}
+	return n
+}
+
+var errCutOff = errors.New("the node cannot reach the control group")
+
+// moveOn adds the main connection's node to those that have been asked, and reports whether it has soon found another.
+func (p *Pool) moveOn(ctx context.Context, asked *[]string) bool {
+	const maxAsked = 3
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.main == nil || len(*asked)+1 == maxAsked {
+		return false
+	}
+	*asked = append(*asked, p.main.node)
+	signal, timeout := p.rt.NewSignal(), 2*p.timing.handshake(0)
+	w := &Call{wake: signal}
+	p.search.moves++ // The search then tries the addresses that it has learned, too.
+	if p.distrust(p.main, errCutOff); p.lacksMain() {
+		p.waitForMain(w)
+		p.unlocked(func() { signal.Wait(ctx, timeout) })
+		p.stopWaiting(w)
+	}
+	return p.main != nil && !slices.Contains(*asked, p.main.node)
+}
+
+func (p *Pool) askStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
 	return reply.GetClusterStatus(), err
 }

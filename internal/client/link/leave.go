@@ -40,9 +40,9 @@ func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
 	p.distrust(c, errSlowNode)
 }
 
-// slowAddress returns the address of the slow node that the client is leaving, if it has heard of others, and otherwise "".
+// slowAddress returns the address of the slow or cut-off node that the client is leaving, if it has heard of others, and otherwise "".
 func (p *Pool) slowAddress() string {
-	if c := p.main; c != nil && errors.Is(c.doubt, errSlowNode) && c.direct && len(p.search.learned) > 0 {
+	if c := p.main; c != nil && (errors.Is(c.doubt, errSlowNode) || errors.Is(c.doubt, errCutOff)) && c.direct && len(p.search.learned) > 0 {
 		return c.address
 	}
 	return ""

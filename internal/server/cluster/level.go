@@ -99,5 +99,8 @@ func (c *Cluster) LearnLevel(from uint32) bool {
 func flagDowngrade(status *pb.NodeStatus, m *pb.ClusterMap) {
 	if status != nil && status.Level < m.LevelInUse() {
 		status.Problem = fmt.Sprintf("upgrade it: its release has feature level %d, and the cluster uses level %d", status.Level, m.LevelInUse())
+		for _, r := range status.Replicas {
+			r.Joined, r.Problem = false, "its node is shut out until it is upgraded"
+		}
 	}
 }

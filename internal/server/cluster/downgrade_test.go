@@ -1,0 +1,16 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestReplicasOfANodeThatIsShutOutHaveNotJoined(t *testing.T) {
+	for level, joined := range map[uint32]bool{0: false, pb.Level: true} {
+		status := &pb.NodeStatus{Level: level, Replicas: []*pb.ReplicaStatus{{Joined: true}}}
+		flagDowngrade(status, &pb.ClusterMap{Values: pb.FirstValues()})
+		must.Equal(t, status.Replicas[0].Joined, joined)
+	}
+}
