@@ -62,7 +62,9 @@ func (d *driver) advance() (wait time.Duration, ended bool) {
 		if d.started = wait != 0; d.started {
 			return wait, false
 		}
-		d.action = d.action.then(d.write, r)
+		if d.action = d.action.then(d.write, r); d.action.then == nil && d.link != nil {
+			d.abandonTurn(d.ctx)
+		}
 	}
 	if d.underWay {
 		d.underWay = false
@@ -93,12 +95,12 @@ func (d *driver) perform() (result, time.Duration) {
 		return d.block(func() result { d.intents.Settle(d.object, d.id); return result{} })
 	case doPrepare:
 		if !d.started {
-			d.link = d.pool.NewCall(d.complete(newPrepare()), nil, d.wake)
+			d.link = d.pool.NewCall(d.ctx, d.complete(newPrepare()), nil, d.wake)
 		}
 		return d.exchange()
 	case doRead:
 		if !d.started {
-			d.link = d.pool.NewCall(d.complete(&d.reading.request), nil, d.wake)
+			d.link = d.pool.NewCall(d.ctx, d.complete(&d.reading.request), nil, d.wake)
 		}
 		return d.exchange()
 	case doSend:
@@ -170,7 +172,7 @@ func (d *driver) save() (result, time.Duration) {
 		d.state.Begin(d.object, d.id)
 	}
 	d.fitTurn(d.ctx)
-	d.link = d.pool.NewCall(d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
+	d.link = d.pool.NewCall(d.ctx, d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))

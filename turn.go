@@ -59,3 +59,16 @@ func (w *write) giveUpTurn(ctx context.Context) {
 		_ = w.readHead(ctx) // Otherwise the turn lapses.
 	}
 }
+
+// abandonTurn tells the leader of a write that was cancelled, and may have a turn or a place in line. It does not wait.
+// If the deadline has passed, the leader knows already.
+func (w *write) abandonTurn(ctx context.Context) {
+	if w.turn.millis == 0 || w.verdict.Outcome != Unknown || ctx.Err() == nil {
+		return
+	}
+	if deadline, ok := ctx.Deadline(); !ok || w.rt.Now().Before(deadline) {
+		request := w.complete(newPrepare())
+		request.Abandoned = w.id[:]
+		w.pool.Tell(request)
+	}
+}

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 )
 
 func commitCommand() *cobra.Command {
@@ -71,6 +73,10 @@ type change struct {
 
 // change makes a change, and prints its verdict.
 func (c *invocation) change(ch change) error {
+	// The leader gives turns by a call's deadline, which the invocation's timer does not show.
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithTimeoutCause(c.ctx, c.timeout, link.Timeoutf("timed out after %s", c.timeout))
+	defer cancel()
 	c.directory.Hold()
 	if ch.id != (ledgerlock.ID{}) {
 		return c.commit(ch)

@@ -24,11 +24,14 @@ type Call struct {
 	wake    host.Notifier
 	size    int
 	at      uint64 // This is the hash of its object, if it has one.
+	// deadline is when its owner gives up. It is zero if that is not known, or the request never waits for a turn.
+	deadline time.Time
 
 	// The pool's mutex guards these while the call waits for a connection or a reply.
 	begun       bool  // Start comes too late.
 	waiting     bool  // It is in the pool's list of those that wait for a connection.
 	conn        *conn // This owes the reply. It is nil between tries.
+	unsent      bool  // It is in the queue of conn.
 	sentAt      time.Duration
 	resendAfter time.Duration // This counts from sentAt.
 	due         time.Duration // The owner has been asked to advance the call by then.
@@ -44,11 +47,15 @@ type Call struct {
 }
 
 // NewCall takes over a request, and sends nothing yet. Commit is nil, or the encoded transaction that the request lacks.
-func (p *Pool) NewCall(request *pb.Request, commit []byte, wake host.Notifier) *Call {
-	return &Call{
+func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, wake host.Notifier) *Call {
+	w := &Call{
 		pool: p, request: request, commit: commit, wake: wake,
 		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),
 	}
+	if commit != nil || request.GetCommit() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
+		w.deadline, _ = ctx.Deadline()
+	}
+	return w
 }
 
 // Await is Signal.Wait for the owner of calls, which blame a node if their time runs out.
@@ -64,7 +71,7 @@ func (p *Pool) Call(ctx context.Context, request *pb.Request) (*pb.Reply, error)
 // CallWith is Call with the commit of NewCall.
 func (p *Pool) CallWith(ctx context.Context, request *pb.Request, commit []byte) (*pb.Reply, error) {
 	signal := p.rt.NewSignal()
-	w := p.NewCall(request, commit, signal)
+	w := p.NewCall(ctx, request, commit, signal)
 	for {
 		reply, wait, err := w.Advance(ctx)
 		if reply != nil || err != nil {
@@ -188,6 +195,7 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 func (p *Pool) owe(ctx context.Context, c *conn, w *Call) (wait time.Duration, ended bool) {
 	p.lastTag++
 	w.conn, w.request.Tag, w.sentAt, w.resendAfter = c, p.lastTag, p.rt.Elapsed(), 0
+	w.unsent = false
 	c.pending[p.lastTag], c.usedAt, w.request.WouldMove = w, w.sentAt, p.wouldMove(c, w.sentAt)
 	if c.owedSince <= c.heardAt() {
 		c.owedSince = w.sentAt
@@ -200,6 +208,7 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 	c, waited := w.conn, now-w.sentAt
 	if ctx.Err() != nil {
 		delete(c.pending, w.request.Tag)
+		c.rememberEnded(w, now)
 		if c.trouble != nil {
 			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
 		} else if c.holdUp != "" {
@@ -209,9 +218,8 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 	}
 	wait = p.watch(c, now)
 	w.due = now + wait
-	if waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil) {
-		w.resendAfter = 2*waited + p.timing.overdue(w.size)
-		c.wire.SendAfter(w.message(), c.gap())
+	if !w.unsent && waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil && !p.replyMayBeArriving(w, now)) {
+		p.send(c, w, now)
 	}
 	return wait, false
 }

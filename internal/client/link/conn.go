@@ -27,17 +27,21 @@ type conn struct {
 	leader  *leader // This is nil for a main connection.
 
 	pending   map[uint64]*Call // These are keyed by tag. The map is nil once the connection is dropped.
-	greeted   bool             // The node's Hello has arrived.
-	direct    bool             // The node was dialed by its own address, so no load balancer or NAT stands between.
-	fastest   time.Duration    // This is the shortest round trip seen.
-	standing  standing         // This says whether the connection leads to the node that answers most requests.
-	level     uint32           // This is the node's feature level.
-	owedSince time.Duration    // This is the time of the first request since the node was last heard.
-	usedAt    time.Duration    // This is the time of the last request.
-	servedAt  time.Duration    // This is the time of the last reply that was OK, other than a pong.
-	pongs     int              // This counts the pongs since the last other reply.
-	took      time.Duration    // The last reply took this long.
-	tookAt    time.Duration    // The last reply came at this time.
+	unsent    []uint64         // These are the tags of calls that wait for room on the wire. Some may have ended.
+	feeding   bool             // A goroutine hands them to the wire.
+	ended     []endedCall
+	arrival   arrival
+	greeted   bool          // The node's Hello has arrived.
+	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
+	fastest   time.Duration // This is the shortest round trip seen.
+	standing  standing      // This says whether the connection leads to the node that answers most requests.
+	level     uint32        // This is the node's feature level.
+	owedSince time.Duration // This is the time of the first request since the node was last heard.
+	usedAt    time.Duration // This is the time of the last request.
+	servedAt  time.Duration // This is the time of the last reply that was OK, other than a pong.
+	pongs     int           // This counts the pongs since the last other reply.
+	took      time.Duration // The last reply took this long.
+	tookAt    time.Duration // The last reply came at this time.
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -114,8 +118,10 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 		p.greet(c, hello)
 		p.learn(hello.Nodes)
 	}
+	c.wire.OnPart(func() { c.arrival.notePart(c.heardAt()) })
 	for err == nil {
 		reply := new(pb.Reply)
+		c.arrival.began = 0
 		if err = c.wire.Receive(reply, transport.MaxFrame); err != nil {
 			break
 		}
@@ -197,6 +203,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		}
 	}
 	if w == nil {
+		if late, ok := c.takeEnded(reply.Tag); ok {
+			p.judgeRefusal(c, reply, late.at, late.sentAt, now)
+		}
 		return nil
 	}
 	delete(c.pending, reply.Tag)
@@ -214,15 +223,23 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		fallthrough
 	case served:
 		c.servedAt = now
-	case reply.Status != pb.Reply_UNAVAILABLE || reply.RetryAfterMs != 0:
-	case c.servedAt <= w.sentAt:
-		p.unserved(c, reply, now)
-	case now-w.sentAt >= longSearch:
-		p.search.stuck = stuck{at: w.at, until: now + stuckFor}
-		p.unserved(c, reply, now)
+	default:
+		p.judgeRefusal(c, reply, w.at, w.sentAt, now)
 	}
 	w.replied.Store(true)
 	return w
+}
+
+// judgeRefusal leaves a node if its reply says that it can't reach the shard of the object with this hash.
+func (p *Pool) judgeRefusal(c *conn, reply *pb.Reply, at uint64, sentAt, now time.Duration) {
+	switch {
+	case reply.Status != pb.Reply_UNAVAILABLE || reply.RetryAfterMs != 0:
+	case c.servedAt <= sentAt:
+		p.unserved(c, reply, now)
+	case now-sentAt >= longSearch:
+		p.search.stuck = stuck{at: at, until: now + stuckFor}
+		p.unserved(c, reply, now)
+	}
 }
 
 // gap is how long after the last write a request may wait for others. A client of many nodes has few requests for each

@@ -20,6 +20,8 @@ const (
 	maxAnswers = 5
 	// After this many lapses in a row, the writers that their name has waiting are presumed gone.
 	maxLapses = 2
+	// After the turns of this many names in a row have lapsed, all the writers that wait are presumed gone.
+	maxLapsedNames = 4
 )
 
 // line is the writers of one object.
@@ -29,6 +31,8 @@ type line struct {
 	waiting []*writer
 	used    map[string]time.Duration // This is how long each name has had the object, since it last went to the back.
 	lapses  map[string]int           // This is how many turns in a row each name has left unused, while it has writers waiting.
+	// These names have left their turns unused since a turn was last used, or all who waited were presumed gone.
+	lapsedNames []string
 	turn
 }
 
@@ -75,6 +79,8 @@ func idOf(request *pb.Request) (id proof.ID) {
 		binary.BigEndian.PutUint64(id[:], request.TurnToken)
 	case t.GetAttempt() > 0:
 		copy(id[:], t.Id)
+	case len(request.Abandoned) > 0:
+		copy(id[:], request.Abandoned)
 	default:
 		copy(id[:], request.GetResolve().GetId())
 	}
@@ -146,12 +152,24 @@ func (l *line) noteLapse() {
 			w.presumedGone = w.presumedGone || w.name == l.holder.name
 		}
 	}
+	if !slices.Contains(l.lapsedNames, l.holder.name) {
+		l.lapsedNames = append(l.lapsedNames, l.holder.name)
+	}
+	if len(l.lapsedNames) == maxLapsedNames {
+		l.lapsedNames = nil
+		for _, w := range l.waiting {
+			w.presumedGone = true
+		}
+	}
 }
 
 // advance gives the turn to the first writer that waits, if there is one. A name that has had the object for as long as
 // the longest turn goes behind all others first, so it can't keep them waiting by standing in line many times.
 func (l *line) advance(now time.Duration) {
 	name := l.holder.name
+	if !l.lapsed && !l.holder.presumedGone {
+		l.lapsedNames = nil
+	}
 	if l.holder = nil; len(l.waiting) == 0 {
 		return
 	}

@@ -71,6 +71,9 @@ func New(env *nodeenv.Env, budget int, router Router) *Table {
 // Enter reports whether a call may go on to the log. If not, the table has taken it over.
 // The call may end its writer's turn. The caller must then admit the next calls right behind it.
 func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
+	if t.busy.Load() && len(c.Request.Abandoned) > 0 && c.Request.GetPrepare() != nil {
+		return true, t.abandon(c.Request)
+	}
 	if !t.busy.Load() || !contends(c.Request) {
 		return true, nil
 	}
@@ -188,25 +191,27 @@ func (t *Table) hold(l *line, c *frontend.Call) {
 		at, l.waiting = len(l.waiting), append(l.waiting, t.newWriter(c.Request))
 	}
 	w := l.waiting[at]
-	w.calls = append(w.calls, c)
+	w.calls, w.presumedGone = append(w.calls, c), false
 	t.charge(w.name, c.Weight())
 }
 
 // passOn ends a turn, and returns the calls of the writer that has the next. If nobody waits, the line ends.
 func (t *Table) passOn(l *line) (calls []*frontend.Call) {
-	t.charge(l.holder.name, -writerWeight)
 	now := t.Runtime.Elapsed()
-	if l.advance(now); l.holder == nil {
-		delete(t.byObject, l.object)
-		return nil
+	for len(calls) == 0 {
+		t.charge(l.holder.name, -writerWeight)
+		if l.advance(now); l.holder == nil {
+			delete(t.byObject, l.object)
+			return nil
+		}
+		for _, c := range l.holder.calls {
+			if t.charge(l.holder.name, -c.Weight()); c.Deadline != 0 {
+				c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
+			}
+		}
+		calls = l.holder.takeLiveCalls(now)
 	}
 	t.given++
-	calls, l.holder.calls = l.holder.calls, nil
-	for _, c := range calls {
-		if t.charge(l.holder.name, -c.Weight()); c.Deadline != 0 {
-			c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
-		}
-	}
 	return calls
 }
 

@@ -476,6 +476,10 @@ type Request struct {
 	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
 	// and one without gives the turn up.
 	TurnToken uint64 `protobuf:"fixed64,22,opt,name=turn_token,json=turnToken,proto3" json:"turn_token,omitempty"`
+	// How much longer the caller will wait, or 0 if that is not known. It decides only whether the request gets a turn.
+	PatienceMs uint32 `protobuf:"varint,24,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// With prepare: the caller of the write with this ID, or with the turn_token, has given up, so it needs no turn.
+	Abandoned []byte `protobuf:"bytes,25,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Types that are valid to be assigned to Call:
@@ -641,6 +645,20 @@ func (x *Request) GetTurnToken() uint64 {
 		return x.TurnToken
 	}
 	return 0
+}
+
+func (x *Request) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Request) GetAbandoned() []byte {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
 }
 
 func (x *Request) GetUnhurried() bool {
@@ -2236,7 +2254,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xed\f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xac\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2256,7 +2274,10 @@ const file_client_proto_rawDesc = "" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x17\n" +
 	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12\x1d\n" +
 	"\n" +
-	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1d\n" +
+	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1f\n" +
+	"\vpatience_ms\x18\x18 \x01(\rR\n" +
+	"patienceMs\x12\x1c\n" +
+	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +

@@ -1,0 +1,90 @@
+package link
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// What the wire has been given can't be taken back. So on a link that is behind, requests wait here as calls,
+// and one that ends meanwhile is never sent.
+
+const (
+	// The wire is given no request while more than this many bytes wait in it.
+	maxAhead = 64 << 10
+	// A frame that begins this long after a request does not put off its next copy, since the request may have been lost.
+	maxPutOff = time.Minute
+)
+
+// send hands a request to the wire, or else queues its call.
+func (p *Pool) send(c *conn, w *Call, now time.Duration) {
+	if !c.feeding && c.wire.Backlog() <= maxAhead {
+		p.write(c, w, now)
+		return
+	}
+	w.unsent, c.unsent = true, append(c.unsent, w.request.Tag)
+	if !c.feeding {
+		c.feeding = true
+		p.rt.Go(func() { p.feed(c) })
+	}
+}
+
+// feed is the goroutine that sends the queued calls as the wire drains. If the wire fails, its reader ends them.
+func (p *Pool) feed(c *conn) {
+	for more := true; more && c.wire.Drain(context.Background(), maxAhead) == nil; {
+		p.mu.Lock()
+		for ; len(c.unsent) > 0 && c.wire.Backlog() <= maxAhead; c.unsent = c.unsent[1:] {
+			if w := c.pending[c.unsent[0]]; w != nil {
+				p.write(c, w, p.rt.Elapsed())
+			}
+		}
+		more = len(c.unsent) > 0
+		c.feeding = more
+		p.mu.Unlock()
+	}
+}
+
+func (p *Pool) write(c *conn, w *Call, now time.Duration) {
+	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)
+	if !w.deadline.IsZero() {
+		w.request.PatienceMs = uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
+	}
+	c.wire.SendAfter(w.message(), c.gap())
+}
+
+// Tell sends a small request on an object once, if there is a connection, and ignores the reply.
+func (p *Pool) Tell(request *pb.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c := p.ready(&Call{request: request, at: proof.Locate(request.Object)}); c != nil {
+		p.lastTag++
+		request.Tag = p.lastTag
+		c.wire.Send(request)
+	}
+}
+
+// arrival is what a connection knows of the frames that take long to arrive.
+type arrival struct {
+	began time.Duration // This is when the first part of the present frame came, or 0. Only the reader uses it.
+	// The last slow frame began then, and its latest part came then.
+	slowBegan, slowAt atomic.Int64
+}
+
+func (a *arrival) notePart(now time.Duration) {
+	if a.began == 0 {
+		a.began = now
+	} else if now-a.began >= minQuiet {
+		a.slowBegan.Store(int64(a.began))
+		a.slowAt.Store(int64(now))
+	}
+}
+
+// replyMayBeArriving reports whether a slow frame may be a call's reply, or be holding it up. The node would answer a copy in full.
+func (p *Pool) replyMayBeArriving(w *Call, now time.Duration) bool {
+	began, at := time.Duration(w.conn.arrival.slowBegan.Load()), time.Duration(w.conn.arrival.slowAt.Load())
+	return at > w.sentAt && now-at < p.timing.overdue(0) && began < w.sentAt+maxPutOff
+}
