@@ -23,6 +23,8 @@ The node then asks the shard's members until the shard has a leader, none lacks 
 
 `scenario.TestANodeThatWasRemovedOutOfReachKeepsItsStores`, `scenario.TestAStoreThatWasMovedOutOfReachStaysUntilItsShardIsWhole` and `scenario.TestAReplicaThatHasSeenItsSuccessorDeletesItsStore`.
 
+`sim.TestARestoredDiskRevivesNoReplica` required a removed node to delete stores that it could ask nobody about, which is this bug. It now requires that they are kept, and out of use.
+
 ## Cost
 
 Such a store takes its space for longer, which on a large shard can be the days of one scrub.

@@ -229,16 +229,6 @@ func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	return hello, nil
 }
 
-// ReceiveHelloWithin is ReceiveHello with a time limit, on a stream that can have one.
-func (c *Conn) ReceiveHelloWithin(limit time.Duration) (*pb.Hello, error) {
-	if s, ok := c.stream.(*tlsStream); ok {
-		// Both fail only on a closed connection, which the reads report.
-		_ = s.SetReadDeadline(time.Now().Add(limit))
-		defer func() { _ = s.SetReadDeadline(time.Time{}) }()
-	}
-	return c.ReceiveHello()
-}
-
 // cause prefers the reason why this end closed the connection to the error that follows from it.
 func (c *Conn) cause(err error) error {
 	if closed := c.Err(); closed != nil {

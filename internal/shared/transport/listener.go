@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -148,4 +149,14 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	}
 	trim(s.Conn)
 	return s, raw.SetDeadline(time.Time{})
+}
+
+// ReceiveHelloWithin is ReceiveHello with a time limit, on a stream that can have one.
+func (c *Conn) ReceiveHelloWithin(limit time.Duration) (*pb.Hello, error) {
+	if s, ok := c.stream.(*tlsStream); ok {
+		// Both fail only on a closed connection, which the reads report.
+		_ = s.SetReadDeadline(time.Now().Add(limit))
+		defer func() { _ = s.SetReadDeadline(time.Time{}) }()
+	}
+	return c.ReceiveHello()
 }

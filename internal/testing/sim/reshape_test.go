@@ -68,8 +68,14 @@ func TestARestoredDiskRevivesNoReplica(t *testing.T) {
 		}
 		meetPeers()
 		s.RunFor(10 * s.election)
-		if stores, _ := old.data.store.List(storeDir); len(stores) > 0 {
-			s.failf("it keeps the stores %v", stores)
+		// A node that has been removed can't ask whether the others lack anything, so it puts its stores out of use and keeps them.
+		if promises := old.incarnation.anchored.GetPromises(); len(promises) > 0 {
+			s.failf("with the newer map it has the replicas %v", promises)
+		}
+		for _, name := range []string{"shard-0", "shard-1"} {
+			if _, err := old.data.store.Stat(old.data.store.PathJoin(storeDir, name, "KEPT")); err != nil {
+				s.failf("its store %s is in use or gone: %v", name, err)
+			}
 		}
 	})
 }
