@@ -10,7 +10,7 @@ import (
 
 func TestASocketIsWhereItsPathLeadsThroughALink(t *testing.T) {
 	dir := must.Get(os.MkdirTemp("", "gw")) // One under t.TempDir may be too long for a socket.
-	defer os.RemoveAll(dir)
+	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
 	must.Do(os.MkdirAll(filepath.Join(dir, "releases", "5"), 0o700))
 	must.Do(os.Symlink("releases/5", filepath.Join(dir, "current")))
 	l := must.Get(Listen(Config{Address: dir + "/current/../g.sock"}))
