@@ -94,17 +94,16 @@ func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
 				return nil, nil // no other disk is damaged
 			}
 			p := s.nodes[member.Node-1].programs[0]
-			notJoined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && !r.Joined }
 			joined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
 			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
 			case info.Loss != nil && (promise == nil || promise.Stamp.GetIncarnation() == 0): // or for the admin's backup
 			case promise.GetReplica() != member.Replica:
 				return nil, nil
+			case member.Joining && !slices.ContainsFunc(replicasOf(status, info.Id), func(r admin.ReplicaStatus) bool { return r.Node == p.Name }):
+				// While the control group is out, the nodes may go by an older map, which lacks a new replica. None can ask that for its log.
 			case !p.rotted && promise.Stamp.GetIncarnation() == p.incarnation.number:
 				intact = append(intact, promise)
-			case member.Joining && !slices.ContainsFunc(replicasOf(status, info.Id), notJoined):
-				// While the control group is out, a status may go by an older map, which lacks a new replica.
 			case !slices.ContainsFunc(replicasOf(status, info.Id), joined):
 				out = append(out, p)
 			}
