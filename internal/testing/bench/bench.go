@@ -130,8 +130,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		if err := o.open(ctx); err != nil {
 			return err
 		}
-		_, err = o.commit(ctx, Session, job.Contents(r.Size))
-		return err
+		return o.fill(ctx, job.Contents(r.Size))
 	})
 	if err == nil && r.Contenders > 0 {
 		r.contest, err = r.newContest(ctx)

@@ -60,6 +60,15 @@ func (o *object) open(ctx context.Context) (err error) {
 	return err
 }
 
+// fill commits the contents that a run starts from. A rotation can close a commit, which is then made again.
+func (o *object) fill(ctx context.Context, contents []byte) error {
+	for {
+		if outcome, err := o.commit(ctx, Session, contents); outcome != load.Closed {
+			return err
+		}
+	}
+}
+
 func (o *object) commit(ctx context.Context, call Call, contents []byte) (load.Outcome, error) {
 	if err := o.settle(ctx); err != nil {
 		return judged(err)
