@@ -25,11 +25,11 @@ func (c *command) succeeded() error {
 	return fmt.Errorf("exit code 0: %s", c)
 }
 
-func TestRevokingAMisspeltNameFails(t *testing.T) {
+func TestMisspellingANameOfTheFirstReleaseFails(t *testing.T) {
 	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
-	admin.enroll("stolen", "--write", "stolen/")
-	known.Issue(t, "revoke-accepts-misspelt-name", admin.spawn("revoke", "stoeln").succeeded())
+	c := start(t, local.Options{Nodes: 1})
+	c.unrecorded("stolen", "stolen/")
+	known.Issue(t, "revoke-accepts-misspelt-name", c.admin().spawn("revoke", "stoeln").succeeded())
 }
 
 func TestARotationListsNoKeyOnTheNetworksWord(t *testing.T) {

@@ -37,7 +37,7 @@ func TestRevokeUnderLoad(t *testing.T) {
 	for i := range 5000 {
 		fmt.Fprintf(&list, "a%d\r\n", i)
 	}
-	admin.with(list.String()).run(ok, "revoke", "--list", "-").says("Revoked 5000 clients")
+	admin.with(list.String()).run(ok, "revoke", "--list", "-", "--unregistered").says("Revoked 5000 clients")
 	shutOut()
 	sh.with("x").run(failed, "commit", "a1/config", "-").says(`client "a1" has been revoked`)
 	sh.run(failed, "revoke", "a2").says("may not administer")
@@ -70,4 +70,21 @@ func TestOldRequestDoesNotUndoARevocation(t *testing.T) {
 	newShell(t, filepath.Join(dir, "a1.toml")).run(failed, "get", "a1/config").says("has been revoked")
 	c.requested("a1", "--readmit").with("x").run(ok, "commit", "a1/config", "-")
 	admin.cannotEnroll("a1", "--request", request, "--write", "a1/").says("for a new key") // even now that the name is back
+}
+
+func TestRevokingAMisspeltNameFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, old := c.admin(), c.unrecorded("old", "old/")
+	listed := admin.enroll("listed", "--write", "listed/")
+	admin.enroll("stolen", "--write", "stolen/")
+	admin.failsWith("not_found", "revoke", "stoeln")
+	admin.run(failed, "revoke", "stoeln").says("never heard of stoeln")
+	admin.run(failed, "revoke", "stoeln", "--namesake").says("never heard of stoeln")
+
+	// A name that may be misspelt keeps no other in, and is itself shut out in case it is real.
+	admin.with("listed\nold\n").run(failed, "revoke", "--list", "-").says("never heard of old", "--unregistered")
+	listed.isRevoked("listed/x")
+	old.isRevoked("old/x")
+	admin.run(ok, "revoke", "old", "--unregistered")
 }

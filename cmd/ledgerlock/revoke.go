@@ -19,12 +19,14 @@ func revokeCommand() *cobra.Command {
 		Short: "Shut out a client, a named admin or an operator",
 		Long: `Revoke every certificate that has been enrolled under a name. It returns once no shard takes
 a new request from its holder, through any node. To let the name back in, enroll it with --readmit.
+A name that the register lacks is revoked too, but the command then fails, since it may be misspelt.
 
 A request that a client has made already may still commit: reconcile its objects to fence it.
 The first admin holds the CA's key, and can't be revoked. To shut out a node, use node remove.`,
 	}
 	f, list := addClientFlags(cmd), addListFlags(cmd)
 	namesake := cmd.Flags().Bool("namesake", false, "revoke a client that has the name of the first admin or of a machine, and only that client")
+	unregistered := cmd.Flags().Bool("unregistered", false, "expect names that the register lacks, such as those that the first release enrolled")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
 			names, err := list.names(cmd, args)
@@ -46,7 +48,19 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 				}
 			}
 			took := time.Since(start).Round(time.Millisecond)
-			roles, unknown := c.rolesOf(names)
+			roles, unknown, err := c.rolesOf(names)
+			if err != nil && !*unregistered {
+				return fmt.Errorf("the revocation is in force, but its spelling could not be checked: %w", err)
+			}
+			// A client with a reserved name is from before the register, and that name is not misspelt.
+			suspect := func(name string) bool {
+				return !*namesake || !errors.Is(c.Admin().CheckRevocable(c.ctx, name), admin.ErrNotRevocable)
+			}
+			// Until a name has been registered, all are unknown, and failing would tell a misspelling from nothing.
+			if !*unregistered && len(roles) > 0 && slices.ContainsFunc(unknown, suspect) {
+				return codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
+					"Every name has been revoked as it was given. For one that was enrolled offline elsewhere or by the first release, add --unregistered", someOf(unknown))
+			}
 			text := fmt.Sprintf("Revoked the %s %s.", cmp.Or(roles[names[0]], "client"), quote(names[0]))
 			if list.path != "" {
 				text = fmt.Sprintf("Revoked %d clients in %s.", done, took)
@@ -78,19 +92,21 @@ func (c *invocation) checkRevocable(names []string, namesake bool) error {
 	return err
 }
 
-// rolesOf returns the roles that the register has, and those of the names that it lacks. Both are empty if the cluster does not answer.
-func (c *invocation) rolesOf(names []string) (roles map[string]string, unknown []string) {
+// rolesOf returns the roles that the register has, and those of the names that it lacks.
+func (c *invocation) rolesOf(names []string) (roles map[string]string, unknown []string, err error) {
 	c.timer.Reset(c.timeout)
 	c.syncRegister()
 	holders, err := c.Admin().Clients(c.ctx, "")
 	if err != nil {
-		return nil, nil
+		return nil, nil, err
 	}
 	roles = map[string]string{}
 	for _, h := range holders {
-		roles[h.Name] = h.Role
+		if h.Role != "" {
+			roles[h.Name] = h.Role
+		}
 	}
-	return roles, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return roles[name] != "" })
+	return roles, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return roles[name] != "" }), nil
 }
 
 func someOf(names []string) string {

@@ -4,12 +4,16 @@ Status: open
 
 **Found by:** A reading of the project's own journal.
 
-**How it shows.** It warns, revokes the misspelt name, and the stolen profile goes on working.
+**How it showed.** It warned, revoked the misspelt name, and the stolen profile went on working.
 
-**Cause.** The register lacks the names that the first release enrolled, or that were enrolled offline elsewhere. So an unknown name may be a real one.
+**Cause.** The register lacks the names that the first release enrolled, or that were enrolled offline elsewhere. So an unknown name may be a real one, and the command took it for one.
 
-**What was considered.** Refusing unknown names would break the documented way to revoke those, and a guess by spelling fails on numbered fleets, where every name is one letter from another. No fix has been built.
+**Fix.** It still revokes every name, so that no script leaves a real one in, and then fails with `not_found` unless `--unregistered` is given. It also fails if it can't read the register. A guess by spelling was rejected: on a numbered fleet, every name is one letter from another.
 
-**Test.** `e2e.TestRevokingAMisspeltNameFails`, which is expected to fail.
+**Why the rest can't be fixed.** Nothing records the names that the first release enrolled, so a misspelt one and a real one are the same input. While the register is empty, failing would break every script of that release and catch nothing.
 
-Known issue: `revoke` only warns about a name that it has never heard of, and exits 0, so a misspelling leaves a thief in. Check the result with `clients NAME`.
+**Tests.** `e2e.TestRevokingAMisspeltNameFails` failed before. `e2e.TestMisspellingANameOfTheFirstReleaseFails` is expected to fail.
+
+**Cost.** A script that revokes names which the register lacks needs the flag.
+
+Known issue: `revoke` can't check the spelling of a name that only the first release enrolled. With `--unregistered`, or while the register is empty, it only warns of a misspelling. Enroll those names again, which registers them.
