@@ -38,3 +38,20 @@ func TestARotationListsNoKeyThatAMachinesFolderContradicts(t *testing.T) {
 		t.Fatal("a rotation that was refused has changed the profile")
 	}
 }
+
+func TestARotationListsNoKeyOnTheNetworksWord(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin := c.adminElsewhere()
+	before := string(read(admin.profile))
+	rotate := []string{"keys", "ca", "rotate", "--timeout", "20s"}
+	admin.run(failed, rotate...).says("cannot learn the keys of node-1, anchor-1")
+	for _, name := range c.Anchors() {
+		rotate = append(rotate, "--keep", c.Path(name))
+	}
+	// The node's own certificate does not vouch for its signer.
+	admin.run(failed, append(rotate, "--keep", filepath.Join(c.Path("node-1"), folder.CertificateFile))...).says("cannot learn the keys of node-1,")
+	if string(read(admin.profile)) != before {
+		t.Fatal("a rotation that was refused has changed the profile")
+	}
+}

@@ -155,16 +155,21 @@ func TestReplacingTheCAOfMachinesElsewhere(t *testing.T) {
 	check(t, c.Stop("node-3"))
 
 	before := read(admin.profile)
-	admin.run(failed, "keys", "ca", "rotate").says("cannot learn the keys of node-3")
+	withAll := []string{"keys", "ca", "rotate"}
+	for _, name := range append(c.Anchors(), "node-1", "node-2") {
+		withAll = append(withAll, "--keep", c.Path(name))
+	}
+	admin.run(failed, withAll...).says("cannot learn the keys of node-3")
+	withAll = append(withAll, "--keep", c.Path("node-3"))
 	admin.run(failed, "keys", "ca", "rotate", "--keep", appliance.profile).says("only machines and signers")
 	check(t, os.WriteFile(filepath.Join(home, profile.CAKeyFile), profile.KeyPEM(must(pki.NewIssuer(time.Now())).Key), 0o600))
-	admin.run(failed, "keys", "ca", "rotate", "--keep", c.Path("node-3")).says("is not this CA's key")
+	admin.run(failed, withAll...).says("is not this CA's key")
 	check(t, os.Remove(filepath.Join(home, profile.CAKeyFile)))
 	if string(read(admin.profile)) != string(before) {
 		t.Fatal("a rotation that was refused has changed the profile")
 	}
 
-	rotate := admin.spawn("keys", "ca", "rotate", "--keep", c.Path("node-3")).willSay("into the folder of every machine")
+	rotate := admin.spawn(withAll...).willSay("into the folder of every machine")
 	check(t, rotate.Kill())
 	rotate.code()
 	newShell(t, admin.profile+".former").commits("a1/config")

@@ -8,11 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
@@ -30,26 +26,6 @@ func TestMisspellingANameOfTheFirstReleaseFails(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	c.unrecorded("stolen", "stolen/")
 	known.Issue(t, "revoke-accepts-misspelt-name", c.admin().spawn("revoke", "stoeln").succeeded())
-}
-
-func TestARotationListsNoKeyOnTheNetworksWord(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	check(t, c.Stop("node-1"))
-	forged := must(must(c.AdminProfile().Issuer()).Issue(pki.Identity{Role: pki.Signer, Name: "node-1"}, time.Now()))
-	check(t, os.WriteFile(filepath.Join(c.Path("node-1"), folder.SignerPrefix+folder.CertificateFile), profile.CertificatePEM(forged.Certificate), 0o600))
-	check(t, os.WriteFile(filepath.Join(c.Path("node-1"), "signer-key.pem"), profile.KeyPEM(forged.Key), 0o600))
-	check(t, c.Restart("node-1"))
-	admin := c.adminElsewhere()
-	admin.run(ok, "status", "--wait", patience.String(), "--strict")
-
-	rotate := admin.spawn("keys", "ca", "rotate")
-	eventually(t, "the command waits for the machines, or has ended", func() bool { return rotate.said("into the folder of") || !rotate.Running() })
-	var broken error
-	if _, err := must(profile.Load(admin.profile)).Credentials.CA.Check(forged.Certificate); err == nil && rotate.Running() {
-		broken = errors.New("the new CA lists a signer that only the network has shown")
-	}
-	known.Issue(t, "ca-rotation-trusts-the-network", broken)
 }
 
 func TestAProfileThatEveryoneCanReadIsRefused(t *testing.T) {
@@ -71,4 +47,13 @@ func TestAGatewaysKeptTokenIsNoUseToWhoeverTookItsPort(t *testing.T) {
 		broken = errors.New("a token that was sent before the restart still opens the gateway")
 	}
 	known.Issue(t, "gateway-port-can-be-taken", broken)
+}
+
+func TestAReplacedCAIssuesNoNewClient(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	old := c.adminElsewhere()
+	c.admin().run(ok, "keys", "ca", "rotate")
+	late := old.enroll("a1", "--write", "a1/", "--offline")
+	known.Issue(t, "ca-rotation-trusts-the-network", late.with("x").spawn("commit", "a1/x", "-").succeeded())
 }

@@ -50,7 +50,8 @@ func caRotateCommand() *cobra.Command {
 		Use:   "rotate",
 		Short: "Replace the CA after a leak, while appliances are served",
 		Long: `Make a new CA, and replace ca.key, ca.pem and admin.toml. The new CA lists the keys of the cluster's machines, so they
-carry on, and the proofs that they have signed still verify. First check with status that every machine is yours.
+carry on, and the proofs that they have signed still verify. It takes those keys from your copies of the machines'
+certificates, in --dir or named by --keep, and refuses if one is missing.
 
   1. ledgerlock keys ca rotate
   2. Copy the new ca.pem into every machine's folder. The command does that for those in --dir, and waits for all.
@@ -60,7 +61,7 @@ carry on, and the proofs that they have signed still verify. First check with st
 
 Until the old CA has been retired, running this again only repeats step 2.`,
 	}
-	keep := cmd.Flags().StringArray("keep", nil, "also list the certificates at this `path`: of a machine that is down, or the signer of one that was removed")
+	keep := cmd.Flags().StringArray("keep", nil, "also list the certificates at this `path`: of a machine whose folder is not in --dir, or the signer of one that was removed")
 	drop := cmd.Flags().StringArray("drop", nil, "no longer list the signer with this `name`, which an earlier replacement has kept")
 	return rotationCommand(cmd, func(r *rotation) error {
 		made, err := r.Rotate(r.ctx, *keep, *drop)

@@ -1,15 +1,19 @@
-# A new CA can list a thief's key
+# A replaced CA's thief keeps some access
 
 Status: open
 
 **Found by:** A reading of the project's own journal.
 
-**How it shows.** A thief who holds `admin.toml` answers under a machine's name. If that machine's folder is not at hand, `keys ca rotate` lists the thief's key. Until `keys ca retire`, the thief can also pose as any client.
+**How it showed.** A thief who held `admin.toml` answered under a machine's name. If that machine's folder was not at hand, `keys ca rotate` listed the thief's key, for good. Until `keys ca retire`, the thief can also pose as any client.
 
-**Cause.** The command learns keys from the machines themselves. Serving the old CA's clients is what keeps appliances working during the replacement.
+**Cause.** The command learned keys from the machines themselves. Serving the old CA's clients is what keeps appliances working during the replacement.
 
-**What was considered.** Requiring a copy of every machine's certificates would close the first hole, and would end the documented replacement from a machine that has none. It has not been built. The second can't be closed while old profiles are served, since nothing tells theirs from the thief's.
+**Fix.** The command lists only keys from the admin's copies of the certificates, and refuses if one is missing.
 
-**Test.** `e2e.TestARotationListsNoKeyOnTheNetworksWord`, which is expected to fail.
+**Why the rest can't be fixed.** The thief can date a certificate as they like, and no record of the appliances' keys exists that the thief, as an admin, could not have written. So a node serves both old profiles and forged ones, or neither. `keys ca retire --force` chooses neither.
 
-Known issue: `keys ca rotate` takes a machine's keys on the network's word if its folder is not at hand, so a thief can get a key listed. Give it every folder, or `--keep`. The thief can also pose as any client until `keys ca retire`.
+**Tests.** `e2e.TestARotationListsNoKeyOnTheNetworksWord` failed before. `e2e.TestAReplacedCAIssuesNoNewClient` is expected to fail.
+
+**Cost.** An admin who has no folders must first fetch the certificates from the machines.
+
+Known issue: Between `keys ca rotate` and `keys ca retire`, whoever has the old CA's key can pose as any client. Renew the profiles quickly, or run `keys ca retire --force` at once, which shuts out every old profile.

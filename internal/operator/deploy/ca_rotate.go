@@ -139,8 +139,8 @@ func (r *CARotation) unfinished(survey CASurvey) bool {
 	})
 }
 
-// holders returns the keys to list. Those that a machine has not shown come from its folder, or from the certificates to keep.
-// A key that it has shown must agree with those, since the thief can answer under any machine's name.
+// holders returns the keys to list. Each comes from its machine's folder or from the certificates to keep, and never from the
+// network alone, since the thief can answer under any machine's name. A key that a machine has shown must agree with those.
 func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Holder, err error) {
 	files, err := enrolment.Certificates(keep)
 	if err != nil {
@@ -162,11 +162,11 @@ func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Hold
 		}
 		own = slices.DeleteFunc(slices.Clone(own), func(h pki.Holder) bool { return h.Role != shown.Role || h.Name != shown.Name })
 		switch {
-		case len(shown.Key) == 0 && len(own) == 0:
+		case len(own) == 0:
 			missing = append(missing, shown.Name)
 		case len(shown.Key) == 0:
 			holders = append(holders, own[len(own)-1])
-		case len(own) == 0 || slices.ContainsFunc(own, shown.Equal):
+		case slices.ContainsFunc(own, shown.Equal):
 			holders = append(holders, shown)
 		default:
 			contradicted = append(contradicted, shown.Name)
@@ -182,7 +182,8 @@ func (r *CARotation) holders(survey CASurvey, keep []string) (holders []pki.Hold
 			"check its address in status. If the folder is only out of date, give the current one with --keep", strings.Join(slices.Compact(contradicted), ", "))
 	}
 	if len(missing) > 0 {
-		return nil, fmt.Errorf("cannot learn the keys of %s, so nothing has changed: start or upgrade each, remove it, or give a copy of its folder with --keep",
+		return nil, fmt.Errorf("cannot learn the keys of %s, so nothing has changed: an impostor could answer for a machine, so give a copy of "+
+			"each one's folder, or of its certificates, with --keep. Remove any machine that is not yours",
 			strings.Join(slices.Compact(missing), ", "))
 	}
 	return holders, nil
