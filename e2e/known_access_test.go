@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
@@ -26,13 +27,6 @@ func TestMisspellingANameOfTheFirstReleaseFails(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	c.unrecorded("stolen", "stolen/")
 	known.Issue(t, "revoke-accepts-misspelt-name", c.admin().spawn("revoke", "stoeln").succeeded())
-}
-
-func TestAProfileThatEveryoneCanReadIsRefused(t *testing.T) {
-	t.Parallel()
-	holder := start(t, local.Options{Nodes: 1}).admin().enroll("a1", "--write", "a1/")
-	check(t, os.Chmod(holder.profile, 0o644))
-	known.Issue(t, "secrets-stay-exposed", holder.with("x").spawn("commit", "a1/x", "-").succeeded())
 }
 
 func TestAGatewaysKeptTokenIsNoUseToWhoeverTookItsPort(t *testing.T) {
@@ -56,4 +50,15 @@ func TestAReplacedCAIssuesNoNewClient(t *testing.T) {
 	c.admin().run(ok, "keys", "ca", "rotate")
 	late := old.enroll("a1", "--write", "a1/", "--offline")
 	known.Issue(t, "ca-rotation-trusts-the-network", late.with("x").spawn("commit", "a1/x", "-").succeeded())
+}
+
+func TestARemovedNodesFolderHasNoRootKey(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4})
+	c.admin().run(ok, "node", "remove", "node-4", "--timeout", patience.String())
+	var broken error
+	if keys, err := profile.ParseFile(filepath.Join(c.Path("node-4"), folder.RootKeysFile), folder.ParseRootKeys); err == nil {
+		broken = fmt.Errorf("the removed node's folder has %d root keys", len(keys))
+	}
+	known.Issue(t, "secrets-stay-exposed", broken)
 }

@@ -4,12 +4,16 @@ Status: open
 
 **Found by:** A reading of the project's own journal.
 
-**How it shows.** Key files that everyone can read are accepted. A removed node's folder keeps the root keys. A request that straddles a rotation leaves a copy under the retired key in the log, and a split's parent keeps its child's contents.
+**How it showed.** Key files that everyone could read were used, and stayed so. A removed node's folder keeps the root keys. A request that straddles a rotation leaves a copy under the retired key in the log, and a split's parent keeps its child's contents.
 
-**Cause.** Nothing checks a file's mode when it is read, and nothing erases what is no longer used.
+**Cause.** Nothing checked a file's mode when it was read, and nothing erases what is no longer used.
 
-**What was considered.** Refusing such files would stop running installations at their upgrade, such as those whose container mounts its secrets for everyone to read. No fix has been built.
+**Fix.** Both libraries, the commands and the machines take other users' access from a key's file as they read it, if those users can reach it (`internal/client/profile/private.go`). Refusing such files was rejected: installations would stop at their upgrade, and a container's mounted secrets would never open.
 
-**Test.** `e2e.TestAProfileThatEveryoneCanReadIsRefused`, which is expected to fail.
+**Why the rest stays.** A process can't change a file that is mounted read-only, or is another user's. A removed node keeps its stores, since they [may be a shard's last copy](removed-replica-deletes-last-copy.md), and they are useless without its root keys. A node is also often removed because it is dead or stolen, and then nothing can erase them. The copies in the log and in a split's parent are encrypted, and lie only on nodes that were trusted with those contents.
 
-Known issue: Profiles and key files that everyone can read are not refused, and a removed node's folder keeps the root keys. Keep the modes that the commands set, and destroy a removed folder.
+**Tests.** `e2e.TestSecretsThatEveryoneCanReadAreMadePrivate` failed before, and `clients/typescript/test/private.test.ts` covers that library. `e2e.TestARemovedNodesFolderHasNoRootKey` is expected to fail.
+
+**Cost.** A second user who read such a file only as one of the others needs its group.
+
+Known issue: A removed node's folder keeps the root keys, so destroy it, or change the root key. A key file that everyone can read gets only a warning if it is mounted read-only or belongs to another user.

@@ -4,6 +4,7 @@ import { dirname, resolve } from "node:path";
 import { type SecureContext, createSecureContext } from "node:tls";
 import { TomlError, parse } from "smol-toml";
 import { messageOf } from "./errors.js";
+import { makePrivate } from "./private.js";
 import { Trust } from "./trust.js";
 
 export interface Profile {
@@ -35,8 +36,10 @@ export async function readProfile(path: string): Promise<Profile> {
       throw new Error("it has no list of addresses");
     }
     addresses.forEach(parseAddress);
-    const key = "key_file" in table ? await readText(resolve(dirname(path), text("key_file"))) : text("key");
+    const keyPath = "key_file" in table ? resolve(dirname(path), text("key_file")) : path;
+    const key = "key_file" in table ? await readText(keyPath) : text("key");
     const identity = createSecureContext({ cert: text("certificate"), key, ca: text("ca"), minVersion: "TLSv1.3" });
+    await makePrivate(keyPath);
     return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity };
   } catch (cause) {
     // The parser's own error quotes nearby lines, which may be a private key's.

@@ -31,7 +31,7 @@ func (p *Profile) Issuer() (*pki.Issuer, error) {
 	if p.CAKey != nil {
 		return &pki.Issuer{CA: ca, Key: p.CAKey, Restore: p.Credentials.Restore()}, nil
 	}
-	key, err := ParseFile(p.CAKeyPath(), func(text []byte) (ed25519.PrivateKey, error) { return parseCAKey(text, ca) })
+	key, err := ParseSecret(p.CAKeyPath(), func(text []byte) (ed25519.PrivateKey, error) { return parseCAKey(text, ca) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("issuing a certificate needs the CA's key: put %s beside the profile, or its path in %s (%w)", CAKeyFile, CAKeyVariable, err)
 	} else if err != nil {

@@ -65,6 +65,7 @@ func Load(path string) (*Profile, error) {
 	loaded.Renewed = func() *pki.Credentials {
 		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
 			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) {
+				renewed.makePrivate(path)
 				return renewed.Credentials
 			}
 		}
@@ -91,7 +92,15 @@ func read(path, keyDir string) (*Profile, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("profile %s: %w", path, err)
 	}
+	p.makePrivate(path)
 	return p, data, nil
+}
+
+// makePrivate protects the profile's file, if that holds a key.
+func (p *Profile) makePrivate(path string) {
+	if p.KeyFile == "" || p.CAKey != nil {
+		makePrivate(path)
+	}
 }
 
 // Parse reads a profile, and checks that its certificates and keys belong together.
@@ -163,9 +172,9 @@ func (f *file) privateKey(dir string) (key ed25519.PrivateKey, field string, err
 		err = errors.New("the profile has a key too; keep one of them")
 	case dir == "":
 	case filepath.IsAbs(path):
-		key, err = ParseFile(path, ParseKey)
+		key, err = ParseSecret(path, ParseKey)
 	default:
-		key, err = ParseFile(filepath.Join(dir, path), ParseKey)
+		key, err = ParseSecret(filepath.Join(dir, path), ParseKey)
 	}
 	return key, "key_file", err
 }

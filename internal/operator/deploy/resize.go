@@ -177,10 +177,10 @@ func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {
 
 func findRootKeys(dir string, m *pb.ClusterMap, path string) (seal.RootKeys, error) {
 	if path != "" {
-		return profile.ParseFile(path, folder.ParseRootKeys)
+		return profile.ParseSecret(path, folder.ParseRootKeys)
 	}
 	for _, n := range m.Nodes {
-		if keys, err := profile.ParseFile(filepath.Join(dir, n.Name, folder.RootKeysFile), folder.ParseRootKeys); !errors.Is(err, fs.ErrNotExist) {
+		if keys, err := profile.ParseSecret(filepath.Join(dir, n.Name, folder.RootKeysFile), folder.ParseRootKeys); !errors.Is(err, fs.ErrNotExist) {
 			return keys, err
 		}
 	}

@@ -142,7 +142,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 	if r.registrar, err = enrolment.OpenRegistrar(admin, nil); err != nil {
 		return nil, err
 	}
-	if r.rootKeys, err = profile.ParseFile(o.RootKeysPath, folder.ParseRootKeys); err != nil {
+	if r.rootKeys, err = profile.ParseSecret(o.RootKeysPath, folder.ParseRootKeys); err != nil {
 		return nil, err
 	}
 	if r.Backup, err = rescue.Load(from); err != nil {

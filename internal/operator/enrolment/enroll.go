@@ -161,7 +161,7 @@ func Request(name, keyPath string) (request []byte, made bool, err error) {
 	if name, err = ParseName(name); err != nil {
 		return nil, false, err
 	}
-	key, err := profile.ParseFile(keyPath, profile.ParseKey)
+	key, err := profile.ParseSecret(keyPath, profile.ParseKey)
 	if made = errors.Is(err, fs.ErrNotExist); made {
 		if _, key, err = ed25519.GenerateKey(nil); err == nil {
 			err = (&newFile{path: keyPath, data: profile.KeyPEM(key)}).write()

@@ -118,7 +118,7 @@ func (f *Folder) readSecrets(path string) error {
 	if f.Signer, err = readCredentials(path, SignerPrefix, ca, pki.Signer); err != nil {
 		return err
 	}
-	f.RootKeys, err = parseFile(path, RootKeysFile, ParseRootKeys)
+	f.RootKeys, err = profile.ParseSecret(filepath.Join(path, RootKeysFile), ParseRootKeys)
 	return err
 }
 
@@ -145,7 +145,7 @@ func parseConfig(data []byte) (listen string, err error) {
 }
 
 func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {
-	key, err := parseFile(path, prefix+keyFile, profile.ParseKey)
+	key, err := profile.ParseSecret(filepath.Join(path, prefix+keyFile), profile.ParseKey)
 	if err != nil {
 		return nil, err
 	}
