@@ -1,8 +1,8 @@
-# With the revocations full, a loss can be neither accepted nor restored
+# With the revocations full, a loss can't be accepted
 
 Status: open
 
-Known issue: If an earlier release filled the map's 4 MiB with revocations, to within about 50 bytes for each shard, `accept-loss` and `restore` refuse for lack of room. Only a backup from before those revocations, with a `ca.register/` that lacks them, can then be restored. This release's `revoke` always leaves room.
+Known issue: If an earlier release filled the map's 4 MiB with revocations, to within about 50 bytes, `accept-loss` refuses for lack of room. Restore the whole cluster instead, which makes room. This release's `revoke` always leaves room.
 
 ## Who found it
 
@@ -18,15 +18,17 @@ A new epoch serves only once the map holds its release, which the control group 
 
 ## Fix
 
-`revoke` and the register now leave 64 KiB free, so only a map that an earlier release has filled gets here. Both commands then refuse before they change anything, and a refusal that lasts reaches the time-out.
+`revoke` and the register now leave 64 KiB free, so only a map that an earlier release has filled gets here. `accept-loss` then refuses before it changes anything, and a refusal that lasts reaches the time-out.
 
-We found no safe way to make room in such a map. Raising the limit would have two releases apply one entry differently.
+`restore` gives such a map a higher limit, with the setting `spare_room`. Earlier releases would apply entries differently under it, and can't: they refuse a folder whose map has that field, and the control group refuses their `node add`.
+
+A running cluster can't be given the setting. Its nodes' folders lack the field, and the nodes that a loss has silenced can't be asked for their release.
 We tried dropping pages of the register in a restore, and took that back: an entry also ends a profile whose rights were narrowed.
 
 ## Tests
 
-`scenario.TestAFullMapRefusesALossBeforeItsShardIsDropped` failed before. `scenario.TestAMapThatIsFullOfRevocationsIsRestored` is expected to fail.
+`scenario.TestAFullMapRefusesALossBeforeItsShardIsDropped` and `scenario.TestAMapThatIsFullOfRevocationsIsRestored` failed before. The last step of the first is expected to fail.
 
 ## Cost
 
-One more read of the map before a loss is accepted.
+One more read of the map before a loss is accepted. A cluster that is restored from a full map can't go back to an earlier release.

@@ -104,7 +104,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err := writeFile(note, nil); err != nil {
 		return err
 	}
-	if c.clusterMap, err = r.Change(ctx, &pb.MapChange{AddNode: info}); err == nil {
+	if c.clusterMap, err = r.Change(ctx, &pb.MapChange{AddNode: info, KnowsSpareRoom: m.Settings.SpareRoom}); err == nil {
 		err = c.install(dir, pki.Node, node)
 	}
 	if err != nil {

@@ -261,7 +261,7 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 			return c, err
 		}
 		r.registrar.CarryOver(c.clusterMap)
-		if err := rescue.CheckRestoredRoom(c.clusterMap); err != nil {
+		if err := rescue.MakeRestoredRoom(c.clusterMap); err != nil {
 			return c, err
 		}
 		time.Sleep(ledger.Spacing)

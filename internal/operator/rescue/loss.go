@@ -36,7 +36,8 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 			return nil, err
 		}
 		if err := checkRoom(m); err != nil {
-			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w", err)
+			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
+				"Restore the cluster instead, which makes room", err)
 		}
 		if _, refused = a.pool.ChangeMap(ctx, p.change); refused != nil && !errors.Is(refused, link.ErrInvalid) {
 			return nil, refused

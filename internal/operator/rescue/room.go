@@ -16,9 +16,12 @@ func checkRoom(m *pb.ClusterMap) error {
 	return err
 }
 
-// CheckRestoredRoom refuses a restored cluster's map that could not take its date. No value can go to make room:
+// MakeRestoredRoom raises the limit of a restored cluster's map that could not take its date. No value can go to make room:
 // the revocations and the register both end some clients' access.
-func CheckRestoredRoom(m *pb.ClusterMap) error {
+func MakeRestoredRoom(m *pb.ClusterMap) error {
+	if checkRoom(m) != nil {
+		m.Settings.SpareRoom = true
+	}
 	if err := checkRoom(m); err != nil {
 		return fmt.Errorf("the restored cluster could never serve, since its revocations leave no room: %w", err)
 	}

@@ -18,6 +18,9 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	if c.IfVersion != nil && *c.IfVersion != old.Version {
 		return old, fmt.Errorf("the map has version %d by now, not %d", old.Version, *c.IfVersion)
 	}
+	if c.AddNode != nil && old.Settings.GetSpareRoom() && !c.KnowsSpareRoom { // An earlier release could start from that node's folder.
+		return old, errors.New("this cluster takes no node from an earlier release: upgrade the ledgerlock command")
+	}
 	c = c.CloneVT()
 	d := draft{old.CloneVT(), old.Version + 1}
 	d.Settings = cmp.Or(c.Settings, d.Settings)
@@ -59,8 +62,8 @@ func (d draft) setValues(values []*pb.Value) error {
 			d.Values = slices.Insert(d.Values, at, v)
 		}
 	}
-	if size := (&pb.ClusterMap{Values: d.Values}).SizeVT(); size > pb.MaxValues {
-		return fmt.Errorf("the map's values would take %d bytes, which is over the limit of %d", size, pb.MaxValues)
+	if size := (&pb.ClusterMap{Values: d.Values}).SizeVT(); size > d.ValuesLimit() {
+		return fmt.Errorf("the map's values would take %d bytes, which is over the limit of %d", size, d.ValuesLimit())
 	}
 	return nil
 }

@@ -644,10 +644,11 @@ type MapChange struct {
 	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`                              // needs feature level 1
 	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
 	// These act only while a restored cluster's date is provisional:
-	Redate        *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
-	FinalDate     bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Redate         *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
+	FinalDate      bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
+	KnowsSpareRoom bool     `protobuf:"varint,13,opt,name=knows_spare_room,json=knowsSpareRoom,proto3" json:"knows_spare_room,omitempty"` // add_node's folder will have Settings.spare_room
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MapChange) Reset() {
@@ -778,6 +779,13 @@ func (x *MapChange) GetFinalDate() bool {
 	return false
 }
 
+func (x *MapChange) GetKnowsSpareRoom() bool {
+	if x != nil {
+		return x.KnowsSpareRoom
+	}
+	return false
+}
+
 // MapNews is what nodes say to each other about the map. Each frame is answered with one.
 type MapNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -862,6 +870,7 @@ type Settings struct {
 	FirstEpoch          uint32                 `protobuf:"varint,63,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                             // of a cluster that was restored from a backup, which is its date; otherwise 0
 	Provisional         bool                   `protobuf:"varint,65,opt,name=provisional,proto3" json:"provisional,omitempty"`                                             // no client has written to the restored cluster yet, so its first epoch may still rise
 	LeastGeneration     uint64                 `protobuf:"varint,64,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`              // key generations below this one may have been used in a past that was lost
+	SpareRoom           bool                   `protobuf:"varint,66,opt,name=spare_room,json=spareRoom,proto3" json:"spare_room,omitempty"`                                // the cluster was restored from a full map, so its values have a higher limit
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -985,6 +994,13 @@ func (x *Settings) GetLeastGeneration() uint64 {
 		return x.LeastGeneration
 	}
 	return 0
+}
+
+func (x *Settings) GetSpareRoom() bool {
+	if x != nil {
+		return x.SpareRoom
+	}
+	return false
 }
 
 // Keyring is a rotation. Its keys are wrapped by the root key.
@@ -2129,7 +2145,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\x9e\x05\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xc8\x05\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -2149,7 +2165,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eremove_anchors\x182 \x03(\tR\rremoveAnchors\x12+\n" +
 	"\x06redate\x18\v \x01(\v2\x13.ledgerlock.ReleaseR\x06redate\x12\x1d\n" +
 	"\n" +
-	"final_date\x18\f \x01(\bR\tfinalDate\x1a8\n" +
+	"final_date\x18\f \x01(\bR\tfinalDate\x12(\n" +
+	"\x10knows_spare_room\x18\r \x01(\bR\x0eknowsSpareRoom\x1a8\n" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
@@ -2158,7 +2175,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\bR\x06usable\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\x9e\x04\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\xbd\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2173,7 +2190,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\vfirst_epoch\x18? \x01(\rR\n" +
 	"firstEpoch\x12 \n" +
 	"\vprovisional\x18A \x01(\bR\vprovisional\x12)\n" +
-	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\"\x8e\x02\n" +
+	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\x12\x1d\n" +
+	"\n" +
+	"spare_room\x18B \x01(\bR\tspareRoom\"\x8e\x02\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +

@@ -268,6 +268,7 @@ func (m *MapChange) CloneVT() *MapChange {
 	r.Split = m.Split
 	r.Redate = m.Redate.CloneVT()
 	r.FinalDate = m.FinalDate
+	r.KnowsSpareRoom = m.KnowsSpareRoom
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -359,6 +360,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.FirstEpoch = m.FirstEpoch
 	r.Provisional = m.Provisional
 	r.LeastGeneration = m.LeastGeneration
+	r.SpareRoom = m.SpareRoom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1165,6 +1167,9 @@ func (this *MapChange) EqualVT(that *MapChange) bool {
 	if this.FinalDate != that.FinalDate {
 		return false
 	}
+	if this.KnowsSpareRoom != that.KnowsSpareRoom {
+		return false
+	}
 	if len(this.RemoveAnchors) != len(that.RemoveAnchors) {
 		return false
 	}
@@ -1272,6 +1277,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.Provisional != that.Provisional {
+		return false
+	}
+	if this.SpareRoom != that.SpareRoom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2454,6 +2462,16 @@ func (m *MapChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.KnowsSpareRoom {
+		i--
+		if m.KnowsSpareRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FinalDate {
 		i--
 		if m.FinalDate {
@@ -2674,6 +2692,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpareRoom {
+		i--
+		if m.SpareRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Provisional {
 		i--
@@ -4072,6 +4102,9 @@ func (m *MapChange) SizeVT() (n int) {
 	if m.FinalDate {
 		n += 2
 	}
+	if m.KnowsSpareRoom {
+		n += 2
+	}
 	if len(m.RemoveAnchors) > 0 {
 		for _, s := range m.RemoveAnchors {
 			l = len(s)
@@ -4154,6 +4187,9 @@ func (m *Settings) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastGeneration))
 	}
 	if m.Provisional {
+		n += 3
+	}
+	if m.SpareRoom {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6504,6 +6540,26 @@ func (m *MapChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FinalDate = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsSpareRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsSpareRoom = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemoveAnchors", wireType)
@@ -7016,6 +7072,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpareRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11532,6 +11608,26 @@ func (m *MapChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FinalDate = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsSpareRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsSpareRoom = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemoveAnchors", wireType)
@@ -12048,6 +12144,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpareRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,8 +27,19 @@ func (m *ClusterMap) RevokedOnRecord(name string) bool {
 	return size < len(value)
 }
 
-// MaxValues is the most bytes that a map's values may take.
+// MaxValues is the most bytes that a map's values may take, unless it has spare room.
 const MaxValues = 4 << 20
+
+// ValuesLimit is the most bytes that this map's values may take.
+//
+// Earlier releases know nothing of spare room, and would refuse changes that this one makes. So only a restore gives it,
+// which writes every node's folder. Those releases can't start from a folder whose map has a field that they don't know.
+func (m *ClusterMap) ValuesLimit() int {
+	if m.Settings.GetSpareRoom() {
+		return MaxValues + 512<<10
+	}
+	return MaxValues
+}
 
 // RoomForNames is how many more bytes revocations and the register may take.
 // The rest is kept for the values without which an anchor can't be replaced, or a loss accepted.

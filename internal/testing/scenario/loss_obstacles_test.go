@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -59,16 +60,27 @@ func TestAFullMapRefusesALossBeforeItsShardIsDropped(t *testing.T) {
 	d := c.newDesk()
 	d.backUp(false)
 	each(c.nodes[1:], (*server).kill)
-	must.Fail(t, d.acceptLoss(), "nothing has been changed")
+	refused := d.acceptLoss()
+	must.Fail(t, refused, "nothing has been changed")
 	must.Equal(t, c.currentMap().Shard(1) != nil, true)
+	t.Run("the loss is accepted", func(t *testing.T) { known.Issue(t, "full-revocations-strand-accept-loss", refused) })
 }
 
 func TestAMapThatIsFullOfRevocationsIsRestored(t *testing.T) {
 	c := newCluster(t)
-	b := c.newDesk().backUp(false)
+	c.fill(1, 1)
+	d := c.newDesk()
+	b := d.backUp(false)
+	must.Equal(t, c.writeFolders(d, b).layout.Settings.SpareRoom, false)
 	fillValues(b.Map)
-	machines := &pb.ClusterMap{Settings: &pb.Settings{Replicas: 1}, Nodes: []*pb.NodeInfo{{Name: "new"}}}
-	_, broken := rescue.Restored(b, machines, machine.Epoch.Add(c.Now()))
-	must.Fail(t, broken, "its revocations leave no room")
-	known.Issue(t, "full-revocations-strand-accept-loss", broken)
+	c.switchTo(c.writeFolders(d, b))
+	c.decide()
+	m := c.currentMap()
+	must.Equal(t, len(m.Value(pb.RevokedPrefix+"many")), len(b.Map.Value(pb.RevokedPrefix+"many")))
+
+	add := &pb.MapChange{AddNode: &pb.NodeInfo{Name: "more", Address: "more", Anchors: m.Nodes[0].Anchors}}
+	_, err := control.Changed(m, add)
+	must.Fail(t, err, "no node from an earlier release")
+	add.KnowsSpareRoom = true
+	must.Get(control.Changed(m, add))
 }
