@@ -73,3 +73,27 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 		restored.each(restored.Machines(), restored.Kill)
 	}
 }
+
+func TestARestoreKeepsLaterQuotasAndLongerRetentions(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, early, late := c.admin(), t.TempDir(), t.TempDir()
+	alice := admin.enroll("alice", "--role", "admin")
+	admin.run(ok, "retention", "--history", "30d", "--contents", "20d")
+	admin.run(ok, "quota", "lifted", "--live", "5MiB")
+	admin.run(ok, "backup", "create", early)
+	admin.run(ok, "quota", "lifted", "--live", "default")
+	admin.run(ok, "quota", "limited", "--live", "7MiB")
+	admin.run(ok, "retention", "--history", "90d", "--contents", "1d")
+	alice.run(ok, "quota", "limited", "--live", "9MiB") // The first admin never sees this.
+	alice.run(ok, "backup", "create", late)
+	c.each(c.Machines(), c.Kill)
+
+	restored := admin.restored("--from", early, "--root-keys", c.Path("node-1/root-keys"))
+	restored.admin().run(ok, "retention").says("kept for 90d, and replaced contents for 20d")
+	if quotas := restored.admin().run(ok, "quota").says("limited", "7.0 MiB"); quotas.said("lifted") {
+		t.Errorf("a quota that was taken away is back: %s", quotas)
+	}
+	restored.each(restored.Machines(), restored.Kill)
+	admin.restored("--from", late, "--root-keys", c.Path("node-1/root-keys")).admin().run(ok, "quota").says("9.0 MiB")
+}

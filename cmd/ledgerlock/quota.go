@@ -49,6 +49,7 @@ A SIZE is a number of bytes with a unit, such as 500MB or 2GiB, or "unlimited", 
 						q.Growth = int64(growth)
 					}
 				})
+				c.syncRegisterAfterChange()
 			}
 			if err != nil {
 				return err

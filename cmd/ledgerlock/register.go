@@ -36,9 +36,9 @@ func (c *invocation) syncRegister() {
 	}
 }
 
-// syncRegisterAfterFailure is syncRegister for a command whose change may have been recorded, though its time is up or it was interrupted.
-// A restore knows of a revocation that is newer than its backup only from the admin's copy.
-func (c *invocation) syncRegisterAfterFailure() {
+// syncRegisterAfterChange is syncRegister for a command whose change may have been recorded, even if its time is up or it was interrupted.
+// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy.
+func (c *invocation) syncRegisterAfterChange() {
 	const grace = 5 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), grace)
 	defer cancel()

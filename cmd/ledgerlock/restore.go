@@ -39,8 +39,8 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	var options deploy.RestoreOptions
 	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
 	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
-	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup)")
-	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup)")
+	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register says so)")
+	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register says so)")
 	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
@@ -80,7 +80,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, every later revocation that ca.register lacks, and every later change of settings.",
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation or change of settings that ca.register lacks.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
 					"parts": reportParts(r)},

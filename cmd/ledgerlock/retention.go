@@ -41,6 +41,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 						r.History = history.Duration()
 					}
 				})
+				c.syncRegisterAfterChange()
 			}
 			if err != nil {
 				return err

@@ -40,7 +40,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			for some := range slices.Chunk(names, 10_000) {
 				c.timer.Reset(c.timeout)
 				if err := c.Admin().RevokeNamesakes(c.ctx, some...); err != nil {
-					c.syncRegisterAfterFailure()
+					c.syncRegisterAfterChange()
 					return fmt.Errorf("%w (%d of %d are in force)", err, done, len(names))
 				}
 				if done += len(some); done < len(names) {

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue: A restored cluster lacks each revocation and change of root key that is newer than its backup and is not recorded beside the admin's profile, and every newer change of settings. So a revoked client can be served again. Restore with the admins' newest directory, check the plan, and repeat what is missing.
+Known issue: A restored cluster lacks each revocation, change of root key, quota and retention that is newer than its backup and is not recorded beside the admin's profile. So a revoked client can be served again. Restore with the admins' newest directory, check the plan, and repeat what is missing.
 
 ## Who found it
 
@@ -17,12 +17,12 @@ On real processes, a client was revoked after the backup. The cluster was restor
 If a later root key was known and the file lacked it, `restore` said so and went on under the old key, which may have leaked. It now refuses until `--use-root-key` names one.
 It also follows a change that [was interrupted](interrupted-root-use-leaves-no-note.md), that [a salvage lacks](salvage-restores-given-up-root-key.md), that [an earlier restore followed](second-restore-gives-up-root-key.md), or that another profile in its directory made or saw.
 
+The first admin now keeps the quotas and retentions that it sets or sees in `ca.register/`, and `restore` takes those that are later than the backup. It never takes a shorter retention, since the restore may be meant to undo one.
+
 ## Why the rest can't be fixed
 
 The backup and the admin's directory are the same as in a run where nothing was changed, and in that run every client must keep its access. Shutting all clients out until they are enrolled again would cover both, and would strand a fleet that can't be reached otherwise.
 
-A change of settings by this very profile could be noted as the root key is. We did not build that. The plan shows the retentions before it is confirmed, and whatever a shorter one drops is still in the backup.
-
 ## Tests
 
-`e2e.TestEveryRestoreFollowsAChangeOfRootKeyThatWasInterrupted` checks the refusal. `scenario.TestARestoreKeepsARevocationThatOnlyTheLostClusterKnew` is expected to fail.
+`e2e.TestEveryRestoreFollowsAChangeOfRootKeyThatWasInterrupted` checks the refusal, and `e2e.TestARestoreKeepsLaterQuotasAndLongerRetentions` failed before. `scenario.TestARestoreKeepsARevocationThatOnlyTheLostClusterKnew` is expected to fail.

@@ -128,7 +128,7 @@ type RestoreOptions struct {
 	RootKeysPath string
 	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
 	UseRootKey string
-	// These replace the backup's retentions, unless they are nil. A retention that was lengthened after the backup
+	// These replace the backup's retentions, unless they are nil. A retention that was lengthened without this admin's knowledge
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
 	ContentsRetention, HistoryRetention *time.Duration
 }
@@ -163,6 +163,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 			return nil, err
 		}
 		r.Censuses = append(r.Censuses, census)
+	}
+	if err := r.registrar.CarrySettings(r.Backup.Map); err != nil {
+		return nil, err
 	}
 	settings := r.Backup.Map.Settings
 	if o.ContentsRetention != nil {

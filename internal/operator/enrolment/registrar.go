@@ -28,11 +28,12 @@ const (
 
 // Registrar keeps the cluster's register and the first admin's copy of it in step.
 type Registrar struct {
-	admin   *profile.Profile
-	pool    *link.Pool // This is nil if the cluster is not asked.
-	timeout time.Duration
-	note    func(format string, args ...any)
-	known   *pb.ClusterMap // This has all that either copy holds. Only its values are set.
+	admin    *profile.Profile
+	pool     *link.Pool // This is nil if the cluster is not asked.
+	timeout  time.Duration
+	note     func(format string, args ...any)
+	known    *pb.ClusterMap // This has all that either copy holds. Only its values are set.
+	settings *pb.ClusterMap // These are the latest that the cluster has shown, or nil.
 }
 
 // OpenRegistrar reads the admin's copy. Note is told of trouble that need not stop the command.
@@ -95,6 +96,7 @@ func (r *Registrar) exchange(ctx context.Context) error {
 			if len(missing) > 0 {
 				r.note("the cluster's register is full, so only %s knows of the newest names", profile.RegisterDir)
 			}
+			r.settings = settingsOf(m)
 			r.known.Values = register.With(slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return !register.Owns(v) }), missing)
 			return nil
 		}
@@ -149,7 +151,7 @@ func (r *Registrar) readCopy() error {
 // writeCopy keeps what other commands have written meanwhile.
 func (r *Registrar) writeCopy(ctx context.Context) error {
 	path := r.copyPath()
-	if path == "" || len(r.known.Values) == 0 {
+	if path == "" || len(r.known.Values) == 0 && r.settings == nil {
 		return nil
 	}
 	dir, err := host.OpenDir(filepath.Dir(path))
@@ -167,7 +169,7 @@ func (r *Registrar) writeCopy(ctx context.Context) error {
 	if err := r.readCopy(); err != nil {
 		return err
 	}
-	return host.WriteFile(dir, filepath.Base(path), register.Pack(r.known))
+	return errors.Join(host.WriteFile(dir, filepath.Base(path), register.Pack(r.known)), r.writeSettings(dir))
 }
 
 // CarryOver adds to a restored cluster's map the revocations and entries that are newer than its backup.

@@ -17,8 +17,8 @@ type Quota struct {
 const NoLimit = math.MaxInt64
 
 const (
-	// quotaPrefix starts the names of the map's values that hold quotas. The client's name follows, or nothing for all clients.
-	quotaPrefix = "quota/"
+	// QuotaPrefix starts the names of the map's values that hold quotas. The client's name follows, or nothing for all clients.
+	QuotaPrefix = "quota/"
 	// Unless an admin sets them, a day's growth is an eighth of a replica's share of its disk, within these bounds, and live bytes are half of that.
 	minGrowth, maxGrowth = 64 << 20, 16 << 30
 )
@@ -46,10 +46,10 @@ func (m *ClusterMap) DefaultQuota(node uint32, disk int64) Quota {
 // Quotas returns those that an admin has set, by the client's name. The empty name stands for all clients.
 func (m *ClusterMap) Quotas() map[string]Quota {
 	all := map[string]Quota{}
-	for _, v := range m.ValuesUnder(quotaPrefix) {
+	for _, v := range m.ValuesUnder(QuotaPrefix) {
 		var q Quota
 		if _, err := binary.Decode(v.Data, binary.BigEndian, &q); err == nil {
-			all[strings.TrimPrefix(v.Name, quotaPrefix)] = q
+			all[strings.TrimPrefix(v.Name, QuotaPrefix)] = q
 		}
 	}
 	return all
@@ -57,7 +57,7 @@ func (m *ClusterMap) Quotas() map[string]Quota {
 
 // SetQuota is the change that sets a client's quota, or with the empty name that of all clients. It has no effect on a later map.
 func (m *ClusterMap) SetQuota(name string, q Quota) *MapChange {
-	v := &Value{Name: quotaPrefix + name}
+	v := &Value{Name: QuotaPrefix + name}
 	if q != (Quota{}) {
 		v.Data, _ = binary.Append(nil, binary.BigEndian, q) // It fails only for types without a fixed size.
 	}

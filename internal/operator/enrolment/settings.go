@@ -1,0 +1,79 @@
+package enrolment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// Beside its copy of the register, the first admin keeps the settings and quotas of the newest map that it has seen,
+// since a backup can't know of later ones.
+
+const settingsSuffix = ".settings"
+
+// settingsOf returns the part of a map that is kept.
+func settingsOf(m *pb.ClusterMap) *pb.ClusterMap {
+	return &pb.ClusterMap{Version: m.Version, Settings: m.Settings, Values: slices.Clone(m.ValuesUnder(pb.QuotaPrefix))}
+}
+
+// later orders two maps. A restored cluster repeats the versions that followed its backup, and has a later first epoch.
+func later(a, b *pb.ClusterMap) bool {
+	return cmp.Or(cmp.Compare(a.GetSettings().GetFirstEpoch(), b.GetSettings().GetFirstEpoch()), cmp.Compare(a.GetVersion(), b.GetVersion())) > 0
+}
+
+// readSettings returns an empty map if none has been kept.
+func (r *Registrar) readSettings() (*pb.ClusterMap, error) {
+	path, saved := r.copyPath()+settingsSuffix, new(pb.ClusterMap)
+	if r.copyPath() == "" {
+		return saved, nil
+	}
+	data, err := profile.ReadFile(path, pb.MaxValues)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := register.Unpack(data, saved); err != nil {
+		return nil, fmt.Errorf("%s is damaged (%w): delete it, and check the retentions and quotas yourself", path, err)
+	}
+	return saved, nil
+}
+
+// writeSettings keeps those that the cluster has shown, unless later ones are kept. The caller holds the directory's lock.
+func (r *Registrar) writeSettings(dir host.Dir) error {
+	if saved, _ := r.readSettings(); !later(r.settings, saved) { // A file that can't be read is replaced.
+		return nil
+	}
+	return host.WriteFile(dir, filepath.Base(r.copyPath())+settingsSuffix, register.Pack(r.settings))
+}
+
+// CarrySettings gives a backup's map the quotas and the retentions that were set after it.
+// A retention never gets shorter, since the restore may be meant to bring back what that one has dropped.
+func (r *Registrar) CarrySettings(m *pb.ClusterMap) error {
+	saved, err := r.readSettings()
+	if err != nil || !later(saved, m) {
+		return err
+	}
+	s := m.Settings
+	s.ContentsRetentionMs = longer(s.ContentsRetentionMs, saved.Settings.GetContentsRetentionMs())
+	s.HistoryRetentionMs = longer(s.HistoryRetentionMs, saved.Settings.GetHistoryRetentionMs())
+	m.Values = register.With(slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.QuotaPrefix) }), saved.Values)
+	return nil
+}
+
+// longer compares retentions, of which 0 is for ever.
+func longer(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
+}
