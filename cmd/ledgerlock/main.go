@@ -45,10 +45,12 @@ func main() {
 func run(ctx context.Context) exitCode {
 	root := rootCommand()
 	parsed := false // Any error before this is set is about the command line.
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-		parsed = err == nil
-		return err
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+			return err
+		}
+		parsed = true
+		return resolvePaths(cmd, args)
 	}
 	results := &resultWriter{Writer: os.Stdout}
 	root.SetOut(results)

@@ -13,6 +13,9 @@ import { proxyFor, tunnel } from "./proxy.js";
 import type { Deadline } from "./time.js";
 import { certificateId } from "./trust.js";
 
+/** Nothing that is written can be taken back, so a request waits while so many bytes may still be on their way. */
+const MOST_BACKLOG = 256 * 1024;
+
 export type RequestInit = MessageInitShape<typeof RequestSchema>;
 
 /** Why a connection ended. `lasting` means that trying its address again won't help. */
@@ -76,6 +79,10 @@ export class Connection {
    */
   async ask(request: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
     if (!(await deadline.wait(this.#greeted)) || this.failure) return undefined;
+    while (this.#sent - this.#arrived >= MOST_BACKLOG) {
+      await deadline.wait(this.#probe());
+      if (deadline.passed || this.#closed.signal.aborted) return undefined;
+    }
     const tag = ++this.#lastTag;
     try {
       const reply = this.#send(tag, request);

@@ -25,7 +25,9 @@ export function verify(json: string, caPem: string): ProvenVerdict {
     check(proof?.type === "String", "it has no proof");
     const proven = trust.verify(fromBinary(ProofSchema, Buffer.from(proof.value, "base64")));
     const rejected = member(root, "rejected");
-    const verdict = judge(proven, rejected && { digest: hashIn(rejected, "digest"), change: hashIn(rejected, "change") });
+    const ours = rejected && { digest: hashIn(rejected, "digest"), change: hashIn(rejected, "change") };
+    check(!ours || ours.digest.some(Boolean) || ours.change.some(Boolean), "it names no rejected contents");
+    const verdict = judge(proven, ours);
     check(verdict, "a refusal is no verdict");
     // Protobuf has many spellings of one proof, so only its base64 has to be canonical.
     let expected = { ...verdict, proof: Buffer.from(proof.value, "base64").toString("base64") };

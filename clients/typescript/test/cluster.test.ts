@@ -148,6 +148,7 @@ for (const size of [0, 100, 1 << 20]) {
     assert.equal(verify(closed.toString(), caOf(cluster)).outcome, "closed");
     const reused = await cluster.run(["commit", object, newFile(ONE), "--json", "--id", verdict.id], EXIT_CODES.reused);
     assert.equal(verify(reused.toString(), caOf(cluster)).outcome, "reused");
+    assert.throws(() => verify(reused.toString().replace(/"rejected":\s*\{[^}]*\}/, '"rejected":{}'), caOf(cluster)), /no rejected contents/);
   });
 }
 

@@ -56,6 +56,28 @@ test("a slow upload is sent once", async (t) => {
   assert.equal(hellos, 0);
 });
 
+test("calls that time out behind an upload send nothing", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  const id = await client.newId("app/dead");
+  let [commits, stalled] = [0, false];
+  const uploading = new Promise<void>((resolve) => {
+    relay.onRequest = (request) => {
+      if (request.call.case === "commit") [commits, stalled] = [commits + 1, true];
+      if (stalled) resolve();
+      return stalled && NEVER;
+    };
+  });
+  const first = client.commit("app/dead", Buffer.alloc(1 << 20), { id });
+  await uploading;
+  for (let tries = 0; tries < 3; tries++) {
+    assert.equal((await client.commit("app/dead", Buffer.alloc(1 << 20), { id, timeoutMs: 300 })).outcome, "unknown");
+  }
+  assert.equal(commits, 1);
+  client.close();
+  await first;
+});
+
 test("a slow download is waited for", async (t) => {
   await cluster.run(["commit", "app/download", newFile(Buffer.alloc(1 << 20))]);
   const relay = await Relay.start(t, cluster);

@@ -3,9 +3,12 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,4 +100,30 @@ func TestAReadHoldsRoomUntilItsAnswerHasLeft(t *testing.T) {
 	must.Equal(t, w.Body.Len(), size)
 	must.Equal(t, g.answer(httptest.NewRequest(http.MethodGet, "/v1/objects/missing", nil)).Code, http.StatusNotFound)
 	must.Equal(t, free(maxHeldBytes), true)
+}
+
+func TestAWriteOfUnknownLengthHoldsOnlyWhatItHasRead(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	dialing := make(chan struct{})
+	dialed := sync.OnceFunc(func() { close(dialing) })
+	client := must.Get(ledgerlock.New(local.StartTest(t, local.Options{Nodes: 1, Shards: 1}).AdminProfile(), ledgerlock.WithStateDir(t.TempDir()),
+		ledgerlock.WithDialer(func(context.Context, string) (net.Conn, error) {
+			dialed()
+			return nil, errors.New("the cluster is down")
+		})))
+	defer client.Close()
+	g := newHandler(ctx, client, time.Minute).(*gateway)
+
+	put := httptest.NewRequestWithContext(ctx, http.MethodPut, "/v1/objects/a", bytes.NewReader([]byte("hello")))
+	put.Header.Set("Idempotency-Key", "01a2ef85-8856-7004-886a-0aa6f5ca29d2")
+	put.ContentLength = -1
+	answered := make(chan struct{})
+	go func() { g.answer(put); close(answered) }()
+	<-dialing
+	must.Equal(t, g.held.TryAcquire(maxHeldBytes-5), true)
+	must.Equal(t, g.held.TryAcquire(1), false)
+	giveUp()
+	<-answered
+	must.Equal(t, g.held.TryAcquire(5), true)
 }

@@ -49,10 +49,12 @@ func (g *gateway) put(r *request) error {
 		if err := g.hold(r, size); err != nil {
 			return none, err
 		}
-		defer g.held.Release(size)
 		// The caller's time to send did not run while it waited. A connection that has no deadline needs no new one.
 		_ = http.NewResponseController(r.w).SetReadDeadline(time.Now().Add(transferTimeout))
 		contents, err := r.contents()
+		read := int64(len(contents))
+		g.held.Release(size - read)
+		defer g.held.Release(read)
 		switch {
 		case err != nil:
 			return none, err

@@ -18,3 +18,15 @@ func Abs(path string) (string, error) {
 	dir, err := os.Getwd()
 	return dir + string(filepath.Separator) + path, err
 }
+
+// Resolve returns a path to the same place with no ".." after a name, so that filepath.Join and filepath.Dir keep its meaning.
+func Resolve(path string) (string, error) {
+	names := strings.Split(filepath.ToSlash(path), "/")
+	for i, name := range slices.Backward(names) {
+		if name == ".." {
+			start, err := filepath.EvalSymlinks(filepath.FromSlash(strings.Join(names[:i+1], "/")))
+			return filepath.Join(start, filepath.Join(names[i+1:]...)), err
+		}
+	}
+	return path, nil
+}

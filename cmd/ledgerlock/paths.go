@@ -1,0 +1,37 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// resolvePaths makes a ".." mean what it does to the shell's other commands, in the paths of files that those read or write too.
+// Machines' folders and state directories are left as they are, since the data that they lead to must not seem to vanish.
+func resolvePaths(cmd *cobra.Command, args []string) error {
+	for _, name := range []string{"from", "out", "export", "token-file"} {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed {
+			path, err := host.Resolve(flag.Value.String())
+			if err != nil {
+				return err
+			}
+			if err := flag.Value.Set(path); err != nil {
+				return err
+			}
+		}
+	}
+	if cmd.HasParent() && cmd.Parent().Name() == "backup" {
+		for i, name := range strings.Fields(cmd.Use)[1:] {
+			if name == "FOLDER" {
+				continue
+			}
+			var err error
+			if args[i], err = host.Resolve(args[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
