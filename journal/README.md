@@ -229,6 +229,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
 - [full-revocations-block-anchor-replace](bugs/full-revocations-block-anchor-replace.md): Once the revocations were full, a dead anchor could not be replaced.
+- [gateway-chunked-writes-block-reads](bugs/gateway-chunked-writes-block-reads.md): Small chunked writes used up the gateway's room.
 - [gateway-lost-race-is-409](bugs/gateway-lost-race-is-409.md): The gateway answered a lost If-Match race with 409.
 - [gateway-reads-hold-unbounded-memory](bugs/gateway-reads-hold-unbounded-memory.md): Reads were not counted against the gateway's 64 MiB.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
@@ -256,6 +257,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [missing-marker-deletes-tables](bugs/missing-marker-deletes-tables.md): A store that lacked one empty file was wiped at the next start.
 - [missing-mount-taken-for-wiped-disk](bugs/missing-mount-taken-for-wiped-disk.md): A data directory that was not mounted was taken for a wiped disk.
 - [move-misses-shared-host](bugs/move-misses-shared-host.md): `move` put an anchor on a node's host.
+- [moved-node-unreachable-without-quorum](bugs/moved-node-unreachable-without-quorum.md): A node that had moved was never reached if another was down.
 - [nested-request-holds-the-event-loop](bugs/nested-request-holds-the-event-loop.md): Requests that were costly to decode delayed every client.
 - [new-node-cannot-start-after-revocations](bugs/new-node-cannot-start-after-revocations.md): After 60,000 revocations, neither an added node nor a restored cluster started.
 - [node-add-topology-skips-interrupted-node](bugs/node-add-topology-skips-interrupted-node.md): `node add --topology`, interrupted and repeated, left a node without a folder.
@@ -298,6 +300,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revert-skips-region-and-exits-0](bugs/revert-skips-region-and-exits-0.md): A revert exited 0, and left a region on the rollout's version.
 - [revocation-dated-ahead-after-loss](bugs/revocation-dated-ahead-after-loss.md): After a loss or a restore, revocations were dated 11 minutes ahead.
 - [rollback-cannot-be-acknowledged](bugs/rollback-cannot-be-acknowledged.md): A damaged state directory turned an accepted loss into a rollback for ever.
+- [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [rollout-id-takes-two-contents](bugs/rollout-id-takes-two-contents.md): A rollout committed an edited file in its next region.
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
 - [rotation-ends-bench-set-up](bugs/rotation-ends-bench-set-up.md): A key rotation ended `bench` before it measured.
@@ -331,12 +334,14 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
+- [typescript-dead-calls-clog-the-uplink](bugs/typescript-dead-calls-clog-the-uplink.md): The TypeScript client uploaded every commit that had timed out.
 - [typescript-never-rereads-profile](bugs/typescript-never-rereads-profile.md): A running TypeScript client never took up a new profile.
 - [typescript-rehearsal-verdicts-differ](bugs/typescript-rehearsal-verdicts-differ.md): TypeScript's verdicts from a rehearsal did not say so.
 - [typescript-removed-state-stops-writes](bugs/typescript-removed-state-stops-writes.md): The TypeScript client never wrote again once its state directory was removed.
 - [typescript-resolve-closes-misspelt-object](bugs/typescript-resolve-closes-misspelt-object.md): The TypeScript client closed an ID on a misspelt object, and one damaged intent hid the rest.
 - [typescript-starves-on-thin-link](bugs/typescript-starves-on-thin-link.md): The TypeScript client could not move 1 MiB over 100 kB/s.
 - [typescript-stuck-on-silent-node](bugs/typescript-stuck-on-silent-node.md): With short time-outs, the TypeScript client never left a silent node.
+- [typescript-verify-accepts-removed-digest](bugs/typescript-verify-accepts-removed-digest.md): The TypeScript `verify` took a reused verdict that named no rejected contents.
 - [unfinished-copy-keeps-follower-full](bugs/unfinished-copy-keeps-follower-full.md): An unfinished copy kept a follower's disk full for ever.
 - [unfinished-revoke-lost-in-restore](bugs/unfinished-revoke-lost-in-restore.md): A revocation that never finished was missing after a restore.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.

@@ -103,6 +103,9 @@ func (c *Cluster) newsFor(theirs *pb.MapNews) *pb.MapNews {
 	if theirs.Version < m.Version {
 		news.Map = m
 	}
+	if self := m.Node(c.ID); self != nil {
+		news.Moved = c.Addresses.News(self.Name, self.Address, self.Moves)
+	}
 	return news
 }
 
@@ -121,6 +124,9 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 		}
 		if p := c.member(c.Map().NodeNamed(conn.Peer().Name).GetId()); p != nil {
 			p.noteLevel(theirs.Level) // Nobody can dial a node that has moved, until the level lets the map say where to.
+			if theirs.Moved.GetName() == p.Name {
+				c.NoteMove(theirs.Moved)
+			}
 		}
 		conn.Send(c.newsFor(theirs))
 	}

@@ -25,16 +25,17 @@ func (c *Cluster) RecordAddresses() {
 // record makes one try, and returns any obstacle that an admin must remove.
 func (c *Cluster) record(lacking pb.Addresses) string {
 	if c.Map().LevelInUse() < 1 { // The first release's replicas would ignore the change.
-		c.tellLevel()
+		c.tellControl()
 		if err := c.UseLevel(); err != nil {
 			return err.Error()
 		}
 		return ""
 	}
+	var status pb.Reply_Status
 	var obstacle string
 	answered := c.Runtime.NewSignal()
 	c.ChangeMap(&pb.MapChange{Readdress: lacking}, func(reply *pb.Reply) {
-		if reply.Status == pb.Reply_INVALID {
+		if status = reply.Status; status == pb.Reply_INVALID {
 			obstacle = reply.Detail
 		}
 		answered.Notify()
@@ -42,11 +43,14 @@ func (c *Cluster) record(lacking pb.Addresses) string {
 	if !answered.Wait(c.Ctx, host.Forever) {
 		return ""
 	}
+	if status != pb.Reply_OK {
+		c.tellControl()
+	}
 	return obstacle
 }
 
-// tellLevel exchanges maps with the control group's members, whose leader may be unable to ask this node for its level.
-func (c *Cluster) tellLevel() {
+// tellControl exchanges maps with the control group's members, which may be unable to dial this node. They so learn its level and its address.
+func (c *Cluster) tellControl() {
 	for _, m := range c.Map().Shard(control.Group).GetMembers() {
 		if p := c.member(m.Node); p != nil && p.Id != c.ID {
 			p.exchangeMaps(func() bool { return false })

@@ -6,6 +6,7 @@ package nodeenv
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,7 @@ type Env struct {
 	Dialer *transport.AdaptiveDialer
 
 	stretch atomic.Int64 // This is how much longer than usual the node waits. Only MeasureLoad writes it.
+	moved   sync.Map     // By name, this has the *pb.NewAddress that a node has last given as its own.
 }
 
 // New returns the environment of a node that starts from a map. The caller replaces Map if it learns newer ones.
@@ -90,8 +92,17 @@ func (e *Env) locate(name, address string) string {
 	if n := m.NodeNamed(name); n.GetMoves() > 0 {
 		address, moves = n.Address, n.Moves
 	}
-	return e.Addresses.Locate(name, address, moves)
+	if news := e.Addresses.News(name, address, moves); news != nil {
+		address, moves = news.Address, news.Moves
+	}
+	if own, ok := e.moved.Load(name); ok {
+		return pb.Addresses{own.(*pb.NewAddress)}.Locate(name, address, moves)
+	}
+	return address
 }
+
+// NoteMove takes a node's word for where it is now. The control group may need that node before it can change the map.
+func (e *Env) NoteMove(own *pb.NewAddress) { e.moved.Store(own.Name, own) }
 
 // DialNode is Dial for a node of the map.
 func (e *Env) DialNode(node *pb.NodeInfo, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {

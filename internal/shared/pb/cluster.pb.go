@@ -793,6 +793,7 @@ type MapNews struct {
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`          // if the other side's is older
 	Usable        bool                   `protobuf:"varint,3,opt,name=usable,proto3" json:"usable,omitempty"`   // the sender can anchor its writes
 	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`   // the feature level of the sender's build
+	Moved         *NewAddress            `protobuf:"bytes,151,opt,name=moved,proto3" json:"moved,omitempty"`    // the sender's own, while the map lacks it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +854,13 @@ func (x *MapNews) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *MapNews) GetMoved() *NewAddress {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
 }
 
 type Settings struct {
@@ -2170,12 +2178,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
-	"\v_if_version\"|\n" +
+	"\v_if_version\"\xab\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\bR\x06usable\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"\xbd\x04\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12-\n" +
+	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\"\xbd\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2353,32 +2362,33 @@ var file_cluster_proto_depIdxs = []int32{
 	3,  // 16: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
 	26, // 17: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
 	0,  // 18: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	11, // 19: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	0,  // 20: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	24, // 21: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	8,  // 22: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	0,  // 23: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	11, // 24: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	0,  // 25: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	19, // 26: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	18, // 27: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	27, // 28: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	3,  // 29: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	20, // 30: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	22, // 31: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	28, // 32: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	29, // 33: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	30, // 34: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	21, // 35: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	30, // 36: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	31, // 37: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	32, // 38: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	11, // 39: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 19: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
+	11, // 20: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	0,  // 21: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	24, // 22: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	8,  // 23: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	0,  // 24: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	11, // 25: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	0,  // 26: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	19, // 27: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	18, // 28: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	27, // 29: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	3,  // 30: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	20, // 31: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	22, // 32: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	28, // 33: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	29, // 34: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	30, // 35: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	21, // 36: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	30, // 37: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	31, // 38: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	32, // 39: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	11, // 40: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

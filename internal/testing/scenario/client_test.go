@@ -203,7 +203,7 @@ func (c *cluster) send(as pki.Identity, to *server, request *pb.Request) *exchan
 func (c *cluster) sendAfter(delay time.Duration, as pki.Identity, to *server, request *pb.Request) *exchange {
 	e := &exchange{cluster: c}
 	e.process = c.NewMachine("caller").Start(as, func(p *machine.Process) {
-		conn, err := transport.DialMachine(p.Context(), p, p, to.Name, to.identity, pb.Hello_REQUESTS, time.Second)
+		conn, err := transport.DialMachine(p.Context(), p, p, to.address(), to.identity, pb.Hello_REQUESTS, time.Second)
 		if err != nil {
 			return
 		}

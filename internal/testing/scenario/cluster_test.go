@@ -64,6 +64,8 @@ type server struct {
 	process           *machine.Process
 	err               error // with which it ended
 
+	moved pb.Addresses // These are in a node's folder.
+
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
 	tableBytes, tablesWritten atomic.Int64
@@ -134,14 +136,16 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 	return func(s *server, p *machine.Process) error {
 		return node.Run(p.Context(), node.Config{
 			ID: info.Id, Map: first, Credentials: c.issue(s.identity), Signer: signer, RootKeys: s.roots,
-			Runtime: p, Network: p, Listener: p.Listen(s.Name), LogDir: watchedDir{p.Dir(s.disk), s}, Logger: quiet,
-			StoreFS: watchedFS{s.store, s}, StoreDir: "store",
+			Runtime: p, Network: p, Listener: p.Listen(s.address()), LogDir: watchedDir{p.Dir(s.disk), s}, Logger: quiet,
+			StoreFS: watchedFS{s.store, s}, StoreDir: "store", Addresses: s.moved,
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			Poison:    true,
 			TuneStore: s.tuneStore,
 		})
 	}
 }
+
+func (s *server) address() string { return s.moved.Locate(s.Name, s.Name, 0) }
 
 func (s *server) tuneStore(o *pebble.Options) {
 	o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20
