@@ -2,12 +2,14 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -23,6 +25,9 @@ const doubtPoll = 10 * time.Millisecond
 //
 // It asks the cluster only if the object has intents of that size, whose digests can't be compared without the object's keys.
 // If that fails, or the wait does, the error matches [ErrUnknown]. It is a [*VerdictError] with no ID.
+//
+// So is the error for an intent whose receipt Lookup has returned, once the object has changed again. The contents may then
+// be a repeat or a new change. Resolve that ID to make them a new one.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
 	return c.inDoubt(ctx, object, func(k *call, r *Request) (bool, error) {
 		if r.contents.digest == proof.DeletionDigest || len(r.parse().Ciphertext) != len(contents)+seal.Overhead {
@@ -56,7 +61,11 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 			if r, err = k.saved(ctx, d.ID); r == nil || !r.contents.change.IsZero() {
 				continue
 			}
-			if matches, err := wanted(&k, r); err != nil {
+			matches, err := wanted(&k, r)
+			if err == nil && matches && d.Shown && !d.UnderWay {
+				err = k.checkStillHead(ctx, d.ID)
+			}
+			if err != nil {
 				return nil, cannotTell(object, d.ID, err)
 			} else if matches && d.UnderWay {
 				underWay = append(underWay, d.ID)
@@ -76,6 +85,22 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 			return nil, cannotTell(object, awaited[0], fmt.Errorf("it is still under way: %w", context.Cause(ctx)))
 		}
 	}
+}
+
+// checkStillHead is for an ID whose sender may have been told that it committed. While its version is the head,
+// its receipt is a true answer to a repeat and to a new change alike. After that, any answer would be a guess.
+func (k *call) checkStillHead(ctx context.Context, id ID) error {
+	f, err := k.lookup(ctx, id)
+	if errors.Is(err, ErrTooOld) || err == nil && (f == nil || f.Kind != proof.Receipt) {
+		return nil // A repeat would not be told that it committed.
+	} else if err != nil {
+		return err
+	}
+	p, err := k.read(ctx, &pb.Read{})
+	if err == nil && p.head.Version > f.Head.Version {
+		err = fmt.Errorf("that made version %d, which has been replaced, and %w", f.Head.Version, intent.ErrShown)
+	}
+	return err
 }
 
 // doubts returns the object's intents that may be the caller's. A store of the caller's has no others.

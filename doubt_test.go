@@ -370,3 +370,78 @@ func TestADeleteLineNeverFollowsAnotherDeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenLeavesTheIntentOfACallThatIsUnderWay(t *testing.T) {
+	for _, shape := range []string{"one program", "two programs", "two commands", "a store of the caller's"} {
+		t.Run(shape, func(t *testing.T) {
+			play(t, func(s *stage) {
+				disk, start := s.NewDisk("state"), func(d *machine.Disk) *Client { return s.clientOn(d) }
+				if shape == "two commands" {
+					start = s.lineOn
+				}
+				sender := start(disk)
+				opener := start(disk)
+				switch shape {
+				case "one program":
+					opener = sender
+				case "a store of the caller's":
+					sender = s.clientWith(nil, WithIntentStore(struct{ IntentStore }{sender.state}))
+					opener = sender
+				}
+				s.onCommit(func(_ *pb.Transaction, decide func() *pb.Reply) *pb.Reply { decide(); return nil })
+				var v Verdict
+				s.app.Go(func() { v, _ = sender.Put(s.within(time.Second), object, []byte("a")) })
+				s.sleep(100 * time.Millisecond)
+				s.equal("settled", len(must.Get(opener.Open(s.ctx, object)).Settled()), 1)
+				opener.state.Release()
+				s.sleep(2 * time.Second)
+				s.equal("outcome", v.Outcome, Unknown)
+				if shape == "two commands" {
+					s.end(sender)
+					sender = start(disk)
+				}
+				s.equal("in doubt", s.inDoubt(sender, "a"), []ID{v.ID})
+			})
+		})
+	}
+}
+
+// Whoever looked the ID up may or may not have been its sender, so the same contents may or may not be a repeat.
+func TestAVerdictThatWasLookedUpIsResumedOnlyWhileItIsTheHead(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		c := s.clientOn(disk)
+		id := s.doubt(c, "a", true)
+		s.end(c)
+		c = s.commandOn(disk)
+		s.expect(Committed)(c.Lookup(s.ctx, object, id))
+		s.end(c)
+		disk.Damage("intents.log", func(b []byte) []byte { return append(b, 1) }) // The next write rewrites the log.
+
+		c = s.clientOn(disk)
+		s.equal("while it is the head", s.inDoubt(c, "a"), []ID{id})
+		s.put(c, "b")
+		s.end(c)
+		c = s.clientOn(disk)
+		_, err := c.InDoubt(s.ctx, object, []byte("a"))
+		s.is(err, ErrUnknown)
+		s.equal("other contents", s.inDoubt(c, "c"), "[]")
+		s.expect(Committed)(c.Resolve(s.ctx, object, id))
+		s.equal("once it has been resolved", s.inDoubt(c, "a"), "[]")
+	})
+}
+
+func TestAWaitingInDoubtHoldsUpNoDropAndNoWriter(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		slow, waiter := s.clientOn(disk), s.clientOn(disk)
+		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply { s.script = nil; return nil })
+		s.app.Go(func() { _, _ = slow.Put(s.within(time.Second), object, []byte("a")) })
+		s.sleep(100 * time.Millisecond)
+		s.put(waiter, "told")
+		s.app.Go(func() { _, _ = waiter.InDoubt(s.within(time.Second), object, []byte("a")) })
+		s.sleep(100 * time.Millisecond)
+		s.equal("in doubt after a kill", s.inDoubt(s.clientOn(disk.Copy()), "told"), "[]")
+		s.expect(Committed)(s.clientOn(disk).Put(s.within(200*time.Millisecond), object, []byte("b")))
+	})
+}

@@ -136,10 +136,13 @@ func (d *driver) block(f func() result) (result, time.Duration) {
 func (c *Client) usesDirectory() bool { return c.intents == IntentStore(c.state) }
 
 // drop lets go of the intent of a verdict that the caller is about to be given.
+// One that may have committed stays for a call that is under way, which may yet end as Unknown, and be repeated.
 func (c *Client) drop(v Verdict) {
-	if c.usesDirectory() {
-		c.state.Conclude(v.Object, v.ID, v.Outcome == Unknown || v.Receipt != nil)
-	} else {
+	switch mayHaveCommitted := v.Outcome == Unknown || v.Receipt != nil; {
+	case mayHaveCommitted && c.state.MayBeTold(v.Object, v.ID):
+	case c.usesDirectory():
+		c.state.Conclude(v.Object, v.ID, mayHaveCommitted)
+	default:
 		c.intents.Settle(v.Object, v.ID)
 	}
 }

@@ -46,7 +46,7 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 }
 
 func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	return answerOf(f.client.Lookup(ctx, object, id))
+	return answerOf(f.client.lookupID(ctx, object, id))
 }
 
 func (f fleetClient) Check(ctx context.Context, object string, id ID, contents []byte, settle bool) (fleet.Answer, error) {

@@ -76,7 +76,19 @@ func (k *call) resolve(ctx context.Context, id ID) (*fact, error) {
 
 // Lookup returns the ID's verdict, and changes nothing. If there is none yet, it is Unknown with ErrNoVerdict
 // as its Cause, and the ID may still commit. An error means that the authority gave no answer.
+//
+// The ID's intent stays, since the caller may not be its sender. See [Client.InDoubt] for what then becomes of it.
 func (c *Client) Lookup(ctx context.Context, object string, id ID) (Verdict, error) {
+	v, err := c.lookupID(ctx, object, id)
+	if v.Outcome == Committed && c.usesDirectory() {
+		if err = c.state.NoteShown(ctx, object, id); err != nil {
+			return Verdict{Object: object, ID: id, Cause: err}, err
+		}
+	}
+	return v, err
+}
+
+func (c *Client) lookupID(ctx context.Context, object string, id ID) (Verdict, error) {
 	var f *fact
 	k, err := c.begin(ctx, object)
 	if err == nil {

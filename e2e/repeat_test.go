@@ -169,6 +169,23 @@ func TestAnIntentStaysUntilItsVerdictIsShown(t *testing.T) {
 	d.isAt("d", 1)
 }
 
+func TestALineNeverGuessesAboutAVerdictThatMayHaveBeenTold(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	deaf := d
+	deaf.shell = d.redirected(`>"$0"`, "/dev/full")
+	deaf.commit(ok, "unprinted")
+	d.run(ok, "lookup", "looked-up", d.doubt(true, "looked-up"))
+	for _, name := range []string{"unprinted", "looked-up"} {
+		d.put(name, "later")
+		d.commit(unknown, name).says("may have been told", "ledgerlock reconcile "+name)
+		d.isAt(name, 2)
+		d.run(ok, "reconcile", name)
+		d.commit(ok, name)
+		d.isAt(name, 3)
+	}
+}
+
 func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

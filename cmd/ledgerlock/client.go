@@ -132,6 +132,8 @@ func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
 func (c *invocation) concludeWrite(v ledgerlock.Verdict) error {
 	if c.printVerdict(c.cmd, v) {
 		c.directory.Release()
+	} else {
+		c.directory.ReleaseAsShown()
 	}
 	return exitFor(v.Outcome)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 func deleteCommand() *cobra.Command {
@@ -61,7 +62,7 @@ func (c *invocation) checkDeletable(ch change) error {
 			return nil
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, intent.ErrShown) { // This line has an ID, so it need not guess.
 		return err
 	}
 	switch v, err := c.Lookup(c.ctx, ch.object, ch.id); {

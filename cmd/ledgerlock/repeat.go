@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 // commitOnce commits a change that has no ID. An intent for its object and contents means that an earlier command
@@ -12,7 +13,11 @@ import (
 func (c *invocation) commitOnce(ch change) error {
 	earlier, err := c.claimInDoubt(ch)
 	if doubt, ok := errors.AsType[*ledgerlock.VerdictError](err); ok {
-		defer note(c.cmd, "%v\nThis line sent nothing, and has no ID of its own. To keep trying, run the same line again", err)
+		next := "To keep trying, run the same line again"
+		if errors.Is(err, intent.ErrShown) {
+			next = "If it is a new change, run it again after:\n  " + suggest(c.cmd, "reconcile", []string{ch.object})
+		}
+		defer note(c.cmd, "%v\nThis line sent nothing, and has no ID of its own. %s", err, next)
 		return c.concludeWrite(doubt.Verdict)
 	} else if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)

@@ -17,21 +17,34 @@ type label struct {
 	owner Owner
 	// listed is set once a caller who is not the owner has been given the verdict, and need not be given it again.
 	listed bool
+	// shown is set once the verdict has gone to a caller who may or may not be the sender, or who may not have got it.
+	shown bool
 	// sender names the lock that a process holds for as long as it may still tell the verdict, unless it is 0.
 	sender uint64
 }
 
 const labelSize = 1 + 1 + 8
 
+// These are the bits of a label's second byte.
+const (
+	listedBit = 1 << iota
+	shownBit
+)
+
 func (l label) encode() []byte {
 	b := [labelSize]byte{byte(l.owner)}
 	if l.listed {
-		b[1] = 1
+		b[1] |= listedBit
+	}
+	if l.shown {
+		b[1] |= shownBit
 	}
 	return binary.BigEndian.AppendUint64(b[:2], l.sender)
 }
 
-func parseLabel(b []byte) label { return label{Owner(b[0]), b[1] != 0, binary.BigEndian.Uint64(b[2:])} }
+func parseLabel(b []byte) label {
+	return label{Owner(b[0]), b[1]&listedBit != 0, b[1]&shownBit != 0, binary.BigEndian.Uint64(b[2:])}
+}
 
 // withdrawn is set if the saver has been told that no log will ever have the intent.
 func (c change) withdrawn() bool { return c.by != nil && c.by.withdrawn }
@@ -69,7 +82,7 @@ func (s *state) make(c change) (found bool) {
 func (s *state) leave(k key, l label) (found bool) {
 	v, found := s.intents[k]
 	if found {
-		if v.listed = v.listed || l.listed; v.sender == l.sender {
+		if v.listed, v.shown = v.listed || l.listed, v.shown || l.shown; v.sender == l.sender {
 			v.sender = 0
 		}
 		s.intents[k] = v

@@ -38,6 +38,17 @@ func (d *Directory) Release() {
 	d.holding, d.held, d.ended = false, nil, nil
 }
 
+// ReleaseAsShown is Release for a command that could not print its verdict, and tells it by its exit code alone.
+// The intents stay, as after NoteShown.
+func (d *Directory) ReleaseAsShown() {
+	d.mu.Lock()
+	for i := range d.held {
+		d.held[i].left, d.held[i].shown = true, true
+	}
+	d.mu.Unlock()
+	d.Release()
+}
+
 // Keep has Release leave an intent, whose verdict the command will not print after all.
 func (d *Directory) Keep(object string, id proof.ID) {
 	d.mu.Lock()

@@ -18,8 +18,12 @@ import (
 //   - An intent has an owner, who alone finds it by its contents. If it may have committed, it is dropped only by
 //     the owner, or by a caller that names its ID, and so speaks for the sender. Listing an object's intents is not enough.
 //   - While a call may still tell the verdict, its process holds the lock that the intent names as its sender.
-//     It lets go of that only once the drop is durable. Nobody else is given such an intent.
+//     It lets go of that only once the drop is durable. Nobody else is given such an intent, and no listing drops it.
+//   - If it is not known whether the sender has been told, the intent stays, and is marked as shown.
 //   - A drop is never given up. If the log can't take it, it is set aside (aside.go), or Close fails.
+
+// ErrShown is why a change is not taken for the repeat of an intent that is marked as shown.
+var ErrShown = errors.New("its verdict may have been told already: resolve its ID to make this a new change")
 
 // Owner is a kind of caller.
 type Owner byte
@@ -131,6 +135,29 @@ func (d *Directory) Conclude(object string, id proof.ID, mayHaveCommitted bool) 
 	return d.conclude(c)
 }
 
+// MayBeTold reports whether a call, of any process, may still tell the verdict of an intent.
+func (d *Directory) MayBeTold(object string, id proof.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := key{object, id}
+	if sender := d.state.intents[k].sender; d.calls.open[k] == 0 && sender != d.calls.sender {
+		gone, _ := d.isGone(sender) // After an error it may not be.
+		return !gone
+	}
+	return d.calls.open[k] > 0
+}
+
+// NoteShown marks an intent, if there is one, whose receipt may or may not have reached its sender.
+func (d *Directory) NoteShown(ctx context.Context, object string, id proof.ID) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.refresh(ctx)
+	if k := (key{object, id}); err == nil && !d.state.intents[k].shown {
+		d.note(change{key: k, saved: saved{label: label{shown: true}}, left: true})
+	}
+	return err
+}
+
 // lockSender is for the writer, before it writes intents.
 func (d *Directory) lockSender() (err error) {
 	if c := &d.calls; c.sender != 0 && c.lock == nil {
@@ -154,6 +181,8 @@ type Doubt struct {
 	ID proof.ID
 	// UnderWay is set if a call, of any process, may still tell the verdict and drop the intent.
 	UnderWay bool
+	// Shown is set if its sender may have been told that it committed.
+	Shown bool
 }
 
 // Doubts returns an object's intents that this kind of caller owns, or that have no known owner. The IDs rise.
@@ -187,7 +216,7 @@ func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, 
 	for _, id := range d.state.idsOf(object, own) {
 		k := key{object, id}
 		sender := d.state.intents[k].sender
-		doubts = append(doubts, Doubt{id, d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender]})
+		doubts = append(doubts, Doubt{id, d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender], d.state.intents[k].shown})
 	}
 	return doubts, nil
 }

@@ -100,14 +100,16 @@ func (d *Directory) runWriter() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var err error
-	for {
+	for lingerEnds := d.rt.Elapsed() + linger; ; {
 		d.serveReaders()
 		if len(d.savers) > 0 {
 			d.gather()
 			err = d.flush(false)
+			lingerEnds = d.rt.Elapsed() + linger
 			continue
 		}
-		if len(d.readers) > 0 || !d.closed && d.pause(linger) {
+		// Readers don't extend the wait, or one that polls would keep the drops from the disk, and the lock from others.
+		if left := lingerEnds - d.rt.Elapsed(); left > 0 && (len(d.readers) > 0 || !d.closed && d.pause(left)) {
 			continue
 		}
 		if d.unwritten() || d.log.rewrite != nil {
@@ -120,6 +122,7 @@ func (d *Directory) runWriter() {
 		if len(d.savers)+len(d.readers) == 0 && (err != nil && len(d.queue) <= d.log.kept || !d.unwritten()) {
 			break
 		}
+		lingerEnds = d.rt.Elapsed() + linger
 	}
 	if d.owes() {
 		err = fmt.Errorf("cannot record that a verdict was told or a loss acknowledged, so it will be reported again: %w", err)
