@@ -293,7 +293,7 @@ func (a *agent) write() error {
 	}
 	a.File, r.File = a.target.path, a.target.path
 	err := a.claim.hold(a.File)
-	if err == nil && (!a.placed || a.target.touched()) {
+	if err == nil { // The file is read each time, since an edit in place may keep its size and its time.
 		err = a.place()
 	}
 	if err != nil {

@@ -120,7 +120,7 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 	return ledgerlock.Hash(hash.Sum(nil)), err
 }
 
-// touched reports whether the file may have changed since it was last read or written.
+// touched reports whether the file shows signs of a change since it was last read or written.
 func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
 
 // noteAccess keeps up with changes to who may use the file, in case it is deleted and has to be put back.

@@ -25,3 +25,13 @@ func TestAHookThatMovesItsFileAsideComesToAnEnd(t *testing.T) {
 		must.Equal(t, a.record.Done && a.reported, true)
 	}
 }
+
+func TestAnEditThatKeepsTheFilesSizeAndTimeIsUndone(t *testing.T) {
+	a := offline(t, "")
+	a.lookAfterFile()
+	written := must.Get(os.Stat(a.File)).ModTime()
+	must.Do(os.WriteFile(a.File, []byte("two"), 0o600))
+	must.Do(os.Chtimes(a.File, written, written))
+	a.lookAfterFile()
+	must.Equal(t, string(must.Get(os.ReadFile(a.File))), "one")
+}
