@@ -18,8 +18,11 @@ type fleetClient struct {
 }
 
 func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
-	calls := fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
-	return fleet.Fleet{Client: calls, Runtime: c.rt, Identity: *c.newestRights(), IdleTimeout: idleTimeout}
+	return fleet.Fleet{Client: c.fleetCalls(), Runtime: c.rt, Identity: *c.newestRights(), IdleTimeout: idleTimeout}
+}
+
+func (c *Client) fleetCalls() fleetClient {
+	return fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
 }
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
@@ -102,10 +105,22 @@ func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.A
 	return answerOf(v, err)
 }
 
+// MarkerContents uses the object's secret, which its readers have even before it has a version. No change has the zero ID.
+func (f fleetClient) MarkerContents(ctx context.Context, report, object string) ([]byte, error) {
+	k, err := f.client.begin(ctx, object)
+	if err == nil && k.view.keys.Active == 0 {
+		err = k.prepare(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, "%s\n%s", object, k.view.keys.Secret.Salt(object, ID{}).Digest([]byte(report))), nil
+}
+
 func answerOf(v Verdict, err error) (fleet.Answer, error) {
 	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Hash: v.Receipt.Head().Hash, Earlier: v.Earlier, Verdict: v}
 	if v.Closure != nil {
-		a.Version, a.ClosedAt = v.Closure.Head.Version, v.Closure.Time
+		a.Version = v.Closure.Head.Version
 	}
 	if !errors.Is(v.Cause, ErrNoVerdict) {
 		a.Cause = v.Cause

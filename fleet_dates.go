@@ -35,8 +35,13 @@ func (f fleetClient) Now(ctx context.Context) (time.Time, error) {
 
 func (f fleetClient) Clock() time.Time { return f.client.pool.Clock() }
 
-func (f fleetClient) Mark(ctx context.Context, id ID) error {
-	k, err := f.client.begin(ctx, proof.RolloutsBegun)
+func (f fleetClient) LossFloor(ctx context.Context) (time.Time, error) {
+	reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
+	return time.UnixMilli(reply.GetEarliestMs()), err
+}
+
+func (f fleetClient) Mark(ctx context.Context, object string, id ID) error {
+	k, err := f.client.begin(ctx, object)
 	if err == nil {
 		_, err = k.resolve(ctx, id)
 	}

@@ -16,14 +16,15 @@ After a restore or an accepted loss, a profile for `site/eu/` was refused every 
 
 ## Fix
 
-While its ID is dated ahead of the clock, a narrow profile takes a missing mark for proof that its run is the first, as a profile for a whole top directory always does.
+The refusal now says when a new ID will help, and that an admin's profile can go on at once. It lasts until the clock has reached that date.
 
+At first a narrow profile took a missing mark for proof that its run was the first. That was undone, since it [overwrote a hotfix](released-rollout-hotfix-overwritten.md) after a run of the second release, which sets no mark.
 Dropping the comparison of the IDs was rejected, since it would have widened [the overwrite after a loss](regional-run-overwrites-hotfix-after-loss.md).
 
 ## Test
 
-`scenario.TestARegionRollsOutStraightAfterARestore`
+`scenario.TestRolloutsAfterARestore`
 
 ## Cost
 
-In those minutes a narrow profile [does not see a run of the second release](released-rollout-hotfix-overwritten.md) whose record it can't read. One more look-up, whose time was not measured.
+A profile that can't read everything still waits for up to eleven minutes before it can roll out over a version that was made since the loss.

@@ -20,7 +20,7 @@ Four things now stop such a run.
 
 - The new object's head is later than the ID, so the run [refuses](regional-wave-overwrites-hotfix.md).
 - With no record of its own, a run that can't read everything refuses if the ID is closed across its prefix, or on every object there. One appliance's closures don't stop the rest.
-- An abort leaves a mark that every writer can see (`internal/client/fleet/marks.go`). A run with no record that would create objects refuses once that is set, which covers a region with no older object.
+- An abort leaves a mark that every writer under its prefix can see (`internal/client/fleet/marks.go`). A run with no record that would create objects refuses once that is set, which covers a region with no older object.
 - An abort is also written into each narrower record that exists, so a region that has begun reads it there.
 
 ## Test

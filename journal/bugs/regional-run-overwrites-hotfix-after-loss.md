@@ -16,7 +16,7 @@ Just after one shard's loss was accepted, an admin began a rollout under `site/`
 
 ## Fix
 
-A version must now also be older than the mark that the first run set, whose closure has the leader's time (`earliestStart` in `internal/client/fleet/presumed.go`). If there is no mark while the ID is dated ahead, it must be twelve minutes older than the ID.
+A version must now be twelve minutes older than such an ID (`earliestStart` in `internal/client/fleet/presumed.go`). At first a mark gave the time of the first run, but [that could be lost](two-losses-overwrite-hotfix.md).
 
 Waiting for the ID's date was rejected: changes must be repeated straight after a loss.
 
@@ -26,4 +26,4 @@ Waiting for the ID's date was rejected: changes must be repeated straight after 
 
 ## Cost
 
-One more look-up in a run that has no record to go by. Its time was not measured. A slow clock on the mark's leader makes such a run refuse more. [A run that left no mark](released-rollout-hotfix-overwritten.md) is not covered once the clock has passed its ID.
+Such a run also refuses to replace a version from the last minute before the loss.

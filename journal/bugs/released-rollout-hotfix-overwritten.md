@@ -1,8 +1,6 @@
 # A rollout that the second release began elsewhere can overwrite a hotfix
 
-Status: open
-
-Known issue: A rollout that the second release began, or that began on its nodes, leaves no mark. If a profile that can't read its record carries the ID on, in another top directory or with an ID minted just after a loss, it can replace a hotfix made since. Finish such a rollout with a profile that may read its first run's record, or give the rest a new ID.
+Status: fixed
 
 ## Who found it
 
@@ -14,22 +12,24 @@ The released command ran an ID under `lab/`. A hotfix went to `site/2/config`. T
 
 ## Cause
 
-A profile that may read its whole top directory takes a missing mark for proof that no run has begun (`isUnmarked` in `internal/client/fleet/presumed.go`). The second release sets none. By reading, a mark that is lost with its shard leaves the same gap for an ID that an earlier loss had dated ahead.
+A profile that may read its whole top directory took a missing mark for proof that no run had begun. The second release sets none.
 
-## Why it is open
+## Fix
 
-The old run writes only under `lab/`, which the profile may not read. So all that the profile can see is the same as in a plain case that must work: an ID is minted, an object changes, and then the first run begins. No rule in the client can tell the two apart.
+Only a profile that may read every record now takes its run for the first (`internal/client/fleet/presumed.go`). Any other replaces only versions that are older than the ID, and refuses otherwise. The mark is gone.
 
-| Attempt | Result |
+The old run writes only under `lab/`, which the profile may not read. So all that the profile can see is the same as when an ID is minted, an object changes, and then the first run begins. No rule in the client can tell the two apart, so both are refused. These would have kept the second case:
+
+| Idea | Why not |
 |---|---|
-| Never trust a missing mark | Tried. It keeps the hotfix, and refuses the plain case, so `scenario.TestAProfileWithATopDirectoryKnowsWhetherItsRunIsTheFirst` fails. Deployers that work with the release would break. |
-| Distrust IDs from before the upgrade | Not built. The cluster records no such date, and the released command also runs on upgraded nodes, as it did here. |
-| Have nodes look for the ID's records | Not built. A record's name starts with its prefix, so any writer could make every shard scan all its objects. It needs an index by ID, which is a new disk format. |
+| Distrust only IDs from before the upgrade | The released command also runs on upgraded nodes, as it did here. |
+| Have nodes look for the ID's records | A record's name starts with its prefix, so any writer could make every shard scan all its objects. It needs an index by ID, which is a new disk format. |
 
 ## Test
 
-`scenario.TestARunOfTheSecondReleaseKeepsAHotfixInAnotherTopDirectory` is expected to fail.
+`scenario.TestARunOfTheSecondReleaseKeepsAHotfixInAnotherTopDirectory` and `TestAnIDThatIsDatedAheadAfterALossKeepsAHotfix`
 
 ## Cost
 
-None.
+A first run by a profile that can't read everything is refused if a target has changed since the ID was minted. It closes nothing, and a new ID goes through. The second release allowed that.
+For about eleven minutes after a loss, such a profile [can't replace a version that was made since](regional-rollout-refused-after-loss.md).

@@ -168,10 +168,7 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 	marker := fleet.ReportMarker(r.Report, r.Object)
 	head, err := r.headPastLoss(ctx, client, marker)
 	if err == nil && head.Version == 0 {
-		var v ledgerlock.Verdict
-		if v, err = client.Put(ctx, marker, []byte(r.Object)); err == nil {
-			head, err = v.Receipt.Head(), v.Err()
-		}
+		head, err = r.createMarker(ctx, client, marker)
 	}
 	heads := map[string]ledgerlock.Head{marker: head}
 	if err == nil {
@@ -181,4 +178,16 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 		_, err = client.Open(ctx, r.Report)
 	}
 	return heads, err
+}
+
+func (r *reporter) createMarker(ctx context.Context, client *ledgerlock.Client, marker string) (ledgerlock.Head, error) {
+	contents, err := (*r.follower.calls.Load()).MarkerContents(ctx, r.Report, r.Object)
+	if err != nil {
+		return ledgerlock.Head{}, err
+	}
+	v, err := client.Put(ctx, marker, contents)
+	if err != nil {
+		return ledgerlock.Head{}, err
+	}
+	return v.Receipt.Head(), v.Err()
 }

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -73,7 +71,10 @@ func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 // stopRecords notes the abort in the homes' records, and then in those further down, whose writers may not be able to
 // read the homes'. It reports whether all of them have it.
 func (s *survey) stopRecords(ctx context.Context) (bool, error) {
-	if err := s.setMark(ctx, markAborted); err != nil {
+	err := s.sweep(maxCalls, nil).run(ctx, len(s.homes), func(ctx context.Context, i int) error {
+		return s.setMark(ctx, s.homes[i]+proof.RolloutAborts)
+	})
+	if err != nil {
 		return false, err
 	}
 	if err := s.stopEach(ctx, s.homes); err != nil {
@@ -82,11 +83,8 @@ func (s *survey) stopRecords(ctx context.Context) (bool, error) {
 	if err := s.refresh(ctx); err != nil {
 		return false, err
 	}
-	narrower := slices.DeleteFunc(slices.Sorted(maps.Keys(s.records)), func(prefix string) bool {
-		r := s.records[prefix]
-		return r.segments == 0 || r.aborted || !strings.HasPrefix(prefix, s.prefix) || !s.Identity.CanWrite(prefix)
-	})
-	err := s.stopEach(ctx, narrower)
+	narrower := s.narrower(func(*record) bool { return true })
+	err = s.stopEach(ctx, narrower)
 	if err == nil && len(narrower) > 0 {
 		err = s.refresh(ctx)
 	}
@@ -102,7 +100,7 @@ func (s *survey) stopEach(ctx context.Context, prefixes []string) error {
 		r := s.records[prefixes[i]]
 		// An appliance can't hold the abort up with a record of its own that is unreadable, or that never stops growing.
 		err := hurried.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
-			for tries := 8; tries > 0 && !r.aborted && err == nil; tries-- {
+			for tries := untrustedTries; tries > 0 && !r.aborted && err == nil; tries-- {
 				err = r.write(ctx, s.Client, segment{Aborted: true}, answered)
 			}
 			return err

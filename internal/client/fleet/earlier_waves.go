@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A rollout's runs may name different objects and prefixes. This file keeps a later run from passing what has stopped an earlier one.
@@ -12,12 +14,12 @@ import (
 var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so this one must too, or it could pass appliances that have failed: " +
 	"a single wave of 100% takes all the rest, within the limit on failures")
 
-// recordWaves notes that the run goes in waves, in each record over its objects that the profile may write.
+// recordWaves notes that the run goes in waves, in each record over or under its prefix that the profile may write.
 func (r *run) recordWaves(ctx context.Context) error {
 	if len(r.plan.Waves) == 0 {
 		return nil
 	}
-	if err := r.setMark(ctx, markWaves); err != nil {
+	if err := r.setMark(ctx, proof.RolloutWaves); err != nil {
 		return err
 	}
 	var prefixes []string
@@ -28,8 +30,24 @@ func (r *run) recordWaves(ctx context.Context) error {
 			}
 		}
 	}
-	return r.amend(ctx, prefixes, func(ctx context.Context, over *record, answered func()) error {
+	err := r.amend(ctx, prefixes, func(ctx context.Context, over *record, answered func()) error {
 		return over.noteWaves(ctx, r.Client, answered)
+	})
+	if err != nil {
+		return err
+	}
+	// The writers of the records further down may not be able to read those.
+	narrower := r.narrower(func(under *record) bool { return !under.waves && under.change != change{} })
+	sweep := r.sweep(widthFor(proof.MaxContents), nil)
+	return sweep.run(ctx, len(narrower), func(ctx context.Context, i int) (err error) {
+		under := r.records[narrower[i]]
+		for tries := untrustedTries; tries > 0 && !under.waves && err == nil; tries-- {
+			err = under.write(ctx, r.Client, segment{notes: notes{Waves: true}}, sweep.answered)
+		}
+		if errors.Is(err, errBadRecord) { // Its own writer's runs are refused for that.
+			return nil
+		}
+		return err
 	})
 }
 
@@ -40,11 +58,11 @@ func (r *run) checkWavesKept(ctx context.Context) error {
 		return nil
 	}
 	inWaves := func(other *record) bool { return other.waves }
-	marked, err := r.readMark(ctx, markWaves)
+	marked, err := r.isMarked(ctx, proof.RolloutWaves)
 	if err != nil {
 		return err
 	}
-	anywhere := marked == Closed || slices.ContainsFunc(slices.Collect(maps.Values(r.everywhere.records)), inWaves)
+	anywhere := marked || slices.ContainsFunc(slices.Collect(maps.Values(r.everywhere.records)), inWaves)
 	for _, home := range r.homes {
 		if r.everywhere.covered(home, inWaves) || anywhere && !r.recorded(home) {
 			return errNeedsWaves

@@ -43,8 +43,13 @@ type Client interface {
 	Now(ctx context.Context) (time.Time, error)
 	// Clock returns the cluster's time, once any call has been answered. After a loss it is behind Now for some minutes.
 	Clock() time.Time
-	// Mark closes an ID on proof.RolloutsBegun, which the profile's own rights need not cover.
-	Mark(ctx context.Context, id proof.ID) error
+	// LossFloor returns the least date of the IDs that were minted after the latest accepted loss or restore.
+	// It is long ago if there has been none.
+	LossFloor(ctx context.Context) (time.Time, error)
+	// Mark closes an ID on an object that holds marks, which the profile's own rights need not cover.
+	Mark(ctx context.Context, object string, id proof.ID) error
+	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
+	MarkerContents(ctx context.Context, report, object string) ([]byte, error)
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.
@@ -83,8 +88,6 @@ type Answer struct {
 	Version proof.Version
 	// Hash is that of the version that the ID committed.
 	Hash proof.Hash
-	// ClosedAt is the time on the leader's clock when the ID was closed.
-	ClosedAt time.Time
 	// Earlier is set if another run brought the verdict about.
 	Earlier bool
 	// Cause is why the state is Unknown. It is nil if the ID simply has no verdict yet.

@@ -16,11 +16,17 @@ import (
 // No run is older than its ID, so a presumed head that is older than the ID is safe to replace. A later one may be
 // a hotfix, or the ID may just have been minted early. So dates only ever cause a refusal, and never close an ID.
 //
-// For some minutes after an accepted loss or a restore, every new ID is dated ahead of the clock. A run may then be
-// older than its ID, so the mark that it sets must say whether one has begun, and when.
+// Only a profile that may read every record can tell that no run has begun. A run of an earlier release leaves no other trace.
+//
+// For some minutes after an accepted loss or a restore, every new ID is dated at the loss's floor, ahead of the clock.
+// A run may then be older than its ID. And a loss may take the records of any ID from before it.
 
-// floorLead is more than a loss puts the date of new IDs ahead of the clock.
-const floorLead = 12 * time.Minute
+const (
+	// floorLead is more than a loss puts the date of new IDs ahead of the clock.
+	floorLead = 12 * time.Minute
+	// floorRoom is how far above a floor that is ahead of the clock an ID may be dated.
+	floorRoom = time.Second
+)
 
 // isDatedAhead reports whether the ID's date lies ahead, by more than two nodes' clocks usually differ.
 func (r *run) isDatedAhead() bool { return r.id.Time().Sub(r.Client.Clock()) > time.Second }
@@ -56,23 +62,15 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.isFirst = len(listed) == 0; r.isFirst && !r.Identity.CanRead("") {
-		if r.isFirst, err = r.isUnmarked(ctx); err != nil {
-			return err
-		}
+	err = r.withIdleTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
+		r.lossFloor, err = r.Client.LossFloor(ctx)
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	r.isFirst = len(listed) == 0 && r.Identity.CanRead("") && !r.id.Time().Before(r.lossFloor)
 	return r.everywhere.readListed(ctx, listed)
-}
-
-// isUnmarked reports whether no run has begun out of the profile's sight. Runs of earlier releases left no mark,
-// so the profile must at least see the top directory, where they kept their records. An ID that is dated ahead is the
-// exception, since it is only minutes old, and its date would rule out every version since the loss.
-func (r *run) isUnmarked(ctx context.Context) (bool, error) {
-	if !r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) && !r.isDatedAhead() {
-		return false, nil
-	}
-	state, err := r.readMark(ctx, markBegun)
-	return state == Unknown, err
 }
 
 // notesFor returns what the run adds to the record at a prefix, from a survey that covers it.
@@ -114,8 +112,12 @@ func (r *run) checkPresumed(ctx context.Context) error {
 	if len(later) > 1 {
 		which += fmt.Sprintf(" and %d more", len(later)-1)
 	}
+	newID := "a new ID"
+	if r.isDatedAhead() {
+		newID = "an admin's profile, or an ID that is minted after " + r.id.Time().Add(2*floorRoom).UTC().Format(time.RFC3339) + ","
+	}
 	return fmt.Errorf("%s may have changed after the ID was minted, and no record that this profile can read shows whether the rollout "+
-		"had begun by then: leave out each such object, or use a new ID if this change is to replace what it holds", which)
+		"had begun by then: leave out each such object, or use %s if this change is to replace what it holds", which, newID)
 }
 
 func (r *run) laterThanID(ctx context.Context) ([]string, error) {
@@ -128,11 +130,8 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 	if len(objects) == 0 {
 		return nil, nil
 	}
-	start, err := r.earliestStart(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = r.sweep(maxCalls, nil).run(ctx, len(objects), func(ctx context.Context, i int) error {
+	start := r.earliestStart()
+	err := r.sweep(maxCalls, nil).run(ctx, len(objects), func(ctx context.Context, i int) error {
 		receipt, err := r.Client.Receipt(ctx, objects[i], r.head(objects[i]))
 		// The leader's clock may have been slow, so the date of the head's ID counts too.
 		if err == nil && receipt.TimeMillis <= start.UnixMilli() && receipt.ID.Time().Before(start) {
@@ -146,13 +145,9 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 }
 
 // earliestStart returns a time before which no run began.
-func (r *run) earliestStart(ctx context.Context) (time.Time, error) {
-	switch begun, err := r.lookUpMark(ctx, markBegun); {
-	case begun.State == Closed && begun.ClosedAt.Before(r.id.Time()):
-		return begun.ClosedAt, err
-	case r.isDatedAhead():
-		return r.id.Time().Add(-floorLead), err
-	default:
-		return r.id.Time(), err
+func (r *run) earliestStart() time.Time {
+	if r.isDatedAhead() || !r.id.Time().After(r.lossFloor.Add(floorRoom)) {
+		return r.id.Time().Add(-floorLead)
 	}
+	return r.id.Time()
 }

@@ -14,6 +14,7 @@ import (
 // An agent may report to an object of any name. So that others can find it, the agent first creates a marker, whose
 // name is the report's, then reportMark, then a digest of the configuration's name. The rights to the report cover the
 // marker, ordinary listings pass it by, and in a full listing it comes right after its report.
+// Its contents prove that its maker may read the configuration, so that a rollout can wait for an agent's first report.
 
 const (
 	reportFormat = 1

@@ -63,6 +63,7 @@ type run struct {
 	// everywhere covers all that the profile may read. It is nil in a run that has nothing to commit and no waves.
 	everywhere *survey
 	isFirst    bool          // No other run has stored a record, anywhere.
+	lossFloor  time.Time     // This is the floor of the latest loss, as of that survey.
 	due        time.Duration // This is the earliest start of the next commit, by the rate.
 
 	mu      sync.Mutex
@@ -218,6 +219,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.checkWavesKept(ctx); err != nil {
 		return err
 	}
+	if err := r.checkCreatedNames(); err != nil {
+		return err
+	}
 	creates := r.createsUnrecorded()
 	if err := r.checkNotAborted(ctx, creates); err != nil {
 		return err
@@ -237,11 +241,6 @@ func (r *run) prepare(ctx context.Context) error {
 }
 
 func (r *run) storeRecords(ctx context.Context, neighbours *survey) error {
-	if slices.ContainsFunc(r.homes, func(home string) bool { return r.records[home].segments == 0 }) {
-		if err := r.setMark(ctx, markBegun); err != nil {
-			return err
-		}
-	}
 	if neighbours != nil {
 		if err := r.recordNeighbours(ctx, neighbours); err != nil {
 			return err
@@ -253,7 +252,10 @@ func (r *run) storeRecords(ctx context.Context, neighbours *survey) error {
 	if err := r.store(ctx, r.homes, r.change, r.plan.Match, r.allEntries()); err != nil || r.contradicted(r.change, r.entries) {
 		return err
 	}
-	return r.recordWaves(ctx)
+	if err := r.recordWaves(ctx); err != nil {
+		return err
+	}
+	return r.giveNotice(ctx)
 }
 
 // addLaterWaves adds the digests of the objects that have their own contents, but that this run does not name.

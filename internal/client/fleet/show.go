@@ -49,7 +49,7 @@ type Status struct {
 	hash    proof.Hash // This is that of the version.
 	deleted bool       // The object was deleted when the reports were counted.
 	heard   bool       // An agent of the object had reported on that version, or on a later one.
-	lagging bool       // An agent of the object had reported only on earlier ones.
+	lagging bool       // An agent of the object had reported only on earlier ones, or on none.
 }
 
 func (q Query) ticker(stage string, total int) func(done int) {

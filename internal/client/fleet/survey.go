@@ -29,6 +29,7 @@ type survey struct {
 	hasListed bool
 	heads     []Head          // These are in order, and leave out the records' own objects.
 	reports   map[string]bool // These are the heads that agents report to.
+	noticed   map[string]bool // These are the objects that a run has given notice of creating (creations.go).
 	records   map[string]*record
 	lengths   []int // These are the lengths of the prefixes of the records that have a segment, in rising order.
 }
@@ -100,13 +101,15 @@ func (s *survey) above() (above []string) {
 
 // listHeads reads the heads, and returns how many segments the ID has at each prefix.
 func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
-	segments, mark := map[string]int{}, segmentMark(s.id)
-	s.hasListed, s.heads, s.reports = true, nil, map[string]bool{}
+	segments, mark, notice := map[string]int{}, segmentMark(s.id), noticeSuffix(s.id)
+	s.hasListed, s.heads, s.reports, s.noticed = true, nil, map[string]bool{}, map[string]bool{}
 	return segments, s.list(ctx, s.prefix, func(head Head) {
 		if !proof.IsRolloutRecord(head.Object) {
 			s.heads = append(s.heads, head)
 		} else if report, _, ok := cutMarker(head.Object); ok {
 			s.reports[report] = true
+		} else if object, ok := strings.CutSuffix(head.Object, notice); ok {
+			s.noticed[object] = true
 		} else if prefix, _, ok := strings.Cut(head.Object, mark); ok && len(prefix) <= maxPrefix {
 			segments[prefix]++
 		}
@@ -172,6 +175,18 @@ func (s *survey) covering(name string) iter.Seq[*record] {
 			}
 		}
 	}
+}
+
+// untrustedTries bounds the tries to add to a record that its own writer may never stop adding to.
+const untrustedTries = 8
+
+// narrower returns, in order, the prefixes of the wanted records under the survey's own that the profile may write.
+// It leaves out those that are aborted.
+func (s *survey) narrower(wanted func(*record) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.records)), func(prefix string) bool {
+		r := s.records[prefix]
+		return r.segments == 0 || r.aborted || !strings.HasPrefix(prefix, s.prefix) || !s.Identity.CanWrite(prefix) || !wanted(r)
+	})
 }
 
 // covered reports whether any record that covers a name passes a test.
@@ -250,6 +265,11 @@ func (s *survey) objects() []string {
 			if e.Start == 0 && strings.HasPrefix(object, s.prefix) && proof.CheckObject(object) == nil {
 				objects = append(objects, object)
 			}
+		}
+	}
+	for object := range s.noticed {
+		if strings.HasPrefix(object, s.prefix) && proof.CheckObject(object) == nil && !proof.IsRolloutRecord(object) && s.Identity.CanRead(object) {
+			objects = append(objects, object)
 		}
 	}
 	slices.Sort(objects)

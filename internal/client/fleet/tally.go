@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -24,9 +25,11 @@ type reading struct {
 	// other is set if it does not mention that version, but proves that its agent has dealt with this one.
 	other  proof.Version
 	shared bool // The source was shared when it was read.
+	// awaited is set if it is the marker of an agent that follows the object, and has yet to make its first report.
+	awaited bool
 }
 
-// source is a report that a listing has found.
+// source is a report that a listing has found, or the marker of one that has never had a version.
 type source struct {
 	reportOn
 	version proof.Version
@@ -65,7 +68,7 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 	for _, s := range sources {
 		said, status := t.known[s.reportOn], s.about
 		status.heard = status.heard || said.Status == Applied || said.Status == Failed || said.other > status.Version
-		status.lagging = status.lagging || said.other > 0 && said.other < status.Version
+		status.lagging = status.lagging || said.awaited || said.other > 0 && said.other < status.Version
 		if said.Status == Failed && status.Report != Failed || said.Status == Applied && status.Report == Silent {
 			status.Report, status.ReportObject, status.Error = said.Status, s.report, said.Error
 		}
@@ -93,15 +96,18 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 	followers := map[*Status]int{}
 	var last Head // This is the last ordinary object.
 	err = t.list(ctx, "", func(head Head) {
+		if s := byName[head.Object]; s != nil {
+			s.deleted = head.Deleted
+		}
 		report, key, isMarker := cutMarker(head.Object)
-		if s := byKey[key]; isMarker && s != nil && report == last.Object {
-			sources = append(sources, source{reportOn{report, s.Object}, last.Version, s, false})
+		if s := byKey[key]; isMarker && s != nil {
+			if report == last.Object {
+				head = last
+			}
+			sources = append(sources, source{reportOn{head.Object, s.Object}, head.Version, s, false})
 			followers[s]++
 		} else if !proof.IsRolloutRecord(head.Object) {
 			last = head
-		}
-		if s := byName[head.Object]; s != nil {
-			s.deleted = head.Deleted
 		}
 	})
 	for i := range sources {
@@ -120,6 +126,13 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 		return reading{}, fatal(err)
 	}
 	sweep.holds(contents)
+	if report, _, isMarker := cutMarker(s.report); isMarker {
+		if !s.shared { // The object is silent anyway.
+			return reading{version: s.version}, nil
+		}
+		genuine, err := t.Client.MarkerContents(ctx, report, s.object)
+		return reading{version: s.version, awaited: err == nil && bytes.Equal(contents, genuine)}, fatal(err)
+	}
 	outcomes := ParseReport(contents, s.object)
 	for _, o := range outcomes {
 		if o.Hash == s.about.hash {

@@ -53,22 +53,22 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 
 // createsUnrecorded reports whether the run has an object with no record, on which an abort would not have closed the ID.
 func (r *run) createsUnrecorded() bool {
-	return slices.ContainsFunc(r.rest(), func(i int) bool {
-		head := r.listed(r.plan.Objects[i])
-		return (head.Version == 0 || r.isPassedBy(head)) && !r.recorded(r.plan.Objects[i]) && !r.aborted(r.plan.Objects[i])
-	})
+	return slices.ContainsFunc(r.creations(), func(object string) bool { return !r.recorded(object) })
 }
 
-// checkNotAborted refuses such a run if an abort has left its mark, unless the profile would see any that covers the prefix.
+// checkNotAborted refuses such a run if an abort under a wider prefix has left its mark.
 func (r *run) checkNotAborted(ctx context.Context, creates bool) error {
-	if !creates || r.Identity.CanRead(DefaultPrefix([]string{r.prefix})) {
+	if !creates {
 		return nil
 	}
-	state, err := r.readMark(ctx, markAborted)
-	if state == Closed {
-		return errAbortedElsewhere
-	}
-	return err
+	marks := r.abortsAbove()
+	return r.sweep(maxCalls, nil).run(ctx, len(marks), func(ctx context.Context, i int) error {
+		marked, err := r.isMarked(ctx, marks[i])
+		if marked {
+			return errAbortedElsewhere
+		}
+		return err
+	})
 }
 
 // contradictedElsewhere reports whether the run would take the ID to a new prefix, with other contents than the runs

@@ -3,6 +3,7 @@
 package setup
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -23,6 +24,8 @@ type Client struct {
 	SharedState *intent.Directory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
+	// OnFleet is given the client's calls for package fleet.
+	OnFleet func(fleet.Client)
 	// DeletesOnce makes Delete give up, with ErrNotFound, if the object has no version or is deleted already.
 	DeletesOnce bool
 	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.

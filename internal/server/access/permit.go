@@ -3,6 +3,8 @@ package access
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -58,10 +60,15 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	return pb.Reply_OK, nil
 }
 
-// marksRollout reports whether a client that may write something says, or asks, that a rollout has begun.
+// marksRollout reports whether a client that may write something sets a rollout's mark, or asks for one that bears on it.
 func marksRollout(who pki.Identity, request *pb.Request) bool {
-	return request.Object == proof.RolloutsBegun && who.Role == pki.Client && len(who.Write) > 0 &&
-		(request.GetResolve() != nil || request.GetLookup() != nil) && request.TurnToken == 0
+	if who.Role != pki.Client || len(who.Write) == 0 || request.TurnToken != 0 {
+		return false
+	}
+	if prefix, ok := strings.CutSuffix(request.Object, proof.RolloutAborts); ok {
+		return request.GetLookup() != nil && slices.ContainsFunc(who.Write, func(own string) bool { return strings.HasPrefix(own, prefix) })
+	}
+	return request.Object == proof.RolloutWaves && (request.GetResolve() != nil || request.GetLookup() != nil)
 }
 
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.

@@ -18,9 +18,12 @@ func TestAWriterMayOnlyResolveAndLookUpWhereRolloutsAreMarked(t *testing.T) {
 			_, err := permit(who, request)
 			return err == nil
 		}
-		name, anyone := calls.Get(i).Name(), may(writer, proof.RolloutsBegun+"x")
-		if may(writer, proof.RolloutsBegun) != (anyone || name == "resolve" || name == "lookup") || may(reader, proof.RolloutsBegun) != anyone {
+		name, anyone := calls.Get(i).Name(), may(writer, proof.RolloutWaves+"x")
+		if may(writer, proof.RolloutWaves) != (anyone || name == "resolve" || name == "lookup") || may(reader, proof.RolloutWaves) != anyone {
 			t.Errorf("%s is allowed to the wrong callers", name)
+		}
+		if above := "con" + proof.RolloutAborts; may(writer, above) != (anyone || name == "lookup") || may(reader, above) != anyone || may(writer, "x"+proof.RolloutAborts) != anyone {
+			t.Errorf("%s on the mark of an abort is allowed to the wrong callers", name)
 		}
 	}
 }

@@ -49,6 +49,9 @@ func (s *Clients) FollowMap(latest *pb.ClusterMap) {
 	s.reserveFiles(latest)
 }
 
+// LossFloor is that floor, in milliseconds, or 0 if there has been no loss.
+func (s *Clients) LossFloor() int64 { return s.lossFloor.Load() }
+
 // describeRotation adds to a reply with keys when the next rotation is due, and the floor of a loss that was just accepted.
 // Such a loss rotates the keys so that clients fetch its floor and fence, and this keeps them from skipping that.
 func (s *Clients) describeRotation(reply *pb.Reply) {

@@ -74,7 +74,7 @@ func (n *node) pong(from *access.Client, c *frontend.Call) {
 		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		return
 	}
-	reply := &pb.Reply{Detail: n.router.HoldingUp(from)}
+	reply := &pb.Reply{Detail: n.router.HoldingUp(from), EarliestMs: n.clients.LossFloor()}
 	if from.Untimed {
 		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
 			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)

@@ -6,10 +6,13 @@ import "strings"
 // character, which no enrolled name has. So the rights to one appliance's part of that prefix never cover the record.
 const RolloutRecordMark = "\x1frollout/"
 
-// RolloutsBegun names an object that never has a version. A rollout closes its ID there before it stores a record, so that
-// a profile with rights to other objects can tell that it has begun. Its other marks are there too.
-// Any writer may resolve and look up IDs on it.
-const RolloutsBegun = RolloutRecordMark + "begun"
+// These objects never have a version. A rollout closes its ID on one to tell the profiles that can't read its record.
+const (
+	// RolloutWaves says that some run has had waves. Any writer may resolve and look up IDs on it.
+	RolloutWaves = RolloutRecordMark + "waves"
+	// RolloutAborts follows a prefix under which the rollout has been aborted. A writer of any part of that may look up IDs on it.
+	RolloutAborts = RolloutRecordMark + "aborts"
+)
 
 // IsRolloutRecord reports whether an object is part of a rollout's record, which listings pass by.
 func IsRolloutRecord(object string) bool { return strings.Contains(object, RolloutRecordMark) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -92,6 +93,28 @@ func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
 	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
 
 	w.reportAs(name+"/second", 0, fleet.Applied, w.receipt(0).Hash)
+	running = w.newClient().rollout(w.plan)
+	w.report(1, fleet.Applied)
+	w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
+}
+
+func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
+	w := newWaveRig(t, 2)
+	var calls fleet.Client
+	must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
+		p := w.agents.process
+		s.Runtime, s.Network, s.Dir, s.OnFleet = p, p, p.Dir(w.NewDisk("agent")), func(c fleet.Client) { calls = c }
+	}))
+	name, report := w.plan.Objects[0], w.plan.Objects[0]+"/second"
+	marker := string(get(w.agents, func(ctx context.Context) ([]byte, error) { return calls.MarkerContents(ctx, report, name) }))
+	w.agents.putTo(fleet.ReportMarker(report, name), marker)
+	w.agents.putTo(fleet.ReportMarker(name+"/forged", name), marker)
+	running := w.newClient().rollout(w.plan)
+	w.report(0, fleet.Applied)
+	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+
+	w.agents.putTo(report, "its agent has been retired")
+	get(w.agents, func(ctx context.Context) (ledgerlock.Verdict, error) { return w.agents.Delete(ctx, report) })
 	running = w.newClient().rollout(w.plan)
 	w.report(1, fleet.Applied)
 	w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")

@@ -5,15 +5,15 @@ import (
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -29,24 +29,25 @@ func restoredRegions(t *testing.T) *regions {
 	return r
 }
 
-func TestARegionRollsOutStraightAfterARestore(t *testing.T) {
+// Until the clock reaches that date, a region can't tell whether a version came before a run of its ID or after it.
+func TestRolloutsAfterARestore(t *testing.T) {
 	r := restoredRegions(t)
 	for _, contents := range []string{"again", "mended"} {
-		r.id = get(r.eu, r.eu.NewID)
+		r.id = get(r.admin, r.admin.NewID)
 		must.Equal(t, r.id.Time().Sub(r.newID().Time()) > time.Minute, true)
-		r.commits(r.eu, r.plan(contents, "site/eu/", "site/eu/1"), 1)
-		r.commits(r.eu, r.plan(contents, "site/eu/"), 2)
+		r.refuses(r.eu, r.plan(contents, "site/eu/"), "minted after")
+		r.commits(r.admin, r.plan(contents, "site/eu/", "site/eu/1"), 1)
+		r.commits(r.admin, r.plan(contents, "site/eu/"), 2)
 	}
-	r.id = get(r.admin, r.admin.NewID)
-	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
-	r.admin.putTo("site/eu/2", "hotfix")
-	r.refuses(r.eu, r.plan("new", "site/eu/", "site/eu/2"), laterThanID)
+	r.RunFor(12 * time.Minute)
+	r.id = get(r.eu, r.eu.NewID)
+	r.commits(r.eu, r.plan("later", "site/eu/"), 2)
 }
 
 // Only the shard that was lost needs IDs that are dated ahead, so a hotfix on another may have one from a right clock.
 func TestAnIDThatIsDatedAheadAfterALossKeepsAHotfix(t *testing.T) {
 	const hotfixed = "site/eu/2"
-	for _, when := range []string{"at once", "once the clock has passed the ID", "after the second release"} {
+	for _, when := range []string{"at once", "once the clock has passed the ID", "after the second release", "after the second release and the clock"} {
 		t.Run(when, func(t *testing.T) {
 			c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
 				m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: proof.Locate(hotfixed), Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
@@ -56,7 +57,7 @@ func TestAnIDThatIsDatedAheadAfterALossKeepsAHotfix(t *testing.T) {
 			for _, name := range regionObjects {
 				r.admin.putTo(name, "old")
 			}
-			r.RunFor(2 * time.Minute) // With no mark to go by, the last minute before the loss is in doubt too.
+			r.RunFor(2 * time.Minute) // The last minute before the loss is in doubt too.
 			d := c.newDesk()
 			d.backUp(false)
 			each([]*server{c.b, c.c}, (*server).kill)
@@ -66,10 +67,13 @@ func TestAnIDThatIsDatedAheadAfterALossKeepsAHotfix(t *testing.T) {
 			r.id = get(r.admin, r.admin.NewID)
 			must.Equal(t, r.id.Time().Sub(r.newID().Time()) > time.Minute, true)
 
-			if when == "after the second release" {
+			switch when {
+			case "after the second release":
 				r.recordAsSecondRelease("depot/", "new")
 				r.eu = r.admin
-			} else {
+			case "after the second release and the clock":
+				r.recordAsSecondRelease("depot/", "new")
+			default:
 				r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
 			}
 			r.RunFor(time.Second)
@@ -77,13 +81,50 @@ func TestAnIDThatIsDatedAheadAfterALossKeepsAHotfix(t *testing.T) {
 			must.Equal(t, get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
 				return r.admin.Put(ctx, hotfixed, []byte("hotfix"), ledgerlock.WithID(id))
 			}).Outcome, ledgerlock.Committed)
-			if when == "once the clock has passed the ID" {
+			if strings.Contains(when, "clock") {
 				r.RunFor(12 * time.Minute)
 			}
 			r.refuses(r.eu, r.plan("new", "site/eu/", hotfixed), laterThanID)
 			r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/1"), 1)
 		})
 	}
+}
+
+// The first loss dates the ID ahead. The second may have taken every trace of a run, while the hotfix's shard is untouched.
+func TestTwoLossesInARowKeepAHotfix(t *testing.T) {
+	const hotfixed = "site/eu/2"
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		on := func(node uint32) []*pb.Member { return []*pb.Member{{Replica: pb.ReplicaID(0, node), Node: node}} }
+		m.Shards[1].Id, m.Shards[1].First = 3, 3
+		m.Shards = slices.Insert(m.Shards, 1, &pb.ShardInfo{Id: 1, Last: 1, Members: on(3)}, &pb.ShardInfo{Id: 2, First: 2, Last: 2, Members: on(2)})
+	})
+	r := &regions{cluster: c, admin: c.newClientOn(adminID, c.NewDisk("state"))}
+	for _, name := range regionObjects {
+		r.admin.putTo(name, "old")
+	}
+	d := c.newDesk()
+	d.backUp(false)
+	lose := func(node *server, shard uint32) {
+		node.kill()
+		r.RunFor(5 * time.Second)
+		must.Do(d.acceptLossOf(shard))
+		node.start()
+		r.RunFor(5 * time.Second)
+		r.admin = c.newClientOn(adminID, c.NewDisk("state"))
+	}
+	lose(c.c, 1)
+	traceless := get(r.admin, r.admin.NewID)
+	r.id = get(r.admin, r.admin.NewID)
+	r.commits(r.admin, r.plan("new", "depot/"), 2)
+	id := r.newID()
+	must.Equal(t, get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return r.admin.Put(ctx, hotfixed, []byte("hotfix"), ledgerlock.WithID(id))
+	}).Outcome, ledgerlock.Committed)
+	lose(c.b, 2)
+	r.RunFor(12 * time.Minute)
+	r.refuses(r.writerOf("site/eu/"), r.plan("new", "site/eu/", hotfixed), laterThanID)
+	r.id = traceless
+	r.refuses(r.admin, r.plan("new", "site/eu/", hotfixed), laterThanID)
 }
 
 // recordAsSecondRelease stores what that release's first run would, under a prefix with the objects 1 and 2. It sets no mark.
@@ -102,10 +143,6 @@ func TestARunOfTheSecondReleaseKeepsAHotfixInAnotherTopDirectory(t *testing.T) {
 	r.admin.putTo("site/eu/2", "hotfix")
 	r.refuses(r.admin, r.plan("new", "site/"), laterThanID)
 	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
-	_, _ = r.writerOf("site/").rollout(r.plan("new", "site/")).wait() // A refusal would keep the promise too.
-	var broken error
-	if r.contentsOf("site/eu/2") != "hotfix" {
-		broken = errors.New("a profile for site/ replaced a hotfix that was made after the first run")
-	}
-	known.Issue(t, "released-rollout-hotfix-overwritten", broken)
+	r.refuses(r.writerOf("site/"), r.plan("new", "site/"), laterThanID)
+	r.commits(r.writerOf("site/"), r.plan("new", "site/", "site/eu/1"), 1)
 }

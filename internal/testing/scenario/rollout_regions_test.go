@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -125,10 +124,13 @@ func TestAnIDThatWasMintedEarlyClosesNothing(t *testing.T) {
 	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
 }
 
-func TestAProfileWithATopDirectoryKnowsWhetherItsRunIsTheFirst(t *testing.T) {
+func TestAProfileWithATopDirectoryReplacesOnlyWhatIsOlderThanItsID(t *testing.T) {
 	r := newRegions(t)
 	r.RunFor(time.Second)
 	r.admin.putTo("site/us/1", "changed before any run")
+	r.refuses(r.writerOf("site/"), r.plan("new", "site/"), laterThanID)
+	r.RunFor(time.Second)
+	r.id = r.newID()
 	r.commits(r.writerOf("site/"), r.plan("new", "site/"), 5)
 	r.admin.putTo("depot/1", "hotfix")
 	r.refuses(r.writerOf("depot/"), r.plan("new", "depot/"), laterThanID)
@@ -173,25 +175,51 @@ func TestARegionalRunCommitsNothingAfterAWiderAbort(t *testing.T) {
 }
 
 func TestARegionalRunKeepsToAWiderRunsWaves(t *testing.T) {
-	r := newRegions(t)
-	plan := r.plan("bad", "site/", "site/us/1")
-	plan.Waves, plan.Patience = []ledgerlock.RolloutWave{{Percent: 100}}, time.Second
-	must.Equal(t, must.Get(r.admin.rollout(plan).wait()).Stopped, ledgerlock.StoppedSilent)
-	r.refuses(r.eu, r.plan("bad", "site/eu/"), "went in waves")
+	for _, regionBegan := range []bool{false, true} {
+		r := newRegions(t)
+		if regionBegan {
+			r.commits(r.eu, r.plan("bad", "site/eu/", "site/eu/1"), 1)
+		}
+		plan := r.plan("bad", "site/", "site/us/1")
+		plan.Waves, plan.Patience = []ledgerlock.RolloutWave{{Percent: 100}}, time.Second
+		must.Equal(t, must.Get(r.admin.rollout(plan).wait()).Stopped, ledgerlock.StoppedSilent)
+		r.refuses(r.eu, r.plan("bad", "site/eu/"), "went in waves")
+	}
 }
 
 func TestARegionalAbortStopsAWiderRunThatCreatesObjects(t *testing.T) {
 	r := newRegions(t)
-	plan, begun := r.plan("bad", "site/", "site/us/1", "site/eu/absent"), false
+	get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.admin.Delete(ctx, "site/eu/2") })
+	plan, begun := r.plan("bad", "site/", "site/us/1", "site/eu/absent", "site/eu/2", "site/ap/absent"), false
 	plan.Rate, plan.Each = 0.5, func(ledgerlock.Verdict) { begun = true }
 	running := r.admin.rollout(plan)
 	r.RunUntil(patience, func() bool { return begun })
-	must.Equal(t, must.Get(r.abort(r.eu, "site/eu/")).Aborted, true)
-	var broken error
-	if must.Get(running.wait()).Committed > 1 {
-		broken = errors.New("the run created site/eu/absent after the abort of site/eu/")
+	report := must.Get(r.abort(r.eu, "site/eu/"))
+	must.Equal(t, fmt.Sprint(report.Aborted, " ", states(report)), "true closed closed closed")
+	n := must.Get(running.wait())
+	must.Equal(t, fmt.Sprint(n.Committed, n.Closed), "2 2")
+	must.Equal(t, r.contentsOf("site/ap/absent"), "bad")
+}
+
+// The abort begins at each step of the run in turn. Whatever it has not reported as committed must never be.
+func TestARegionalAbortThatRacesWithACreationIsFinal(t *testing.T) {
+	r := newRegions(t)
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 5 * time.Millisecond {
+		r.id = r.newID()
+		name := fmt.Sprint("site/eu/new-", delay)
+		running := r.admin.rollout(r.plan("bad", "site/", name))
+		r.RunFor(delay)
+		reported := slices.ContainsFunc(must.Get(r.abort(r.eu, "site/eu/")).Objects, func(s ledgerlock.RolloutStatus) bool {
+			return s.Object == name && s.State == ledgerlock.RolloutCommitted
+		})
+		must.Equal(t, fmt.Sprint(name, must.Get(running.wait()).Committed == 1), fmt.Sprint(name, reported))
 	}
-	known.Issue(t, "regional-abort-misses-new-objects", broken)
+}
+
+func TestOneRegionsAbortDoesNotStopAnother(t *testing.T) {
+	r := newRegions(t)
+	must.Get(r.abort(r.writerOf("site/us/"), "site/us/"))
+	r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/absent"), 1)
 }
 
 func TestOneClosedIDDoesNotStopARegion(t *testing.T) {

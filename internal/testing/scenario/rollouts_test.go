@@ -265,5 +265,5 @@ func TestNodesListARolloutsRecordOnlyOnRequest(t *testing.T) {
 		return len(c.send(applianceID, c.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries())
 	}
 	must.Equal(t, listed(false), 2)
-	must.Equal(t, listed(true), 3)
+	must.Equal(t, listed(true), 5) // These are the record, and a notice for each object that the run created.
 }
