@@ -169,7 +169,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
-- [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A simulated cluster did not recover.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A slow node can keep its shards, or be late to give them up.
@@ -325,6 +324,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
+- [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.

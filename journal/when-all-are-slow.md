@@ -62,7 +62,7 @@ Our checks had slowed the disks of all machines, but the network of only one.
 | Tell operators to raise `election_timeout` | That suits distance, but not links that turn slow. It also slows every failover. |
 | **Stretch the time-out to three round trips** | Chosen. Health reports already measure the trip, and the stretch already reaches Raft and the pings. Unlike a write, a heartbeat does cross the link, so a dead leader can't be told from a live one much sooner. |
 
-The trip is that to the nearer half of a node's live peers, so one distant peer changes nothing. It must show in six intervals, so a pause or a healed partition doesn't count. Below 100 ms, nothing changes.
+The trip is that to a majority of each of a node's groups, so a distant peer changes nothing until it is needed. It must show in six intervals, so a pause or a healed partition doesn't count. Below 100 ms, nothing changes.
 The stretch ends at 16 time-outs, or 4.8 s by default. Round trips above 2 s were not tried, and need a longer `election_timeout`.
 
 In the simulator, with 20 schedules each. Times are the median and the worst until five more commits of two writers, and include new connections. Before, the one schedule that we ran committed nothing in 60 round trips in any of these cases.

@@ -74,7 +74,8 @@ func Slower(delay, other, election time.Duration) bool {
 }
 
 // Observe ends an interval, and judges the node against the peers that have reported lately.
-func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
+// Each of groups lists the other members of a group that this node is in.
+func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]uint32) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.write.add(s.Write)
@@ -83,19 +84,18 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 
 	var heard []Peer
 	var trip, trustedTrip time.Duration
-	var trips []time.Duration
 	for _, info := range peers {
 		if p := j.lately(info.ID, now); p != nil {
 			p.roundTrips.add(p.worstTrip)
 			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || p.roundTrips.figure < trip) {
 				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted
 			}
-			heard, trips = append(heard, info), append(trips, p.roundTrips.trusted)
+			heard = append(heard, info)
 		}
 	}
-	if j.majorityTrip = 0; len(trips) > 0 {
-		slices.Sort(trips)
-		j.majorityTrip = trips[(len(trips)-1)/2]
+	j.majorityTrip = 0
+	for _, others := range groups {
+		j.majorityTrip = max(j.majorityTrip, j.quorumTrip(others, now))
 	}
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
@@ -103,6 +103,19 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer) {
 	}
 	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, heard))
 	j.own.Slow = j.slowness != nil
+}
+
+// quorumTrip is the round trip within which enough of a group's other members answer to make a majority with this node.
+// If too few are alive, it is that of the furthest that is.
+func (j *Judge) quorumTrip(others []uint32, now time.Duration) time.Duration {
+	trips := []time.Duration{0} // This is the node's own.
+	for _, id := range others {
+		if p := j.lately(id, now); p != nil {
+			trips = append(trips, p.roundTrips.trusted)
+		}
+	}
+	slices.Sort(trips)
+	return trips[min((len(others)+1)/2, len(trips)-1)]
 }
 
 // compare returns why the node is slower than most of its peers, or nil if it isn't.
@@ -187,7 +200,7 @@ func (j *Judge) Slowness() *pb.Slowness {
 	return j.slowness
 }
 
-// MajorityTrip is the round trip within which half of the live peers answer, who are a majority with this node.
+// MajorityTrip is the round trip within which this node hears from a majority of each of its groups.
 // It is 0 until that has been measured several times, so a pause or a healed partition doesn't move it.
 func (j *Judge) MajorityTrip() time.Duration {
 	j.mu.Lock()

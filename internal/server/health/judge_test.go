@@ -45,7 +45,7 @@ func (r *rig) run(d time.Duration) {
 		var reports [3][3]*pb.HealthReport
 		for i, j := range r.judges {
 			others := []Peer{{uint32(i+1) % 3, r.sameAnchors}, {uint32(i+2) % 3, r.sameAnchors}}
-			j.Observe(r.now, r.samples[i], others)
+			j.Observe(r.now, r.samples[i], others, nil)
 			r.everSlow[i] = r.everSlow[i] || j.Own().Slow
 			for _, other := range others {
 				reports[i][other.ID] = j.ReportFor(other.ID, r.now)

@@ -16,7 +16,7 @@ func TestSlowNodeGivesWayToBusyPeers(t *testing.T) {
 	for now := time.Duration(0); now < time.Minute; now += election / health.IntervalsPerElection {
 		judge.Hear(2, &pb.HealthReport{WriteUs: peers.Microseconds()}, now)
 		judge.Hear(3, &pb.HealthReport{WriteUs: peers.Microseconds()}, now)
-		judge.Observe(now, health.Sample{Write: own, Sync: own}, []health.Peer{{ID: 2}, {ID: 3}})
+		judge.Observe(now, health.Sample{Write: own, Sync: own}, []health.Peer{{ID: 2}, {ID: 3}}, nil)
 	}
 	var broken error
 	if !judge.Own().Slow {

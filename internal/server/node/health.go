@@ -16,6 +16,7 @@ func (n *node) watchHealth() {
 	n.Goroutines.Go(n.clients.SendAwayWhileSlow)
 	var known *pb.ClusterMap
 	var peers []health.Peer
+	var groups [][]uint32
 	var processor processorUse
 	for {
 		// The interval varies, or it could keep in step with the periods of a processor quota.
@@ -29,9 +30,9 @@ func (n *node) watchHealth() {
 			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
 		}
 		if m := n.Map(); m != known {
-			known, peers = m, groupMates(m, n.ID)
+			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}
-		n.Health.Observe(now, sample, peers)
+		n.Health.Observe(now, sample, peers, groups)
 		n.anchors.Sample()
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
@@ -52,6 +53,30 @@ func groupMates(m *pb.ClusterMap, id uint32) (mates []health.Peer) {
 	}
 	slices.SortFunc(mates, func(a, b health.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.Compact(mates)
+}
+
+// otherMembers lists the other nodes of each group that one is in. The map does not say whether a member that is joining
+// or leaving has a vote at present, so a group that is changing is also listed as it was, and as it will be.
+func otherMembers(m *pb.ClusterMap, id uint32) (groups [][]uint32) {
+	for _, shard := range m.Shards {
+		if shard.MemberOn(id) == nil {
+			continue
+		}
+		var all, before, after []uint32
+		for _, member := range shard.Members {
+			if member.Node == id {
+				continue
+			}
+			if all = append(all, member.Node); !member.Joining {
+				before = append(before, member.Node)
+			}
+			if !member.Leaving {
+				after = append(after, member.Node)
+			}
+		}
+		groups = append(groups, slices.CompactFunc([][]uint32{before, all, after}, slices.Equal)...)
+	}
+	return groups
 }
 
 // processorUse measures how many cores the process keeps busy, over half a second or more.

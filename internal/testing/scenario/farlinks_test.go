@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -64,4 +65,22 @@ func TestFailoverIsQuickAgainOnceTheLinksAre(t *testing.T) {
 	c.RunFor(moment)
 	before := l.commits
 	must.Equal(t, c.RunUntil(time.Second, func() bool { return l.commits > before }), true)
+}
+
+// Node d is near, and shares the control group with b and c. But once a is dead, the shard has no majority without c.
+func TestAShardWaitsForTheFarNodeThatItsMajorityNeeds(t *testing.T) {
+	c := newRoomyCluster(t, func(m *pb.ClusterMap) {
+		m.Nodes = append(m.Nodes, &pb.NodeInfo{Id: 4, Name: "d", Address: "d", Anchors: m.Nodes[0].Anchors})
+		m.Shards[0].Members[0] = &pb.Member{Replica: 4, Node: 4}
+	})
+	l := c.startLoad(2, 100, 50*time.Millisecond)
+	c.RunFor(time.Second)
+	c.c.Delay = 700 * time.Millisecond
+	c.a.kill()
+	c.RunFor(30 * time.Second)
+	term, before := c.b.replica().Term, l.commits
+	c.RunFor(30 * time.Second)
+	if elections, commits := c.b.replica().Term-term, l.commits-before; elections > 0 || commits < 20 {
+		t.Errorf("%d elections and %d commits in 30 s", elections, commits)
+	}
 }
