@@ -170,8 +170,8 @@ func backupCombineCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "combine DIR SALVAGE BACKUP",
 		Short: "Fill a salvage's gaps from another backup, offline",
-		Long: `Write a new backup that has, for each shard, the part of two others that reaches further. Use it before a restore,
-if a salvage has less of some shard than your last backup. Neither of the two is changed.`,
+		Long: `Write a new backup that has, for each shard, the part of two others that reaches further, with any damaged contents
+filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.`,
 		Args: arguments("DIR", "SALVAGE", "BACKUP"),
 	}
 	f := addClientFlags(cmd)

@@ -17,7 +17,8 @@ type loaded struct {
 	dir host.Dir
 }
 
-// Combine writes a backup that has, for each shard, the part of two backups that reaches further. It has the newer map.
+// Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents that it lacks
+// and the other has. It has the newer map.
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
 func Combine(dir, one, other host.Dir) (err error) {
 	newer, older := loaded{dir: one}, loaded{dir: other}
@@ -46,10 +47,17 @@ func Combine(dir, one, other host.Dir) (err error) {
 		} else if part == nil {
 			continue
 		}
-		written = append(written, backup.PartName(shard.Id))
-		if err := copyPart(from.dir, part, dir, backup.PartName(shard.Id)); err != nil {
+		contents, err := findLost(from, part, shard, newer, older)
+		if err != nil {
 			return err
 		}
+		written = append(written, backup.PartName(shard.Id))
+		copied, err := copyPart(from.dir, part, dir, backup.PartName(shard.Id), contents)
+		if err != nil {
+			return err
+		}
+		part = part.CloneVT()
+		part.Sha256, part.Bytes = copied.Sha256, copied.Bytes
 		if from.Backup == older.Backup {
 			part = standIn(part, shard, newer.partOf(shard))
 		}

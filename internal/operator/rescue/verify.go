@@ -119,10 +119,8 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err er
 	}
 	readers[0].entry = census.countLogged
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
-		request := new(pb.Request)
 		census.named[receipt.Object] = receipt.Head.Version
-		return request.UnmarshalVTUnsafe(encoded) == nil && request.GetCommit() != nil &&
-			proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
+		return isRequestOf(pki.ClusterID(part.Cluster), receipt.Object, receipt.Binding, encoded)
 	})
 	if err != nil {
 		return census, err
@@ -171,15 +169,20 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 
 // Seed puts a part where a node's replica of a shard looks for one. The node may be running.
 func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
-	return copyPart(from, part, log, backup.SeedName(shard))
+	_, err := copyPart(from, part, log, backup.SeedName(shard), nil)
+	return err
 }
 
-func copyPart(from host.Dir, part *pb.Part, to host.Dir, name string) error {
+// copyPart returns the copy's first frame, with its file's hash and size. The copy has the given contents, by their keys, in place of placeholders.
+func copyPart(from host.Dir, part *pb.Part, to host.Dir, name string, contents map[string][]byte) (*pb.Part, error) {
 	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer r.Close()
-	_, err = backup.SavePart(to, name, header, func(frame *pb.Transfer) error { return r.Read(frame) })
-	return err
+	read := func(frame *pb.Transfer) error { return r.Read(frame) }
+	if len(contents) > 0 {
+		read = filling(read, contents)
+	}
+	return backup.SavePart(to, name, header, read)
 }

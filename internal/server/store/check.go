@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -14,8 +15,24 @@ import (
 type Census struct {
 	Objects, Receipts, Closures int
 	Lost                        int               // This counts the versions whose contents could not be read.
+	Gaps                        []Gap             // These are those versions.
 	NewestMillis                int64             // This is the date of the last record.
 	Values                      map[string][]byte // These are the state machine's values.
+}
+
+// Gap is a version whose row of contents has a placeholder.
+type Gap struct {
+	Key, Object string
+	Index       uint64 // This is the index of the entry that made it.
+	Binding     proof.Hash
+}
+
+// EntryOfContents returns the index of the entry that made a row, if that holds contents.
+func EntryOfContents(row *pb.Transfer_Row) (uint64, bool) {
+	if len(row.Key) != len(position(0).key(0)) || row.Key[0] != contentsRow {
+		return 0, false
+	}
+	return positionIn(row.Key).index(), true
 }
 
 // Rows returns the rows of a Snapshot since 0, one at a time, and then io.EOF.
@@ -112,6 +129,7 @@ func (c *checker) record(r *Found) {
 	}
 	if c.Receipts++; isPlaceholder(request) {
 		c.Lost++
+		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), r.Binding})
 	}
 	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
 }
