@@ -8,9 +8,7 @@ The developers knew of it.
 
 ## How it showed
 
-Among 600,000 names, about 40 pairs have the same 32-bit hash.
-
-Known issue: Two clients whose names have the same 32-bit hash share one limit on live bytes on each shard, so one can get `over quota` for the other's objects. Among 60,000 names, the chance of any such pair is about one in three. Raise their limits with `ledgerlock quota NAME --live`, or enroll one under another name.
+Among 600,000 names, about 40 pairs have the same 32-bit hash. One of a pair got `over quota` for the other's objects.
 
 ## Cause
 
@@ -18,14 +16,16 @@ Each object's stored row has only that hash of its head's author, so that it fit
 
 ## Fix
 
-None was tried. A longer hash changes what replicas store for an entry, so it needs a new feature level and a pass over every row. The refusal is never a verdict.
+Before a leader refuses a client whose hash another registered name has, it reads the receipts of that hash's heads, and from then on keeps each name's sum in memory (`internal/server/store/twins.go`). Meanwhile it answers "busy". Nothing that replicas store has changed.
 
-The default limit on growth can also stop one name that commits 250,000 times a second on a small disk. That is the limit working as documented, and its error says how to raise it.
+A longer hash was rejected, since it needs a new feature level and a pass over every row. So was counting for every client that is over its limit: each count reads all of a shard's rows, and one lowered limit could start 60,000 of them. So the register has to show the pair.
 
-## Test
+## Tests
 
-`TestNamesWithOneHashHaveTheirOwnLiveBytes` in `internal/testing/scenario` is expected to fail.
+`scenario.TestRegisteredNamesWithOneHashHaveTheirOwnLiveBytes` failed before, and `store.TestHeadsThatAreReplacedWhileTwinsAreCounted` checks the count. `scenario.TestNamesWithOneHashHaveTheirOwnLiveBytes`, whose names are not registered, is expected to fail.
 
 ## Cost
 
-None.
+One pass over a shard's rows for each such pair that reaches its limit, on each leader. It was not measured.
+
+Known issue: A client can get `over quota` for the objects of a name that the register lacks, such as one that the first release enrolled, if the two names have the same 32-bit hash. Enroll that name again, which registers it.

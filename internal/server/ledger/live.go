@@ -1,10 +1,19 @@
 package ledger
 
-import "github.com/ledgerlock/ledgerlock/internal/shared/pki"
+import (
+	"context"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
 
 // LiveAbove is store.LiveAbove, for the objects that the shard owns.
 func (l *Ledger) LiveAbove(limit int64, author, object string, size int) (live int64, above bool) {
 	return l.store.LiveAbove(limit, author, object, size)
+}
+
+// TellApart is store.TellApart.
+func (l *Ledger) TellApart(ctx context.Context, author string, start func(count func())) bool {
+	return l.store.TellApart(ctx, author, start)
 }
 
 // OwnHeadHolds reports whether an object's head is an author's, and has a ciphertext of at least some size.

@@ -43,7 +43,10 @@ type SlowedError struct {
 }
 
 // Limits finds each client's quota. The zero value is ready.
-type Limits struct{ latest atomic.Pointer[limits] }
+type Limits struct {
+	latest atomic.Pointer[limits]
+	Twins  Twins
+}
 
 // limits are the quotas of one map, on a disk of one size.
 type limits struct {

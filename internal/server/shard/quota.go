@@ -8,9 +8,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/quota"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
+
+// errCountingLive is for a client that may be over its limit only with the heads of another whose name has the same hash.
+var errCountingLive = errors.New("the shard is counting this client's live bytes")
 
 // hasQuota reports whether a call counts against one. A node of the first release doesn't say whose call it forwards.
 func hasQuota(c *frontend.Call) bool {
@@ -36,6 +40,8 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 		}
 		if l.OwnHeadHolds(s.Cluster, w.Client, w.Object, len(logged.GetCommit().Ciphertext)) {
 			w.Quota.Live = math.MaxInt64
+		} else if s.quotas.Twins.Has(w.Client, s.Map(), store.AuthorHash) && !l.TellApart(s.Ctx, w.Client, s.Goroutines.Go) {
+			return nil, errCountingLive
 		}
 	}
 	exceeded := g.meter.AdmitCommit(w, l)
@@ -54,6 +60,10 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 
 // answerOverQuota answers a call that a quota has turned away, and reports whether it was one.
 func answerOverQuota(c *frontend.Call, err error) bool {
+	if errors.Is(err, errCountingLive) {
+		c.Busy(err.Error())
+		return true
+	}
 	if slowed, ok := errors.AsType[*quota.SlowedError](err); ok {
 		wait := max(slowed.Wait, frontend.RetryAfter)
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: err.Error(), RetryAfterMs: uint32(wait.Milliseconds())})

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -18,14 +16,14 @@ const liveUnit = 64
 // livePart is what a head adds to its author's live bytes. It is zero for a deletion, and for a head whose record has no author.
 type livePart struct {
 	units uint16
-	// author is a hash. The few names that share one share a quota.
+	// author is a hash. The few names that share one are told apart in twins.go.
 	author uint32
 }
 
 const livePartSize = 6
 
 func newLivePart(author string, size int) livePart {
-	return livePart{uint16(min((size+liveUnit-1)/liveUnit, math.MaxUint16)), uint32(xxhash.Sum64String(author))}
+	return livePart{uint16(min((size+liveUnit-1)/liveUnit, math.MaxUint16)), AuthorHash(author)}
 }
 
 func (p livePart) bytes() int64 { return int64(p.units) * liveUnit }
@@ -46,7 +44,8 @@ func (o *Object) setLivePart(p livePart) { o.liveUnits, o.liveAuthor = p.units, 
 type liveSums struct {
 	first, last uint64
 	byAuthor    map[uint32]int64
-	largest     int64 // No sum has been above this.
+	largest     int64             // No sum has been above this.
+	twins       map[uint32]*twins // These are the hashes whose authors are told apart.
 }
 
 func (l *liveSums) add(author uint32, bytes int64) {
@@ -57,8 +56,12 @@ func (l *liveSums) add(author uint32, bytes int64) {
 	}
 }
 
+func (l *liveSums) covers(o *Object) bool {
+	return o.liveUnits != 0 && l.first <= o.locator && o.locator <= l.last
+}
+
 func (l *liveSums) count(o *Object) {
-	if o.liveUnits != 0 && l.first <= o.locator && o.locator <= l.last {
+	if l.covers(o) {
 		l.add(o.liveAuthor, o.livePart().bytes())
 	}
 }
@@ -74,6 +77,10 @@ func partOf(receipt *proof.Statement, size int) livePart {
 // replaceHead gives an object the part of its new head. The caller holds the lock.
 func (s *Store) replaceHead(o *Object, receipt *proof.Statement, size int) {
 	part, old := partOf(receipt, size), o.livePart()
+	if s.live != nil && s.live.twins != nil {
+		s.live.twins[old.author].replace(receipt.Object, twinHead{})
+		s.live.twins[part.author].replace(receipt.Object, twinHead{receipt.Author, part.bytes()})
+	}
 	if o.setLivePart(part); part != old && s.live != nil {
 		s.live.add(old.author, -old.bytes())
 		s.live.add(part.author, part.bytes())
@@ -134,17 +141,20 @@ func (s *Store) LiveAbove(limit int64, author, object string, size int) (live in
 	if s.largestLive.Load()+int64(size)+liveUnit <= limit {
 		return 0, false
 	}
-	part := newLivePart(author, size)
+	part, own := newLivePart(author, size), true
 	s.mu.Lock()
 	if s.live != nil {
 		live = s.live.byAuthor[part.author]
+		if t := s.live.twins[part.author]; t.counted() {
+			live, own = t.share(live, author, object)
+		}
 	}
 	s.mu.Unlock()
 	rise := part.bytes()
 	if live+rise <= limit {
 		return live, false
 	}
-	if o, err := s.Object(object); err == nil && o.liveAuthor == part.author {
+	if o, err := s.Object(object); err == nil && own && o.liveAuthor == part.author {
 		rise -= o.livePart().bytes()
 	}
 	return live, rise > 0 && live+rise > limit

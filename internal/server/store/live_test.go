@@ -63,3 +63,40 @@ func TestLiveBytesFollowTheHeads(t *testing.T) {
 		})
 	}
 }
+
+func TestHeadsThatAreReplacedWhileTwinsAreCounted(t *testing.T) {
+	var one, other string
+	for n, names := 0, map[uint32]string{}; one == ""; n++ {
+		other = fmt.Sprint("tenant-", n)
+		one, names[store.AuthorHash(other)] = names[store.AuthorHash(other)], other
+	}
+	c := storetest.Config(vfs.NewMem())
+	s := must.Get(store.Open(c))
+	defer func() { _ = s.Close() }()
+	var index uint64
+	commit := func(object, author string, size int) {
+		index++
+		s.Begin(store.Point{Index: index, Term: 1})
+		receipt := &proof.Statement{Kind: proof.Receipt, Object: object, ID: proof.ID{byte(index)}, Index: index, Author: author}
+		receipt.Head.Version = must.Get(s.Object(object)).Head.Version + 1
+		must.Do(s.Record(receipt, store.Request{Data: make([]byte, size)}))
+	}
+	commit("a", one, 64)
+	commit("b", other, 128)
+	commit("c", other, 256)
+	commit("d", other, 512)
+	s = reopen(s, c)
+	s.CountLive(0, math.MaxUint64)
+	var count func()
+	must.Equal(t, s.TellApart(t.Context(), one, func(f func()) { count = f }), false)
+	commit("c", one, 256)
+	commit("d", "third", 512)
+	commit("e", other, 1024)
+	must.Equal(t, s.TellApart(t.Context(), other, nil), false)
+	count()
+	must.Equal(t, s.TellApart(t.Context(), other, nil), true)
+	for author, want := range map[string]int64{one: 64 + 256, other: 128 + 1024} {
+		live, _ := s.LiveAbove(0, author, "another", 1)
+		must.Equal(t, live, want)
+	}
+}

@@ -1,0 +1,48 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+func TestRegisteredNamesWithOneHashHaveTheirOwnLiveBytes(t *testing.T) {
+	one, other := tenantID, tenantID
+	for n, names := 0, map[uint32]string{}; one.Name == tenantID.Name || one.Name == ""; n++ {
+		other.Name = fmt.Sprint("tenant-", n)
+		one.Name, names[store.AuthorHash(other.Name)] = names[store.AuthorHash(other.Name)], other.Name
+	}
+	c := newCluster(t)
+	c.setQuota("", admin.Quota{Live: roomForFive})
+	c.change(&pb.MapChange{Values: register.Add(c.currentMap(), []pki.Identity{one, other})})
+	a, b := c.newClientOn(one, c.NewDisk("state")), c.newClientOn(other, c.NewDisk("state"))
+	for n := range 5 {
+		c.ends(a.store(n, block), "v1")
+	}
+	for n := range 5 {
+		c.ends(b.store(5+n, block), "v1")
+	}
+	bothAreFull := func() {
+		c.overQuota(a.store(20, block), "live bytes")
+		c.overQuota(b.store(21, block), "live bytes")
+		c.overQuota(a.store(9, block), "live bytes")
+		c.overQuota(b.store(4, block), "live bytes")
+	}
+	bothAreFull()
+
+	// A head that one takes from the other changes sides.
+	c.ends(b.discard(5), "v2")
+	c.ends(b.store(0, block), "v2")
+	c.ends(a.store(10, block), "v1")
+	bothAreFull()
+
+	each(c.nodes, (*server).restart)
+	c.ends(a.discard(1), "v2")
+	c.ends(a.store(11, block), "v1")
+	bothAreFull()
+}
