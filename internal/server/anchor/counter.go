@@ -41,7 +41,8 @@ func (c *counter) identityOf(name string) ([]byte, error) {
 }
 
 // showsCopy reports whether the counter is missing, is another file than the anchor left, or is ahead of the state.
-func (c *counter) showsCopy(d *disk) (bool, error) {
+// The first two mean nothing in a directory that is inherited from a release without a counter, which may have confirmed a move.
+func (c *counter) showsCopy(d *disk, inherited bool) (bool, error) {
 	names, err := c.files()
 	if err != nil {
 		return false, err
@@ -53,11 +54,11 @@ func (c *counter) showsCopy(d *disk) (bool, error) {
 		}
 		var sequence uint64
 		var left []byte
-		if _, err := fmt.Sscanf(name, counterFormat, &sequence, &left); err != nil || !slices.Equal(left, found) || sequence > d.state.Sequence {
+		if _, err := fmt.Sscanf(name, counterFormat, &sequence, &left); err != nil || !inherited && !slices.Equal(left, found) || sequence > d.state.Sequence {
 			return true, nil
 		}
 	}
-	return len(names) == 0 && d.state.Counted, nil
+	return len(names) == 0 && d.state.Counted && !inherited, nil
 }
 
 // reset leaves exactly one counter, at the state's sequence number. The marks of a copy must have been saved.

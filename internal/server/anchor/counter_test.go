@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -66,4 +69,47 @@ func TestAnAnchorThatCannotMoveItsCounterAcknowledgesNothing(t *testing.T) {
 	s.disk.Delete(names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "counter-") })])
 	must.Equal(t, n.stores(2), false)
 	must.Equal(t, s.err != nil, true)
+}
+
+// runSecondRelease stops the anchor, and writes the witness that a release without a counter would leave on its disk.
+func (r *rig) runSecondRelease(s *server) {
+	s.process.Kill()
+	identity := must.Get(r.identify(s.disk)(""))
+	s.Do(pki.Identity{}, patience, func(p *machine.Process) {
+		must.Do(host.Replace(p.Dir(s.disk), "witness", "witness.tmp", func(f host.File) error {
+			_, err := f.WriteAt(must.Get((&pb.AnchorWitness{Files: []string{identity, identity, identity}}).MarshalVT()), 0)
+			return err
+		}))
+	})
+}
+
+func TestOnlyTheWitnessOfAnEarlierReleaseExcusesAMovedCounter(t *testing.T) {
+	r := newWitnessedRig(t, 1)
+	s := r.anchors[0]
+	s.disk = s.disk.Copy()
+	r.runSecondRelease(s)
+	r.restart(s, s.disk)
+	r.life(1, 2)
+
+	saved := s.disk.Copy()
+	r.life(2, 3)
+	s.process.Kill()
+	saved.CopyFile("promises-0", s.disk)
+	saved.CopyFile("promises-1", s.disk)
+	r.runSecondRelease(s)
+	r.restart(s, s.disk)
+	r.waits("run on copies") // A counter that is ahead is never excused.
+}
+
+func TestAnAnchorAnswersNothingUnderTheWitnessOfAnEarlierRelease(t *testing.T) {
+	r := newWitnessedRig(t, 1)
+	s := r.anchors[0]
+	r.runSecondRelease(s)
+	s.disk.Full = true
+	r.restart(s, s.disk)
+	r.waits("Start anchor-0")
+	must.Equal(t, s.err != nil && strings.Contains(s.err.Error(), "free space"), true)
+	s.disk.Full = false
+	r.restart(s, s.disk)
+	r.life(1, 2)
 }

@@ -3,6 +3,7 @@ package anchor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -46,44 +47,53 @@ func (w witness) identities(witnessName string) (all []string, _ error) {
 }
 
 // isCopy reports whether the directory is other than the anchor left it. One that has never had a witness tells nothing.
-func (w witness) isCopy() (bool, error) {
+// It also reports whether the witness was made by a release that keeps no counter.
+func (w witness) isCopy() (copied, inherited bool, _ error) {
 	data, err := host.ReadFile(w.dir, witnessFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return w.disk.state.Witnessed, nil
+		return w.disk.state.Witnessed, false, nil
 	} else if err != nil {
-		return false, err
+		return false, false, err
 	}
 	found, err := w.identities(witnessFile)
 	left := new(pb.AnchorWitness)
 	intact := left.UnmarshalVT(data) == nil
-	return !intact || !slices.Equal(left.Files, found) || w.disk.state.Sequence < left.Sequence, err
+	return !intact || !slices.Equal(left.Files, found) || w.disk.state.Sequence < left.Sequence, intact && !left.Counted, err
 }
 
 // check marks a copy, and then has the counter follow every save. It must come before the witness is replaced.
 func (w witness) check() (copied bool, err error) {
 	c := &counter{dir: w.dir, identify: w.identify}
-	if copied, err = w.markCopy(c); err != nil {
+	copied, inherited, err := w.isCopy()
+	if !copied && err == nil {
+		copied, err = c.showsCopy(w.disk, inherited)
+	}
+	if copied && err == nil {
+		err = w.markCopy()
+	}
+	if err != nil {
 		return false, err
 	}
 	w.disk.counter = c
-	return copied, c.reset(w.disk)
+	if err := c.reset(w.disk); err != nil || !inherited {
+		return copied, err
+	}
+	// While this witness stays valid, it would also excuse the counter of a copy that is put back in place.
+	if err := w.replace(); err != nil {
+		return false, fmt.Errorf("the witness file of an earlier release must be replaced, which needs a few KiB of free space: %w", err)
+	}
+	return copied, nil
 }
 
-// markCopy durably marks every record if the directory is a copy.
-func (w witness) markCopy(c *counter) (copied bool, err error) {
-	if copied, err = w.isCopy(); !copied && err == nil {
-		copied, err = c.showsCopy(w.disk)
-	}
-	if !copied || err != nil {
-		return false, err
-	}
+// markCopy durably marks every record.
+func (w witness) markCopy() error {
 	w.disk.state.UnconfirmedCopy = true
 	for _, node := range w.disk.state.Nodes {
 		if node.Record != nil {
 			node.Copies++
 		}
 	}
-	return true, w.disk.save()
+	return w.disk.save()
 }
 
 func (w witness) replace() error {
@@ -93,7 +103,7 @@ func (w witness) replace() error {
 		if err != nil {
 			return err
 		}
-		data, err := (&pb.AnchorWitness{Files: files, Sequence: w.disk.durable.Load()}).MarshalVT()
+		data, err := (&pb.AnchorWitness{Files: files, Sequence: w.disk.durable.Load(), Counted: true}).MarshalVT()
 		if err == nil {
 			_, err = f.WriteAt(data, 0)
 		}

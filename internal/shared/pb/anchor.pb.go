@@ -594,6 +594,7 @@ type AnchorWitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []string               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`        // the identities of the two files of records, and of this one
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // of a state that was durable before this file was made
+	Counted       bool                   `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`   // it was made by a release that keeps the counter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +641,13 @@ func (x *AnchorWitness) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *AnchorWitness) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
 }
 
 type AnchorState_Node struct {
@@ -790,10 +798,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x04 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
 	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
-	"\x06copies\x18d \x01(\rR\x06copies\"A\n" +
+	"\x06copies\x18d \x01(\rR\x06copies\"[\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequenceB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\bR\acountedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_anchor_proto_rawDescOnce sync.Once

@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -21,9 +19,7 @@ func TestAMoveThatTheSecondReleaseConfirmedIsNoCopy(t *testing.T) {
 	c.admin().using(released).run(ok, "anchor", "confirm-move", c.Path("anchor-1"))
 	check(t, c.Restart("anchor-1"))
 	eventually(t, "the anchor serves again", func() bool { return strings.Count(c.Log("anchor-1"), "anchor is serving") == 2 })
-	var broken error
 	if strings.Contains(c.Log("anchor-1"), "is a copy") {
-		broken = errors.New("the anchor takes its confirmed move for a copy")
+		t.Error("the anchor takes its confirmed move for a copy")
 	}
-	known.Issue(t, "confirmed-move-is-copy-after-upgrade", broken)
 }
