@@ -26,7 +26,7 @@ Within one epoch a dropped head is still taken on trust. See [block-snapshots-of
 
 ## Tests
 
-`scenario.TestALossShowsAnUnnoticedRollbackOnlyUntilTheNextVersionIsDropped` used to require the wrong answer, and now requires the loss.
+`scenario.TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped` used to require the wrong answer, and now requires the loss.
 `scenario.TestARetentionHidesNoLossAndInventsNone` and `ledger.TestADroppedHeadFromBeforeALossIsJudgedByItsProof` required silence for a dropped version that had survived. They now require doubt, and never a definite loss.
 
 ## Cost

@@ -105,7 +105,9 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if err := a.mustNotServe(ctx, offers, ending...); err != nil {
 		return nil, err
 	}
-	offers = a.withAsides(ctx, v, lost, offers)
+	if offers = a.withAsides(ctx, v, lost, offers); len(offers) > 0 {
+		p.Promised = offers[0].Commit // It may be a former replica's.
+	}
 	for _, m := range lost.Members {
 		status := v.replica(m.Node, shard)
 		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}

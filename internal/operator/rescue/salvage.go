@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A salvage reads every copy of a shard: each replica's store, and the damaged ones that it has put aside. It takes
+// A salvage reads every copy of a shard: each replica's store, the damaged ones that it has put aside, and those of former replicas. It takes
 // the one that reaches furthest, adds the committed entries that any log has beyond it (replica/remains.go), and gets
 // contents that are damaged there from the others (mender.go). It names each copy that it could not read.
 
@@ -24,33 +24,53 @@ const maxAsides = 16
 
 // String names the copy.
 func (o offer) String() string {
-	if o.Aside != 0 {
+	if o.Aside >= replica.FirstKept {
+		return o.node.Name + "'s store of a former replica"
+	} else if o.Aside != 0 {
 		return o.node.Name + "'s store that is aside"
 	}
 	return o.node.Name
 }
 
-// withAsides adds, to the replicas' offers, those of their stores that are aside.
+// withAsides adds, to the replicas' offers, those of their stores that are aside, and what any node has left of former replicas.
 func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, offers []offer) []offer {
 	offers = slices.Clone(offers)
-	for _, member := range shard.Members {
-		offered := slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == member.Node })
-		for aside, node := uint32(1), v.Map.Node(member.Node); aside <= maxAsides && (offered || v.answers(member.Node)); aside++ {
-			asked := a.Runtime.Elapsed()
-			p, log, err := a.ask(ctx, node, &pb.TransferRequest{Promise: committedTo(shard.Id, math.MaxUint64), Aside: aside})
-			if err != nil { // A node that has no more of them closes the connection at once.
-				if offered && (!errors.Is(err, io.EOF) || a.Runtime.Elapsed()-asked > frameTimeout/2*a.election) {
-					offers = append(offers, offer{node, &pb.Offer{Aside: aside, Unreadable: "it does not answer: " + err.Error()}})
-				}
-				break
-			}
-			if p.close(); log.Aside != aside { // A node of the first release answers for its own store.
-				break
-			}
-			offers = append(offers, offer{node, log})
+	for _, node := range v.Map.Nodes {
+		offered := slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == node.Id })
+		if !offered && !v.answers(node.Id) {
+			continue
 		}
+		if !offered && shard.MemberOn(node.Id) == nil { // A node that waits for its anchors has yet to delete a replica that has moved.
+			own := a.offersFrom(ctx, node, shard.Id, 0, 1, false)
+			offers, offered = append(offers, own...), len(own) > 0
+		}
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 1, maxAsides, offered)...)
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, replica.FirstKept, maxAsides, offered)...)
 	}
+	// An empty store of a former replica must not stand in for members that are silent.
+	offers = slices.DeleteFunc(offers, func(o offer) bool {
+		return o.LastIndex == 0 && o.Unreadable == "" && (o.Aside >= replica.FirstKept || shard.MemberOn(o.node.Id) == nil)
+	})
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Commit, a.Commit) })
+	return offers
+}
+
+// offersFrom asks a node for its stores of a shard, by a run of their numbers. If it is expected to answer, one that it leaves unanswered counts as unreadable.
+func (a *Admin) offersFrom(ctx context.Context, node *pb.NodeInfo, shard, first, count uint32, expected bool) (offers []offer) {
+	for aside := first; aside < first+count; aside++ {
+		asked := a.Runtime.Elapsed()
+		p, log, err := a.ask(ctx, node, &pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Aside: aside})
+		if err != nil { // A node that has no more of them closes the connection at once.
+			if expected && (!errors.Is(err, io.EOF) || a.Runtime.Elapsed()-asked > frameTimeout/2*a.election) {
+				offers = append(offers, offer{node, &pb.Offer{Aside: aside, Unreadable: "it does not answer: " + err.Error()}})
+			}
+			break
+		}
+		if p.close(); log.Aside != aside { // A node of the first release answers for its own store.
+			break
+		}
+		offers = append(offers, offer{node, log})
+	}
 	return offers
 }
 

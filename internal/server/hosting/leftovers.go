@@ -60,7 +60,7 @@ func (h *Host) reviewLeftovers() {
 	for h.Sleep(reviewEvery * h.Election) {
 		m, doubted := h.Map(), h.leftovers.inDoubt()
 		for _, name := range slices.Sorted(maps.Keys(doubted)) {
-			if shard := m.Shard(doubted[name]); shard != nil && m.Node(h.ID) != nil && replica.Whole(shard, h.statusOf) {
+			if m.Node(h.ID) != nil && replica.Superfluous(m, doubted[name], h.statusOf) {
 				h.leftovers.free(name)
 				h.learned.Notify()
 			}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // salvage lets an admin copy the disk of a node whose anchors may be gone for good, or whose disk is read-only. The disk may be an old one,
@@ -70,4 +72,26 @@ func (h *Host) salvaged(shard uint32) *replica.Replica {
 		}
 	}
 	return (*h.offered.Load())[shard]
+}
+
+// serveKept sends an admin one of a shard's stores that are not those of the node's own replica, which may be nil.
+func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own *replica.Replica) error {
+	g := h.Shards.Get(request.Source())
+	names, err := h.StoreFS.List(h.StoreDir)
+	if g == nil || err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		stem := store.Stem(name)
+		shard, isStore := shardOfStore(stem)
+		return !isStore || shard != g.Id || own != nil && stem == h.StoreFS.PathBase(own.Store.Dir) ||
+			slices.ContainsFunc(h.Map().FirstPromises(h.ID), func(p *pb.Promise) bool { return stem == storeName(p) })
+	})
+	i := int(request.Aside - replica.FirstKept)
+	if slices.Sort(names); i >= len(names) {
+		return nil
+	}
+	c := h.replicaConfig(g, &pb.Promise{Shard: g.Id})
+	c.Store.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])
+	return replica.ServeKept(h.Ctx, c, conn, request)
 }

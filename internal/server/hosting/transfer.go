@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -28,6 +29,9 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	r := h.Shards.ReplicaOf(request.Source())
 	if r == nil && conn.Peer().Role == pki.Admin {
 		r = h.salvaged(request.Source())
+	}
+	if request.Aside >= replica.FirstKept && conn.Peer().Role == pki.Admin {
+		return h.serveKept(conn, request, r)
 	}
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.

@@ -40,13 +40,23 @@ func (r *Replica) Succeeded(by *pb.ShardInfo) bool {
 	return by != nil && now-r.groupAt < witnessedFor*r.Timeout() && now >= r.neededUntil && !slices.ContainsFunc(by.Members, unseen)
 }
 
-// Whole reports whether the statuses of a shard's nodes show that it needs no other store: it has a leader and most of its members,
+// Superfluous reports whether nobody needs an old store of a shard. That may also hold the ranges that have been split off since.
+// If one of those has had a loss accepted, it may be the last copy of what was lost.
+func Superfluous(m *pb.ClusterMap, id uint32, statusOf func(node uint32) *pb.NodeStatus) bool {
+	shard := m.Shard(id)
+	return shard != nil && whole(shard, statusOf) && !slices.ContainsFunc(m.Shards, func(s *pb.ShardInfo) bool {
+		splitOff := shard.Last < s.First && s.First <= shard.AsMade().Last
+		return splitOff && (s.Loss != nil || !whole(s, statusOf))
+	})
+}
+
+// whole reports whether the statuses of a shard's nodes show that it needs no other store: it has a leader and most of its members,
 // none lacks any contents, and one has read all of its store without finding damage.
-func Whole(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool {
+func whole(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool {
 	joined, led, scrubbed := 0, false, false
 	for _, m := range shard.Members {
 		s := replicaIn(statusOf(m.Node), shard.Id)
-		if s.GetStore().GetUnmended() > 0 {
+		if s.GetStore().GetUnmended() > 0 || s.GetStore().GetMending() {
 			return false
 		}
 		if s.GetJoined() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,15 +41,28 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record) (*Replica, error)
 	return r, nil
 }
 
+// FirstKept is the number, in a request for a store that is aside, of the first that a node has kept of a shard's former replicas.
+// An earlier release has no store with such a number, and so sends nothing.
+const FirstKept = 1000
+
+// ServeKept is Serve for such a store, which c names. No log follows it.
+func ServeKept(ctx context.Context, c Config, conn *transport.Conn, request *pb.TransferRequest) error {
+	return newReplica(c, &pb.Promise{Shard: request.Source()}).Serve(ctx, conn, request)
+}
+
 // serveAside is Serve for a store that has been put aside. If there is none with that number, it sends nothing.
 func (r *Replica) serveAside(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
 	asides, err := store.Asides(r.Store)
-	if err == nil && int(request.Aside) > len(asides) {
+	number := int(request.Aside)
+	if r.id == 0 { // It is ServeKept's.
+		asides, number = []store.Config{r.Store}, 1
+	}
+	if err == nil && number > len(asides) {
 		return nil
 	}
 	var s *store.Store
 	if err == nil {
-		s, err = r.openAside(asides[request.Aside-1])
+		s, err = r.openAside(asides[number-1])
 	}
 	if err != nil {
 		return sendLast(conn, &pb.Transfer{Offer: &pb.Offer{Aside: request.Aside, Unreadable: err.Error()}, End: true})

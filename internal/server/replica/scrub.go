@@ -286,7 +286,7 @@ func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store
 func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
-	status.Scrubs, status.Mended = r.counts.scrubs, r.counts.mended
+	status.Scrubs, status.Mended, status.Mending = r.counts.scrubs, r.counts.mended, len(r.unmended) > 0
 	if r.found != nil && r.foundIn == r.store.Load() {
 		status.Damage = r.found.Error()
 	}

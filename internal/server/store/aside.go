@@ -24,6 +24,14 @@ var asideNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
 func (c Config) aside() string { return c.Dir + asideSuffix }
 
+// Stem returns the name that a store had before it was put aside. Any other name stays as it is.
+func Stem(name string) string {
+	if stem, suffix, _ := strings.Cut(name, asideSuffix); asideNumber.MatchString(suffix) {
+		return stem
+	}
+	return name
+}
+
 // Asides returns the places of the stores that have been put aside. The first is the one that PutBack takes.
 func Asides(c Config) (asides []Config, err error) {
 	parent := c.FS.PathDir(c.Dir)

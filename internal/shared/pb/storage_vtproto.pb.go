@@ -81,6 +81,7 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r.Mended = m.Mended
 	r.Unmended = m.Unmended
 	r.Damage = m.Damage
+	r.Mending = m.Mending
 	r.Alarm = m.Alarm
 	r.Halt = m.Halt.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -362,6 +363,9 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		return false
 	}
 	if this.Damage != that.Damage {
+		return false
+	}
+	if this.Mending != that.Mending {
 		return false
 	}
 	if this.Alarm != that.Alarm {
@@ -774,6 +778,18 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Mending {
+		i--
+		if m.Mending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Damage) > 0 {
 		i -= len(m.Damage)
@@ -1334,6 +1350,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	l = len(m.Damage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Mending {
+		n += 3
 	}
 	l = len(m.Alarm)
 	if l > 0 {
@@ -2024,6 +2043,26 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Damage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Mending = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alarm", wireType)
@@ -3786,6 +3825,26 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Damage = stringValue
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Mending = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alarm", wireType)

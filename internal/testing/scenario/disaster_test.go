@@ -316,7 +316,7 @@ func TestAWatchShowsNoLostVersionOnceItsClientHasHeardFromTheNewEpoch(t *testing
 
 // The client's version 2 went with a rollback that nobody noticed. A retention then leaves only the head.
 // Once that is version 4, nothing is left to compare the client's with, so the shard can only say that it may be lost.
-func TestALossShowsAnUnnoticedRollbackOnlyUntilTheNextVersionIsDropped(t *testing.T) {
+func TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped(t *testing.T) {
 	for head, want := range map[int]error{3: ledgerlock.ErrLost, 4: ledgerlock.ErrLost} {
 		c := newCluster(t, controlOnA, retaining)
 		k, d := c.connected(), c.newDesk()

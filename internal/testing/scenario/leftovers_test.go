@@ -53,20 +53,74 @@ func TestAStoreThatWasMovedOutOfReachStaysUntilItsShardIsWhole(t *testing.T) {
 		if c.c.kill(); lost {
 			each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
 		}
-		c.addNode("d")
-		must.Equal(t, c.eventually(func() bool {
-			shard := c.change(nil).Shard(1)
-			if shard.MemberOn(3) != nil && shard.Settled() {
-				shard.MemberOn(3).Leaving = true
-				if shard.MemberOn(4) == nil {
-					shard.Members = append(shard.Members, &pb.Member{Node: 4, Joining: true})
-				}
-				c.change(&pb.MapChange{Shards: []*pb.ShardInfo{shard}})
-			}
-			return shard.MemberOn(3) == nil
-		}), true)
+		c.moveFromCToD()
 		c.c.start()
 		c.RunFor(time.Minute)
 		must.Equal(t, slices.Contains(strings.Fields(c.c.storesNamed("shard-")), "shard-1"), lost)
+	}
+}
+
+// moveFromCToD adds a node, and moves c's replica of shard 1 there.
+func (c *cluster) moveFromCToD() {
+	c.addNode("d")
+	must.Equal(c.t, c.eventually(func() bool {
+		shard := c.change(nil).Shard(1)
+		if shard.MemberOn(3) != nil && shard.Settled() {
+			shard.MemberOn(3).Leaving = true
+			if shard.MemberOn(4) == nil {
+				shard.Members = append(shard.Members, &pb.Member{Node: 4, Joining: true})
+			}
+			c.change(&pb.MapChange{Shards: []*pb.ShardInfo{shard}})
+		}
+		return shard.MemberOn(3) == nil
+	}), true)
+}
+
+// The parent is whole, and every replica of its child has lost its store.
+func TestAStoreThatWasMovedOutOfReachStaysUntilWhatWasSplitOffIsWhole(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		c := newCluster(t, inUpperHalf, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
+		c.sealedVersions(12, 14<<10)
+		c.c.kill()
+		c.moveFromCToD()
+		c.beginSplit()
+		if c.RunFor(time.Minute); lost {
+			holders := []*server{c.a, c.b, c.nodes[3]}
+			each(holders, (*server).kill)
+			each(holders, func(s *server) { s.move("store/"+s.storesNamed("shard-3"), "gone") })
+			each(holders, (*server).start)
+		}
+		c.c.start()
+		c.RunFor(time.Minute)
+		must.Equal(t, slices.Contains(strings.Fields(c.c.storesNamed("shard-")), "shard-1"), lost)
+	}
+}
+
+// Only c has a version's contents. If it starts without its anchors, it has not even deleted its replica.
+func TestASalvageReadsTheStoreOfAFormerReplica(t *testing.T) {
+	for _, anchored := range []bool{true, false} {
+		c := newChangingCluster(t)
+		pieces := c.sealedVersions(12, 14<<10)
+		c.c.kill()
+		each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+		if c.moveFromCToD(); !anchored {
+			each(c.anchors, (*server).kill)
+		}
+		c.c.start()
+		c.RunFor(patience)
+		d := c.newDesk()
+		census := d.census(d.backUp(true))
+		must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, 0})
+
+		// Then every member's disk is wiped.
+		for _, s := range c.nodes {
+			if s != c.c {
+				s.restore(c.empty())
+			}
+		}
+		c.RunFor(patience)
+		d = c.newDesk()
+		census = d.census(d.backUp(true))
+		must.Equal(t, census.Receipts > 3 && census.Lost == 0, true)
 	}
 }
