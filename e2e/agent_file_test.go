@@ -106,6 +106,27 @@ func TestAgentFetchesItsLastGoodVersionWhileTheHeadFailsTheCheck(t *testing.T) {
 	a.ran("1=one 1=one")
 }
 
+func TestAgentTellsAnEditFromALaterVersionWhileTheHeadFailsTheCheck(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	flags := []string{"--check", "! grep bad"}
+	a.commit("one")
+	agent := a.agent("", flags...)
+	a.record()
+	agent.terminate()
+	a.commit("two", "bad")
+
+	check(t, os.WriteFile(a.file, []byte("two"), 0o600)) // The agent's record is now as if it were from a snapshot.
+	agent = a.agent("", flags...)
+	agent.willSay("may hold version 2")
+	agent.terminate()
+	a.fileHolds("two")
+
+	check(t, os.WriteFile(a.file, []byte("edited"), 0o600))
+	a.agent("", flags...)
+	a.ran("1=one 1=one")
+}
+
 func TestAgentPutsItsFileBackWhileACommandRuns(t *testing.T) {
 	t.Parallel()
 	a := start(t, local.Options{Nodes: 1}).appliance("config")

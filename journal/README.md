@@ -192,6 +192,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [agent-no-put-back-while-hook-fails](bugs/agent-no-put-back-while-hook-fails.md): While its hook was failing, the agent left a deleted file so for minutes.
 - [agent-record-bit-stops-updates](bugs/agent-record-bit-stops-updates.md): One flipped bit in the agent's record stopped its updates for good.
 - [agent-report-stays-lost](bugs/agent-report-stays-lost.md): A running agent never repeated a report that a loss took.
+- [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
 - [any-abort-stops-other-regions](bugs/any-abort-stops-other-regions.md): Any writer could stop other regions' runs with the mark of an abort.
 - [audit-calls-unchecked-sound](bugs/audit-calls-unchecked-sound.md): An audit called sound what it had not checked.

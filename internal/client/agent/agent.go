@@ -75,6 +75,8 @@ type agent struct {
 	follower *follower
 	reporter *reporter
 
+	atStart ledgerlock.Hash // This is the SHA-256 of the file as the agent found it.
+
 	candidate *offer // This is a newer version that has yet to pass the check.
 	checks    retry  // This paces the checks of the candidate.
 	writes    retry  // This paces the writes of the record's version.
@@ -147,7 +149,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		a.attempt(&a.checks, a.admit)
 		if last := a.record.Version; a.checks.pause > 0 && a.contents == nil && last.Version > 0 && recalled == nil {
 			recalled = make(chan ledgerlock.Value, 1)
-			following.Go(func() { f.recall(ctx, last, recalled) })
+			following.Go(func() { f.recall(ctx, last, a.atStart, recalled) })
 		}
 		if len(recalled) > 0 {
 			if value := <-recalled; a.contents == nil && value.Head() == a.record.Head {
@@ -212,6 +214,7 @@ func (a *agent) resume() error {
 	if err != nil {
 		return err
 	}
+	a.atStart = sum
 	r, err := a.records.load()
 	switch {
 	case errors.Is(err, errDamaged):

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -29,17 +30,39 @@ type follower struct {
 	trouble       error                        // This is the trouble that was last reported.
 }
 
-// recall fetches the contents of the record's version, which is no longer the head. It gives up only if they are gone.
-func (f *follower) recall(ctx context.Context, v Version, found chan<- ledgerlock.Value) {
-	for pause := time.Second; ctx.Err() == nil; pause = min(2*pause, f.Heartbeat) {
-		value, err := f.client.Load().GetVersion(ctx, f.Object, v.Version)
+// recall fetches the contents of the record's version, which is no longer the head. It gives up if they are gone, or if the file
+// holds a later version, as it does when the record is from a snapshot. inFile is the file's SHA-256, or zero if there is none.
+func (f *follower) recall(ctx context.Context, v Version, inFile ledgerlock.Hash, found chan<- ledgerlock.Value) {
+	value, err := f.fetch(ctx, v.Version)
+	if err != nil || value.Head() != v.Head {
+		if ctx.Err() == nil {
+			f.Note("the cluster no longer has version %d, so %s stays as it is until a new version passes the check", v.Version, f.File)
+		}
+		return
+	}
+	for version := v.Version + 1; inFile != (ledgerlock.Hash{}); version++ {
+		later, err := f.fetch(ctx, version)
 		switch {
-		case err == nil && value.Head() == v.Head:
+		case errors.Is(err, ledgerlock.ErrDeleted):
+		case errors.Is(err, ledgerlock.ErrNotFound):
 			found <- value
 			return
-		case err == nil || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped):
-			f.Note("the cluster no longer has version %d, so %s stays as it is until a new version passes the check", v.Version, f.File)
+		case ctx.Err() != nil:
 			return
+		case err != nil || sha256.Sum256(later.Contents) == inFile:
+			f.Note("%s may hold version %d, so it stays as it is until a new version passes the check", f.File, version)
+			return
+		}
+	}
+	found <- value
+}
+
+// fetch tries until it has a version, or the cluster has said that it has no such contents.
+func (f *follower) fetch(ctx context.Context, version ledgerlock.Version) (ledgerlock.Value, error) {
+	for pause := time.Second; ; pause = min(2*pause, f.Heartbeat) {
+		value, err := f.client.Load().GetVersion(ctx, f.Object, version)
+		if err == nil || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) || ctx.Err() != nil {
+			return value, err
 		}
 		host.Sleep(ctx, host.Real, host.Jitter(pause))
 	}
