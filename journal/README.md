@@ -216,6 +216,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
 - [damaged-header-commits-twice](bugs/damaged-header-commits-twice.md): One bit in the state directory's header made a repeated line commit twice.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
+- [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [different-records-damaged-livelock](bugs/different-records-damaged-livelock.md): Retries that met different damaged records kept every repair from finishing.
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.

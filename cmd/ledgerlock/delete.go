@@ -49,6 +49,8 @@ func (c *invocation) sendDeletion(ch change, options []ledgerlock.WriteOption) (
 func (c *invocation) checkDeletable(ch change) error {
 	value, absent := c.Get(c.ctx, ch.object)
 	switch head := value.Head().Version; {
+	case errors.Is(absent, ledgerlock.ErrDamaged): // It has contents, though nobody can read them.
+		return nil
 	case !errors.Is(absent, ledgerlock.ErrNotFound):
 		return absent
 	case ch.expect != nil && head > 0 && *ch.expect != head:
