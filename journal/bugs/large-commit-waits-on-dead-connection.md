@@ -1,6 +1,6 @@
 # A large commit waits long on a dead connection
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -10,20 +10,21 @@ Independent testing with a record of clients' calls.
 
 A connection died silently during a commit of 1 MiB, at a round trip of 600 ms. The client dialed no node for 48 s.
 
-Known issue: If a connection dies silently during a large commit, the client may take a minute or more to replace it, on a distant link or after several such losses. The call may then end as unknown. Give large commits a long time-out, or repeat them with their ID from a new client.
-
 ## Cause
 
 A ping behind a large request gets 250 ms and 64 round trips for each MiB, and four times as long after each connection that was given up so. The client can't see whether its upload makes progress.
 
 ## Fix
 
-None was tried, for lack of time. A cap on the wait would restart a slow upload for ever, because a new connection always answers its ping first. The client must keep both connections until either answers, or the node must send notices of progress.
+A node now sends notices while a request is arriving, and says in its `Hello` that it does. With such a node, a large request adds at most 8 s to the wait for a pong,
+and each notice starts the wait afresh. The client also sends no copy of a request that is still on its way. With an older node it waits as before.
+
+A cap without the notices would restart a slow upload for ever, because a new connection always answers its ping first.
 
 ## Test
 
-`TestLargeCommitLeavesADeadConnection` in `internal/testing/scenario` is expected to fail.
+`TestLargeCommitLeavesADeadConnection` and `TestSlowUploadIsMadeOnce` in `internal/testing/scenario`.
 
 ## Cost
 
-None.
+A slow upload brings up to four small notices a second. One that makes no progress for 8 s beyond the usual wait starts again on a new connection.

@@ -31,6 +31,7 @@ type conn struct {
 	feeding   bool             // A goroutine hands them to the wire.
 	ended     []endedCall
 	arrival   arrival
+	upload    upload
 	greeted   bool          // The node's Hello has arrived.
 	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
 	fastest   time.Duration // This is the shortest round trip seen.
@@ -156,6 +157,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.greeted, c.direct, c.level = true, hello.Address == c.address, hello.Level
+	c.upload.reported = hello.ReportsProgress
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
@@ -179,6 +181,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
 	if reply.Route != nil {
 		p.forwarded(reply.Route, now)
+	}
+	if reply.Receiving {
+		c.upload.movedAt = now
 	}
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
@@ -212,6 +217,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	w.reply, c.pongs = reply, 0
 	if w.request != nil { // The call is not a watch.
 		c.took, c.tookAt = now-w.sentAt, now
+		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)
 		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {
 			p.tally(c, reply, now)
 		}
@@ -280,7 +286,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 		c.wire.Send(&pb.Request{Tag: c.ping.tag, Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
 	}
 	// The time runs from the ping, so that a stall of this process is not held against the node.
-	if left := p.timing.pong(c.ping.behind) - min(silence, now-c.ping.sentAt); left > 0 {
+	if left := p.pongWait(c) - min(silence, now-c.ping.sentAt); left > 0 {
 		return min(left, quiet)
 	}
 	p.timing.alarmed()

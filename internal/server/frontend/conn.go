@@ -30,7 +30,8 @@ type Conn struct {
 	needs        int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.
 	replyGuess   int    // This is the expected size of a reply that brings history.
 	withinRecord bool   // The last read ended within a TLS record.
-	broken       bool   // It has broken the protocol, and is never read again.
+	upload       upload
+	broken       bool // It has broken the protocol, and is never read again.
 
 	firstReply, lastReply *Call   // These calls are to be written in this round.
 	queue                 []chunk // These bytes wait for the socket, oldest first.

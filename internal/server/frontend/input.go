@@ -38,6 +38,8 @@ func (l *loop) read(c *Conn) (more bool) {
 	}
 	if err != nil {
 		l.close(c)
+	} else if c.withinRecord || n > 0 {
+		l.noteProgress(c)
 	}
 	full := n > size-size/16 // TLS has taken its share of the size.
 	// A large frame that came one piece in each round would hold up the pings behind it, and its sender would give it up.
@@ -71,6 +73,7 @@ func (l *loop) parse(c *Conn, data []byte) {
 			break
 		}
 		c.held, reserved, rest = c.held+call.charge, 0, rest[size:]
+		c.upload = upload{}
 		if bringsHistory(call.Request) {
 			c.overdrawn.Store(false)
 			c.noteTurnRead(call)

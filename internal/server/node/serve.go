@@ -19,6 +19,7 @@ func (n *node) accept(stream transport.Stream) {
 	}
 	greeting := &pb.Hello{
 		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
+		ReportsProgress: true,
 	}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)

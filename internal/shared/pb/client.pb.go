@@ -161,19 +161,20 @@ func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 
 // Hello is the first frame in each direction. Neither side waits for the other's.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WireFormat    uint32                 `protobuf:"varint,1,opt,name=wire_format,json=wireFormat,proto3" json:"wire_format,omitempty"`
-	Purpose       Hello_Purpose          `protobuf:"varint,2,opt,name=purpose,proto3,enum=ledgerlock.Hello_Purpose" json:"purpose,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // the server's clock
-	Nodes         *NodeList              `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Boot          uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                          // an anchor's boot ID
-	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                                     // why the server is closing this connection
-	EarliestMs    int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`           // new IDs must be dated no earlier, whatever the clock says
-	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                      // the feature level of the sender's build
-	Address       string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                   // a node's own, so that a client can tell whether something stands between them
-	KeyGeneration uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the newest that a client has heard of, if it wants the notices of later ones
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WireFormat      uint32                 `protobuf:"varint,1,opt,name=wire_format,json=wireFormat,proto3" json:"wire_format,omitempty"`
+	Purpose         Hello_Purpose          `protobuf:"varint,2,opt,name=purpose,proto3,enum=ledgerlock.Hello_Purpose" json:"purpose,omitempty"`
+	TimeMs          int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // the server's clock
+	Nodes           *NodeList              `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Boot            uint64                 `protobuf:"varint,5,opt,name=boot,proto3" json:"boot,omitempty"`                                                // an anchor's boot ID
+	Refusal         string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // why the server is closing this connection
+	EarliestMs      int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`                 // new IDs must be dated no earlier, whatever the clock says
+	Level           uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                            // the feature level of the sender's build
+	Address         string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                         // a node's own, so that a client can tell whether something stands between them
+	KeyGeneration   uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`       // the newest that a client has heard of, if it wants the notices of later ones
+	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // the node sends a client notices with receiving
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -274,6 +275,13 @@ func (x *Hello) GetKeyGeneration() uint64 {
 		return x.KeyGeneration
 	}
 	return 0
+}
+
+func (x *Hello) GetReportsProgress() bool {
+	if x != nil {
+		return x.ReportsProgress
+	}
+	return false
 }
 
 // NodeList names some of the cluster's nodes, for a client whose profile leads to none any more.
@@ -1634,7 +1642,7 @@ func (x *Read) GetAuthors() bool {
 
 type Reply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation, nodes or slow_node, or of a protocol error
+	Tag          uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // 0 is a notice of key_generation, nodes, slow_node or receiving, or of a protocol error
 	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.Reply_Status" json:"status,omitempty"`
 	Detail       string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -1651,6 +1659,7 @@ type Reply struct {
 	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the object's writers are taking turns, so the caller should not pause before its next attempt
 	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
 	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`            // the node that sends this has a slow network or processor, so the client is better off at another
+	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                          // in a notice: a request is taking long to arrive, and more of it has just come
 	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
@@ -1796,6 +1805,13 @@ func (x *Reply) GetMoveAfterMs() uint32 {
 func (x *Reply) GetSlowNode() bool {
 	if x != nil {
 		return x.SlowNode
+	}
+	return false
+}
+
+func (x *Reply) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
 	}
 	return false
 }
@@ -2222,7 +2238,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xae\x03\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xda\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2235,7 +2251,8 @@ const file_client_proto_rawDesc = "" +
 	"earliestMs\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
 	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
-	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\"a\n" +
+	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
+	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"a\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\b\n" +
 	"\x04RAFT\x10\x01\x12\f\n" +
@@ -2350,7 +2367,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\x82\t\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xa1\t\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2367,7 +2384,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x12\n" +
 	"\x04turn\x18\r \x01(\bR\x04turn\x12#\n" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1c\n" +
-	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12\x1f\n" +
+	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12\x1d\n" +
+	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +

@@ -37,6 +37,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Level = m.Level
 	r.Address = m.Address
 	r.KeyGeneration = m.KeyGeneration
+	r.ReportsProgress = m.ReportsProgress
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +616,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Turn = m.Turn
 	r.MoveAfterMs = m.MoveAfterMs
 	r.SlowNode = m.SlowNode
+	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
 	r.Listing = m.Listing.CloneVT()
 	r.TakesDeletions = m.TakesDeletions
@@ -822,6 +824,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.KeyGeneration != that.KeyGeneration {
+		return false
+	}
+	if this.ReportsProgress != that.ReportsProgress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1940,6 +1945,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.SlowNode != that.SlowNode {
 		return false
 	}
+	if this.Receiving != that.Receiving {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2118,6 +2126,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportsProgress {
+		i--
+		if m.ReportsProgress {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KeyGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
@@ -3693,6 +3713,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Receiving {
+		i--
+		if m.Receiving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SlowNode {
 		i--
 		if m.SlowNode {
@@ -4291,6 +4323,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.KeyGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
+	}
+	if m.ReportsProgress {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5051,6 +5086,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.SlowNode {
 		n += 3
 	}
+	if m.Receiving {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5444,6 +5482,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsProgress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsProgress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9214,6 +9272,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SlowNode = bool(v != 0)
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Receiving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10338,6 +10416,26 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsProgress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsProgress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14084,6 +14182,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SlowNode = bool(v != 0)
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Receiving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

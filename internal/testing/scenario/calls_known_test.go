@@ -8,37 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
-
-func putEvery(pause time.Duration) wayOfWriting {
-	return func(ctx context.Context, k *client) error {
-		host.Sleep(ctx, k.process, pause)
-		return byPut(ctx, k)
-	}
-}
-
-// writesWithin runs a write for at most so long, and returns its error.
-func (k *client) writesWithin(timeout time.Duration, write wayOfWriting) error {
-	err, done := errors.New("the write has not ended"), false
-	k.process.Go(func() { err, done = k.within(timeout, true, write), true })
-	k.cluster.RunUntil(timeout+time.Second, func() bool { return done })
-	return err
-}
-
-func TestLargeCommitLeavesADeadConnection(t *testing.T) {
-	c := newCluster(t)
-	k := c.newClient()
-	k.Delay, k.DialTime = 1200*time.Millisecond, 1200*time.Millisecond
-	c.ends(k.put("v1"), "v1")
-	k.holdRequests()
-	k.holdReplies()
-	known.Issue(t, "large-commit-waits-on-dead-connection", k.writesWithin(30*time.Second, putOfSize(proof.MaxContents)))
-}
 
 func TestIdleClientReplacesADeadConnection(t *testing.T) {
 	c := newCluster(t)

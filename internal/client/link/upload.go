@@ -1,0 +1,28 @@
+package link
+
+import "time"
+
+// These bound what a large request adds to the wait for a pong, if its node would report any progress. The least covers
+// the time between reports. The most leaves TCP time to resend several times, since a new connection starts the upload afresh.
+const minStall, maxStall = 500 * time.Millisecond, 8 * time.Second
+
+// upload is what a connection knows of the requests that take long to reach the node.
+type upload struct {
+	reported  bool          // The node reports their progress. The first releases don't.
+	movedAt   time.Duration // Its last report came then.
+	arrivedTo time.Duration // A request that was made then has been answered, so all earlier ones have arrived.
+}
+
+// pongWait is how long a node that has been pinged may be silent.
+func (p *Pool) pongWait(c *conn) time.Duration {
+	if !c.upload.reported || c.ping.behind <= large {
+		return p.timing.pong(c.ping.behind)
+	}
+	return p.timing.pong(0) + min(max(p.timing.transfer(c.ping.behind), minStall), maxStall)
+}
+
+// mayBeUploading reports whether the node is still receiving a call's request, or one ahead of it. A copy would only double the upload.
+func (p *Pool) mayBeUploading(w *Call, now time.Duration) bool {
+	u := &w.conn.upload
+	return u.movedAt > w.sentAt && now-u.movedAt < p.timing.overdue(0) && u.arrivedTo <= w.sentAt
+}

@@ -1,0 +1,53 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+func putEvery(pause time.Duration) wayOfWriting {
+	return func(ctx context.Context, k *client) error {
+		host.Sleep(ctx, k.process, pause)
+		return byPut(ctx, k)
+	}
+}
+
+// writesWithin runs a write for at most so long, and returns its error.
+func (k *client) writesWithin(timeout time.Duration, write wayOfWriting) error {
+	err, done := errors.New("the write has not ended"), false
+	k.process.Go(func() { err, done = k.within(timeout, true, write), true })
+	k.cluster.RunUntil(timeout+time.Second, func() bool { return done })
+	return err
+}
+
+func TestLargeCommitLeavesADeadConnection(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	k.Delay, k.DialTime = 1200*time.Millisecond, 1200*time.Millisecond
+	c.ends(k.put("v1"), "v1")
+	for range 3 { // Each loss takes no longer than the first.
+		k.holdRequests()
+		k.holdReplies()
+		must.Equal(t, k.writesWithin(30*time.Second, putOfSize(proof.MaxContents)), nil)
+	}
+}
+
+// The client has only seen short round trips, so it expects the upload to take a small part of the time that it does.
+func TestSlowUploadIsMadeOnce(t *testing.T) {
+	const size = 512 << 10
+	c := newCluster(t)
+	k := c.newClient()
+	c.ends(k.put("v1"), "v1")
+	k.limitRate(size / 10)
+	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+	must.Equal(t, k.writesWithin(11*time.Second, putOfSize(size)), nil)
+	c.RunFor(time.Second)
+	must.Equal(t, *sent < size+size/8, true)
+}
