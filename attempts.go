@@ -57,6 +57,7 @@ type write struct {
 	cause   error         // This is why the application has given the change up.
 
 	provisional provisional
+	reuse       reuse
 
 	buffer     []byte // The first request is built here.
 	bufferHeld bool   // The state directory may still have that.
@@ -279,6 +280,7 @@ func (w *write) answered(r result) action {
 	if w.last, w.mine = f, w.sent.contents; w.made == 0 { // The store's request may have other contents than this call.
 		w.mine = w.identify(f.secret)
 	}
+	w.reuse.kept = r.reply.CiphertextKept
 	switch {
 	case settles(f, w.sent.contents):
 		return action{do: doSettle, then: (*write).next}

@@ -171,10 +171,11 @@ func (w *write) build() *Request {
 	}
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
-	if w.deletion {
-		w.sealingKeys().SealDeletion(&t, w.object, scratch)
-	} else {
-		w.sealingKeys().Seal(&t, w.object, contents, scratch)
+	switch keys := w.sealingKeys(); {
+	case w.deletion:
+		keys.SealDeletion(&t, w.object, scratch)
+	case !w.reuseSeal(&t, keys):
+		keys.Seal(&t, w.object, contents, scratch)
 	}
 	if w.sending != nil { // The store has an earlier request until this one replaces it.
 		return newRequest(nil, w.cluster, w.object, &t)

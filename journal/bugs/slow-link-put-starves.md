@@ -1,6 +1,6 @@
 # A Put on a slow link starves beside a frequent writer
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -10,20 +10,21 @@ Independent testing of the library.
 
 A `Put` of 1 MiB at 1 Mbit/s was unknown after 80 s and 10 MiB, beside a writer that committed every 2 s.
 
-Known issue: A write whose upload takes over 5 s never commits while another writer changes the object during each attempt, and it uploads its contents again each time. Give it a deadline, and keep such contents small or in an object of their own.
-
 ## Cause
 
 Each attempt sends all the contents again, and a turn lasts at most 5 s. It lapses during the upload, and the attempt arrives stale.
 
 ## Fix
 
-None was tried, for lack of time. A turn that lasted for the upload would let one trickling client hold an object. An attempt could instead refer to the ciphertext of the refused one, which needs a new kind of request.
+The client's node keeps the ciphertext of a refused attempt that took 500 ms or more to arrive, and the next attempt refers to it. That attempt is small, so it arrives within its turn.
+The node puts the ciphertext back before anything else sees the request, so the log, the intent and the leader's checks are unchanged.
+
+A turn that lasted for the upload would let one trickling client hold an object. So the limit of 5 s stays for an `Update`, whose contents differ in each attempt: see [slow-update-outlasts-its-turn](slow-update-outlasts-its-turn.md).
 
 ## Test
 
-`TestPutOnASlowLinkGetsItsTurn` in `internal/testing/scenario` is expected to fail.
+`TestPutOnASlowLinkGetsItsTurn` and `TestAttemptIsSentWholeIfItsCiphertextIsNoLongerKept` in `internal/testing/scenario`.
 
 ## Cost
 
-None.
+A connection holds up to 1 MiB of its byte budget for up to 10 s after such a refusal. The protocol has two new fields.

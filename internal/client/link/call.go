@@ -88,7 +88,9 @@ func (w *Call) message() transport.Outgoing {
 	if w.commit == nil {
 		return w.request
 	}
-	return pb.WithCommit{Request: w.request, Transaction: w.commit}
+	var commit []byte
+	commit, w.request.CiphertextOf = w.conn.kept.shorten(w.commit)
+	return pb.WithCommit{Request: w.request, Transaction: commit}
 }
 
 func (w *Call) fail(err error, final bool) {

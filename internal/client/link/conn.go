@@ -32,6 +32,7 @@ type conn struct {
 	ended     []endedCall
 	arrival   arrival
 	upload    upload
+	kept      kept
 	greeted   bool          // The node's Hello has arrived.
 	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
 	fastest   time.Duration // This is the shortest round trip seen.
@@ -214,7 +215,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		return nil
 	}
 	delete(c.pending, reply.Tag)
-	w.reply, c.pongs = reply, 0
+	if w.reply, c.pongs = reply, 0; reply.CiphertextKept {
+		c.kept.note(reply.Tag, w.commit)
+	}
 	if w.request != nil { // The call is not a watch.
 		c.took, c.tookAt = now-w.sentAt, now
 		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)

@@ -42,6 +42,7 @@ type Call struct {
 	charge int
 	built  int   // This is the size of a large reply that waits for the loop.
 	parked bool  // Its charge is in its name's backlog of calls that found no leader.
+	slow   bool  // Its contents took long to arrive.
 	next   *Call // This links a connection's replies within a round.
 
 	// These are the storage of Request and Reply.
@@ -193,7 +194,7 @@ func (c *Call) recycle(poison bool) {
 			}
 		}
 	}
-	if cap(c.frame) <= maxReused {
+	if max(cap(c.frame), c.Size) <= maxReused {
 		c.Request, c.Conn, c.Reply, c.next = nil, nil, nil, nil
 		c.Deadline, c.Shard, c.Entry, c.stage = 0, 0, c.Entry[:0], underWay
 		c.Result, c.reply.Contents, c.reply.Proofs = ledger.Result{}, nil, nil

@@ -73,13 +73,15 @@ func (l *loop) parse(c *Conn, data []byte) {
 			break
 		}
 		c.held, reserved, rest = c.held+call.charge, 0, rest[size:]
-		c.upload = upload{}
+		call.slow, c.upload = c.upload.underWay && l.now-c.upload.began >= slowUpload, upload{}
 		if bringsHistory(call.Request) {
 			c.overdrawn.Store(false)
 			c.noteTurnRead(call)
 		}
 		call.Conn, call.loop, call.Arrived = c, l, l.now
-		l.handler.Handle(call)
+		if c.restoreCiphertext(call) {
+			l.handler.Handle(call)
+		}
 	}
 
 	// A partial frame gets all of its memory at once, or none. If many got a part each, none might ever be complete.

@@ -193,6 +193,7 @@ func (l *loop) adopt(c *Conn) {
 func (l *loop) close(c *Conn) {
 	c.socket.Close()
 	c.held -= c.inputCharge() + c.unsent
+	c.dropKept()
 	for len(c.queue) > 0 {
 		c.consume(len(c.queue[0].bytes))
 	}
@@ -213,6 +214,10 @@ func (l *loop) sweep() {
 	}
 	l.nextSweep = l.now + l.sweepEvery()
 	for _, c := range l.conns {
+		if c != nil && c.kept.tag != 0 && l.now > c.kept.until {
+			c.dropKept()
+			c.settle()
+		}
 		if c != nil && c.unsent > 0 {
 			l.drain(c) // The kernel reports room only once there is plenty.
 		}

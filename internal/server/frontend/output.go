@@ -82,6 +82,7 @@ func (l *loop) writeReplies(c *Conn) {
 		l.handler.Replying(call)
 		if reply := call.Reply; reply != nil && c.socket != nil {
 			reply.Tag = call.Request.Tag
+			l.keepCiphertext(c, call)
 			l.introduce(c, reply, reply.Proofs)
 			if l.out = transport.AppendFrame(l.out, reply, 0); len(l.out) >= maxGathered {
 				l.send(c)

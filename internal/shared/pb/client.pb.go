@@ -488,6 +488,9 @@ type Request struct {
 	PatienceMs uint32 `protobuf:"varint,24,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// With prepare: the caller of the write with this ID, or with the turn_token, has given up, so it needs no turn.
 	Abandoned []byte `protobuf:"bytes,25,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// With a commit that has no ciphertext: it has that of the request with this tag, whose reply had ciphertext_kept.
+	// If the node no longer has that, the reply is BUSY. It is neither forwarded nor logged.
+	CiphertextOf uint64 `protobuf:"varint,26,opt,name=ciphertext_of,json=ciphertextOf,proto3" json:"ciphertext_of,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Types that are valid to be assigned to Call:
@@ -667,6 +670,13 @@ func (x *Request) GetAbandoned() []byte {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *Request) GetCiphertextOf() uint64 {
+	if x != nil {
+		return x.CiphertextOf
+	}
+	return 0
 }
 
 func (x *Request) GetUnhurried() bool {
@@ -1654,13 +1664,14 @@ type Reply struct {
 	Fence          *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	KeyGeneration  uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
 	Keys           *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents       []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                              // one for each receipt, if asked for
-	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                    // present if the request was forwarded, or with NOT_LEADER
-	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                     // the object's writers are taking turns, so the caller should not pause before its next attempt
-	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"` // if not 0, the leader in route invites the client to connect after this long
-	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`            // the node that sends this has a slow network or processor, so the client is better off at another
-	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                          // in a notice: a request is taking long to arrive, and more of it has just come
-	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`       // as in Hello; comes with keys, and with TOO_OLD
+	Contents       []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
+	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                           // present if the request was forwarded, or with NOT_LEADER
+	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                            // the object's writers are taking turns, so the caller should not pause before its next attempt
+	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"`        // if not 0, the leader in route invites the client to connect after this long
+	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
+	CiphertextKept bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
+	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
+	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, and with TOO_OLD
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
@@ -1805,6 +1816,13 @@ func (x *Reply) GetMoveAfterMs() uint32 {
 func (x *Reply) GetSlowNode() bool {
 	if x != nil {
 		return x.SlowNode
+	}
+	return false
+}
+
+func (x *Reply) GetCiphertextKept() bool {
+	if x != nil {
+		return x.CiphertextKept
 	}
 	return false
 }
@@ -2271,7 +2289,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xac\r\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xd1\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2294,7 +2312,8 @@ const file_client_proto_rawDesc = "" +
 	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1f\n" +
 	"\vpatience_ms\x18\x18 \x01(\rR\n" +
 	"patienceMs\x12\x1c\n" +
-	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12\x1d\n" +
+	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
+	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
@@ -2367,7 +2386,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xa1\t\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xcb\t\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2384,7 +2403,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05route\x18\f \x01(\v2\x11.ledgerlock.RouteR\x05route\x12\x12\n" +
 	"\x04turn\x18\r \x01(\bR\x04turn\x12#\n" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1c\n" +
-	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12\x1d\n" +
+	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12(\n" +
+	"\x0fciphertext_kept\x18\xdf\x01 \x01(\bR\x0eciphertextKept\x12\x1d\n" +
 	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12-\n" +

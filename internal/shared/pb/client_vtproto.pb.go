@@ -133,6 +133,7 @@ func (m *Request) CloneVT() *Request {
 	r.TurnMs = m.TurnMs
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
+	r.CiphertextOf = m.CiphertextOf
 	r.Unhurried = m.Unhurried
 	if rhs := m.Abandoned; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -616,6 +617,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Turn = m.Turn
 	r.MoveAfterMs = m.MoveAfterMs
 	r.SlowNode = m.SlowNode
+	r.CiphertextKept = m.CiphertextKept
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
 	r.Listing = m.Listing.CloneVT()
@@ -967,6 +969,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if string(this.Abandoned) != string(that.Abandoned) {
+		return false
+	}
+	if this.CiphertextOf != that.CiphertextOf {
 		return false
 	}
 	if this.SeenEpoch != that.SeenEpoch {
@@ -1948,6 +1953,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Receiving != that.Receiving {
 		return false
 	}
+	if this.CiphertextKept != that.CiphertextKept {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2438,6 +2446,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.CiphertextOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CiphertextOf))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Abandoned) > 0 {
 		i -= len(m.Abandoned)
@@ -3713,6 +3728,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CiphertextKept {
+		i--
+		if m.CiphertextKept {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Receiving {
 		i--
 		if m.Receiving {
@@ -4438,6 +4465,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CiphertextOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CiphertextOf))
+	}
 	if m.SeenEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
 	}
@@ -5087,6 +5117,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Receiving {
+		n += 3
+	}
+	if m.CiphertextKept {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6648,6 +6681,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Abandoned = []byte{}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CiphertextOf", wireType)
+			}
+			m.CiphertextOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CiphertextOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -9292,6 +9344,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Receiving = bool(v != 0)
+		case 223:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CiphertextKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CiphertextKept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11588,6 +11660,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Abandoned = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CiphertextOf", wireType)
+			}
+			m.CiphertextOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CiphertextOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -14202,6 +14293,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Receiving = bool(v != 0)
+		case 223:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CiphertextKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CiphertextKept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -29,23 +28,20 @@ func TestIdleClientReplacesADeadConnection(t *testing.T) {
 	known.Issue(t, "idle-client-stranded", broken)
 }
 
-func TestPutOnASlowLinkGetsItsTurn(t *testing.T) {
-	const size = 128 << 10
-	c := newCluster(t)
-	k := c.newClient()
-	k.Delay = 100 * time.Millisecond
-	k.limitRate(size / 7)
-	must.Equal(t, k.writesWithin(30*time.Second, func(ctx context.Context, k *client) error {
-		return committed(k.Put(ctx, object, []byte(strings.Repeat("x", size))))
-	}), nil)
-	c.contend("near", 0, putEvery(2*time.Second))
-	known.Issue(t, "slow-link-put-starves", k.writesWithin(40*time.Second, putOfSize(size)))
-}
-
 func TestDistantCompareAndCommitGetsItsTurn(t *testing.T) {
 	c := newCluster(t)
 	c.contend("near", 0, putEvery(20*time.Millisecond))
 	k := c.newClient()
 	k.Delay, k.DialTime = 120*time.Millisecond, 120*time.Millisecond
 	known.Issue(t, "distant-compare-and-commit-starves", k.writesWithin(10*time.Second, byCommit))
+}
+
+func TestUpdateOnASlowLinkGetsItsTurn(t *testing.T) {
+	const size = 128 << 10
+	c := newCluster(t)
+	k := c.slowWriter(size, "a")
+	c.contend("near", 0, putEvery(2*time.Second))
+	known.Issue(t, "slow-update-outlasts-its-turn", k.writesWithin(40*time.Second, func(ctx context.Context, k *client) error {
+		return committed(k.Update(ctx, object, []byte("change"), func(ledgerlock.Value) ([]byte, error) { return make([]byte, size), nil }))
+	}))
 }

@@ -1,11 +1,13 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -50,4 +52,48 @@ func TestSlowUploadIsMadeOnce(t *testing.T) {
 	must.Equal(t, k.writesWithin(11*time.Second, putOfSize(size)), nil)
 	c.RunFor(time.Second)
 	must.Equal(t, *sent < size+size/8, true)
+}
+
+// slowWriter returns a client that needs 7 s to upload so many bytes, which is longer than any turn.
+func (c *cluster) slowWriter(size int, node string) *client {
+	k := c.newClientOf([]string{node}, applianceID, c.NewDisk("state"))
+	k.Delay = 100 * time.Millisecond
+	k.limitRate(size / 7)
+	must.Equal(c.t, k.writesWithin(30*time.Second, putOfSize(size)), nil)
+	return k
+}
+
+func TestPutOnASlowLinkGetsItsTurn(t *testing.T) {
+	const size = 128 << 10
+	for _, node := range []string{"a", "b"} { // The second forwards.
+		c := newCluster(t)
+		k := c.slowWriter(size, node)
+		near := c.contend("near", 0, putEvery(2*time.Second))
+		sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+		contents := bytes.Repeat([]byte("x"), size)
+		var version ledgerlock.Version
+		must.Equal(t, k.writesWithin(10*time.Second, func(ctx context.Context, k *client) error {
+			v, err := k.Put(ctx, object, contents)
+			if err = committed(v, err); err == nil {
+				version = v.Receipt.Version
+			}
+			return err
+		}), nil)
+		must.Equal(t, *sent < size+size/8, true)
+		c.nobodyStarves([]*contender{near}, 2*time.Second)
+		reader := c.newClient()
+		value := get(reader, func(ctx context.Context) (ledgerlock.Value, error) { return reader.GetVersion(ctx, object, version) })
+		must.Equal(t, bytes.Equal(value.Contents, contents), true)
+	}
+}
+
+func TestAttemptIsSentWholeIfItsCiphertextIsNoLongerKept(t *testing.T) {
+	const size = 128 << 10
+	c := newCluster(t)
+	k := c.slowWriter(size, "a")
+	c.ends(c.newClient().put("rival"), "v2")
+	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+	c.After(6900*time.Millisecond, func() { c.After(12*time.Second, k.process.Pause()) })
+	must.Equal(t, k.writesWithin(30*time.Second, putOfSize(size)), nil)
+	must.Equal(t, *sent/size, 2)
 }
