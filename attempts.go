@@ -250,6 +250,8 @@ func (w *write) seal(r result) action {
 func (w *write) send(r *Request) action {
 	if w.sending = r; r.attempt > 0 {
 		w.prepareToLose(len(r.saved))
+	} else if w.kind == kindCommit || w.kind == kindSession {
+		w.persist(len(r.saved))
 	}
 	return action{do: doSave, then: (*write).durable}
 }
@@ -318,7 +320,7 @@ func (w *write) conclude() action {
 	if w.verdict.Outcome == Closed {
 		w.verdict.Cause = w.cause
 	}
-	if w.session != nil {
+	if w.noteRace(f); w.session != nil {
 		w.session.observe(f)
 	}
 	return action{}

@@ -60,7 +60,9 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 		}
 	}
 	for try := 0; ; try++ {
-		k.askForTurn(0, try, 0)
+		if k.askForTurn(0, try, 0); try == 0 {
+			k.persist(0)
+		}
 		writer := successor(k.view.fence)
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}
 		_, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})

@@ -29,6 +29,20 @@ type lastView struct {
 	mu   sync.Mutex
 	view view
 	lost Head // This is the last head whose loss the application has been told of.
+	// closedAt is when the last Commit lost a race, or 0 if it did not.
+	closedAt time.Duration
+}
+
+func (l *lastView) setClosedAt(at time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closedAt = at
+}
+
+func (l *lastView) getClosedAt() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closedAt
 }
 
 // noteLoss reports whether the application has yet to be told of this loss.

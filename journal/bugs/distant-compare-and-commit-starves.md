@@ -1,6 +1,6 @@
 # A distant loop of Head and Commit starves
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -10,20 +10,19 @@ It was a known issue, and independent testing of the library showed it on real p
 
 At a round trip of 120 ms, the loop never won in 30 s, beside a near writer that put every 20 ms.
 
-Known issue: A distant client that loops over `Head` and `Commit` may never win against a near writer that commits more often than once in its round trip. Use `Update`, which gets a turn.
-
 ## Cause
 
 A closed `Commit` starts no line, and keeps a turn for only 50 ms, since its caller need not come back.
 
 ## Fix
 
-None was tried, for lack of time. A name that has been closed twice in a row could get a full turn, but each caller that then stops would hold up the others.
+The client notices a `Commit` or an `Open` that comes right after a `Commit` on that object has lost a race, and says in the request that its caller persists.
+If that commit is closed too, the leader gives it a full turn, sized by the caller's own pause. So the third try wins. A caller that does not try again at once asks for nothing, and holds nobody up.
 
 ## Test
 
-`TestDistantCompareAndCommitGetsItsTurn` in `internal/testing/scenario` is expected to fail.
+`TestDistantCompareAndCommitGetsItsTurn` and `TestCommitsThatAreNotTriedAgainHoldNobodyUp` in `internal/testing/scenario`.
 
 ## Cost
 
-None.
+Near writers wait about two of the distant round trips for each such win. A loop that stops after its second closure or a later one holds them up for one turn. The protocol has one new field.

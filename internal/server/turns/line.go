@@ -92,13 +92,16 @@ func (w *writer) sent(request *pb.Request) bool {
 }
 
 // mustTryAgain reports whether a request has lost a race, and its client will follow it with another.
+// A caller that persists does so after a closure too, and after the Open that it needs for its next commit.
 func mustTryAgain(request *pb.Request, result *ledger.Result) bool {
 	switch s := &result.Statement; s.Kind {
 	case proof.Refusal:
 		t := request.GetCommit()
 		return t.GetAttempt() > 0 && s.Concerns(proof.HashOf(t.Digest), proof.HashOf(t.Change))
+	case proof.Closure:
+		return request.Persists && request.GetCommit() != nil && request.GetCommit().Attempt == 0
 	case proof.State:
-		return request.GetOpen() != nil && s.Fence != proof.WriterOf(request.GetOpen().Writer)
+		return request.GetOpen() != nil && (request.Persists || s.Fence != proof.WriterOf(request.GetOpen().Writer))
 	}
 	return false
 }
@@ -140,7 +143,7 @@ func (l *line) sureToWin(request *pb.Request) bool {
 // noteLapse counts a turn that its holder has left unused. A caller whose time-out is shorter than its turns leaves a writer
 // in line each time that it gives up. If each of those cost a whole turn, the line would grow for ever, and nobody would commit.
 func (l *line) noteLapse() {
-	if l.holder.id == (proof.ID{}) { // Such a writer need not come back.
+	if l.holder.id == (proof.ID{}) && !l.informed { // It had only a brief turn, and need not come back.
 		return
 	}
 	if l.lapses == nil {

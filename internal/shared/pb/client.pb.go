@@ -491,6 +491,9 @@ type Request struct {
 	// With a commit that has no ciphertext: it has that of the request with this tag, whose reply had ciphertext_kept.
 	// If the node no longer has that, the reply is BUSY. It is neither forwarded nor logged.
 	CiphertextOf uint64 `protobuf:"varint,26,opt,name=ciphertext_of,json=ciphertextOf,proto3" json:"ciphertext_of,omitempty"`
+	// With an open, or a commit of attempt 0: its caller is trying again right after a closure. If this commit is closed too,
+	// or this open takes the fence, the caller will follow it with another, and wants a turn for that.
+	Persists bool `protobuf:"varint,27,opt,name=persists,proto3" json:"persists,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Types that are valid to be assigned to Call:
@@ -677,6 +680,13 @@ func (x *Request) GetCiphertextOf() uint64 {
 		return x.CiphertextOf
 	}
 	return 0
+}
+
+func (x *Request) GetPersists() bool {
+	if x != nil {
+		return x.Persists
+	}
+	return false
 }
 
 func (x *Request) GetUnhurried() bool {
@@ -2289,7 +2299,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xd1\r\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xed\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2313,7 +2323,8 @@ const file_client_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x18 \x01(\rR\n" +
 	"patienceMs\x12\x1c\n" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
-	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1d\n" +
+	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
+	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +

@@ -134,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
 	r.CiphertextOf = m.CiphertextOf
+	r.Persists = m.Persists
 	r.Unhurried = m.Unhurried
 	if rhs := m.Abandoned; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -972,6 +973,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.CiphertextOf != that.CiphertextOf {
+		return false
+	}
+	if this.Persists != that.Persists {
 		return false
 	}
 	if this.SeenEpoch != that.SeenEpoch {
@@ -2446,6 +2450,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Persists {
+		i--
+		if m.Persists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.CiphertextOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CiphertextOf))
@@ -4467,6 +4483,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.CiphertextOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CiphertextOf))
+	}
+	if m.Persists {
+		n += 3
 	}
 	if m.SeenEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
@@ -6700,6 +6719,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Persists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Persists = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)
@@ -11679,6 +11718,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Persists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Persists = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeStatus", wireType)

@@ -28,14 +28,6 @@ func TestIdleClientReplacesADeadConnection(t *testing.T) {
 	known.Issue(t, "idle-client-stranded", broken)
 }
 
-func TestDistantCompareAndCommitGetsItsTurn(t *testing.T) {
-	c := newCluster(t)
-	c.contend("near", 0, putEvery(20*time.Millisecond))
-	k := c.newClient()
-	k.Delay, k.DialTime = 120*time.Millisecond, 120*time.Millisecond
-	known.Issue(t, "distant-compare-and-commit-starves", k.writesWithin(10*time.Second, byCommit))
-}
-
 func TestUpdateOnASlowLinkGetsItsTurn(t *testing.T) {
 	const size = 128 << 10
 	c := newCluster(t)
