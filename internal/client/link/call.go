@@ -32,6 +32,7 @@ type Call struct {
 	waiting     bool  // It is in the pool's list of those that wait for a connection.
 	conn        *conn // This owes the reply. It is nil between tries.
 	unsent      bool  // It is in the queue of conn.
+	copies      int   // This many are owed a reply.
 	sentAt      time.Duration
 	resendAfter time.Duration // This counts from sentAt.
 	due         time.Duration // The owner has been asked to advance the call by then.
@@ -197,7 +198,7 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 func (p *Pool) owe(ctx context.Context, c *conn, w *Call) (wait time.Duration, ended bool) {
 	p.lastTag++
 	w.conn, w.request.Tag, w.sentAt, w.resendAfter = c, p.lastTag, p.rt.Elapsed(), 0
-	w.unsent = false
+	w.unsent, w.copies = false, 0
 	c.pending[p.lastTag], c.usedAt, w.request.WouldMove = w, w.sentAt, p.wouldMove(c, w.sentAt)
 	if c.owedSince <= c.heardAt() {
 		c.owedSince = w.sentAt
@@ -211,6 +212,7 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 	if ctx.Err() != nil {
 		delete(c.pending, w.request.Tag)
 		c.rememberEnded(w, now)
+		c.withdraw(w)
 		if c.trouble != nil {
 			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
 		} else if c.holdUp != "" {
@@ -220,7 +222,7 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 	}
 	wait = p.watch(c, now)
 	w.due = now + wait
-	if !w.unsent && waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil && !p.replyMayBeArriving(w, now) && !p.mayBeUploading(w, now)) {
+	if !w.unsent && waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil && !p.replyMayBeArriving(w, now) && !p.mayBeOnItsWay(w, now)) {
 		p.send(c, w, now)
 	}
 	return wait, false

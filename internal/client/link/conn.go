@@ -219,6 +219,8 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		c.kept.note(reply.Tag, w.commit)
 	}
 	if w.request != nil { // The call is not a watch.
+		w.copies--
+		c.withdraw(w)
 		c.took, c.tookAt = now-w.sentAt, now
 		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)
 		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {

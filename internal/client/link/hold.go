@@ -52,7 +52,7 @@ func (p *Pool) hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	for w.reply == nil && w.err == nil {
 		if ctx.Err() != nil || c.doubt != nil {
 			delete(c.pending, request.Tag)
-			c.wire.Send(&pb.Request{Tag: request.Tag, Call: &pb.Request_Unwatch{Unwatch: new(pb.Unwatch)}})
+			c.wire.Send(pb.Withdrawal(request.Tag))
 			return nil, fmt.Errorf("%s: %w", c.address, errors.Join(c.doubt, context.Cause(ctx)))
 		}
 		now := p.rt.Elapsed()

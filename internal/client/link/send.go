@@ -53,7 +53,15 @@ func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 	if !w.deadline.IsZero() {
 		w.request.PatienceMs = uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
 	}
+	w.copies++
 	c.wire.SendAfter(w.message(), c.gap())
+}
+
+// withdraw spares the node the copies of a read that it has yet to answer, once the call has ended.
+func (c *conn) withdraw(w *Call) {
+	if w.copies > 0 && w.request.BringsHistory() {
+		c.wire.Send(pb.Withdrawal(w.request.Tag))
+	}
 }
 
 // Tell sends a small request on an object once, if there is a connection, and ignores the reply.

@@ -21,8 +21,9 @@ func (p *Pool) pongWait(c *conn) time.Duration {
 	return p.timing.pong(0) + min(max(p.timing.transfer(c.ping.behind), minStall), maxStall)
 }
 
-// mayBeUploading reports whether the node is still receiving a call's request, or one ahead of it. A copy would only double the upload.
-func (p *Pool) mayBeUploading(w *Call, now time.Duration) bool {
+// mayBeOnItsWay reports whether the node is still receiving or answering the requests up to a call's own. A copy would only double its work.
+func (p *Pool) mayBeOnItsWay(w *Call, now time.Duration) bool {
 	u := &w.conn.upload
-	return u.movedAt > w.sentAt && now-u.movedAt < p.timing.overdue(0) && u.arrivedTo <= w.sentAt
+	at := max(u.movedAt, w.conn.tookAt)
+	return at > w.sentAt && now-at < p.timing.overdue(0) && u.arrivedTo <= w.sentAt
 }

@@ -30,7 +30,7 @@ func (c *Conn) builtTooMuch() bool {
 
 // countReply counts a reply that is larger than its call was charged for, or refuses it. One within the charge always gets through.
 func (c *Call) countReply() {
-	if c.Conn == nil || c.Reply == nil || !bringsHistory(c.Request) {
+	if c.Conn == nil || c.Reply == nil || !c.Request.BringsHistory() {
 		return
 	}
 	size, b := c.Reply.SizeVT(), &c.loop.budget

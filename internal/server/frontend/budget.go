@@ -136,7 +136,7 @@ func (c *Conn) settle() {
 func (c *Conn) chargeOf(call *Call) int {
 	switch request := call.Request; {
 	case c.account.key.role == pki.Node:
-	case bringsHistory(request) && !c.sharesGuess(request):
+	case request.BringsHistory() && !c.sharesGuess(request):
 		return call.Weight() + c.replyGuess
 	case request.GetResolve() != nil, request.GetLookup() != nil:
 		return call.Weight() + searchCharge
@@ -146,11 +146,6 @@ func (c *Conn) chargeOf(call *Call) int {
 		return call.Weight() + attemptCharge*int(min(request.GetCommit().Attempt, pb.MaxAttempt))
 	}
 	return call.Weight()
-}
-
-// bringsHistory reports whether the size of a request's reply can't be known beforehand. All such requests are safe to refuse.
-func bringsHistory(request *pb.Request) bool {
-	return request.GetRead().GetLimit() > 0 || request.GetList() != nil
 }
 
 // sharesGuess reports whether a request is an Update's read, and another of the same object has been charged for its reply.
@@ -171,6 +166,9 @@ func (c *Conn) noteTurnRead(call *Call) {
 
 // release gives back the charge of a call that has ended.
 func (c *Conn) release(call *Call) {
+	if c.reads != nil {
+		c.forgetRead(call)
+	}
 	if c.held -= call.charge; c.turnReads[call.Request.Object] == call {
 		delete(c.turnReads, call.Request.Object)
 	}

@@ -45,6 +45,8 @@ type Call struct {
 	slow   bool  // Its contents took long to arrive.
 	next   *Call // This links a connection's replies within a round.
 
+	withdrawal withdrawal
+
 	// These are the storage of Request and Reply.
 	frame, statement []byte
 	decoder          pb.RequestDecoder
@@ -198,6 +200,7 @@ func (c *Call) recycle(poison bool) {
 		c.Request, c.Conn, c.Reply, c.next = nil, nil, nil, nil
 		c.Deadline, c.Shard, c.Entry, c.stage = 0, 0, c.Entry[:0], underWay
 		c.Result, c.reply.Contents, c.reply.Proofs = ledger.Result{}, nil, nil
+		c.withdrawal = withdrawal{}
 		spareCalls.Put(c)
 	}
 }

@@ -74,9 +74,12 @@ func (l *loop) parse(c *Conn, data []byte) {
 		}
 		c.held, reserved, rest = c.held+call.charge, 0, rest[size:]
 		call.slow, c.upload = c.upload.underWay && l.now-c.upload.began >= slowUpload, upload{}
-		if bringsHistory(call.Request) {
+		if call.Request.BringsHistory() {
 			c.overdrawn.Store(false)
 			c.noteTurnRead(call)
+			c.noteRead(call)
+		} else if call.Request.GetUnwatch() != nil {
+			c.withdraw(call.Request.Tag)
 		}
 		call.Conn, call.loop, call.Arrived = c, l, l.now
 		if c.restoreCiphertext(call) {

@@ -76,7 +76,7 @@ func (l *loop) writeReplies(c *Conn) {
 			c.countBuilt(-call.built)
 			call.built = 0
 		}
-		if call.Reply != nil && bringsHistory(call.Request) && c.socket != nil {
+		if call.Reply != nil && call.Request.BringsHistory() && c.socket != nil {
 			c.admitReply(call)
 		}
 		l.handler.Replying(call)
@@ -98,8 +98,13 @@ func (l *loop) writeReplies(c *Conn) {
 }
 
 // admitReply refuses a reply that has turned out larger than its call was charged for, unless the connection has the credit.
+// It also refuses one that nobody waits for.
 func (c *Conn) admitReply(call *Call) {
 	if call.Reply.Status != pb.Reply_OK {
+		return
+	}
+	if call.Withdrawn() {
+		call.Reply = busy(withdrawn)
 		return
 	}
 	size := call.Reply.SizeVT()

@@ -33,6 +33,9 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin bool) bool {
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)
 	conn.Send(forwarded) // This encodes it under the lock, since the call may be recalled, answered and reused at any time after.
+	if tag := p.tag; r.BringsHistory() {
+		c.OnWithdrawal(func() { conn.Send(pb.Withdrawal(tag)) })
+	}
 	p.mu.Unlock()
 	return true
 }
@@ -91,7 +94,7 @@ func (p *Peer) givesUp(l *link, silence, usual time.Duration) bool {
 const largeFrame = 64 << 10
 
 func mayBeLarge(c *frontend.Call) bool {
-	return c.Size > largeFrame || c.Request.GetRead().GetLimit() > 0 || c.Request.GetList() != nil
+	return c.Size > largeFrame || c.Request.BringsHistory()
 }
 
 func (p *Peer) takeForwarded(wanted func(*frontend.Call) bool) (calls []*frontend.Call) {

@@ -18,13 +18,13 @@ func (g *Shard) list(c *frontend.Call) {
 	g.Confirm(func(confirmed *pb.Reply) {
 		s.Goroutines.Go(func() {
 			defer s.reads.lists.Add(-1)
-			switch {
+			switch unwanted := c.Unwanted(); {
 			case confirmed.Status == pb.Reply_NOT_LEADER:
 				g.set.Router.Park(c)
 			case confirmed.Status != pb.Reply_OK:
 				c.Answer(confirmed)
-			case c.Conn.Overdrawn():
-				c.Busy("the connection has too many replies to read")
+			case unwanted != "":
+				c.Busy(unwanted)
 			default:
 				g.answerList(c, l)
 			}

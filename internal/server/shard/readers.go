@@ -64,8 +64,8 @@ func (r *readers) addHistory(c *frontend.Call) (complete bool) {
 
 func (r *readers) readHistory(c *frontend.Call) {
 	s, request, l := r.set, c.Request, c.Result.Shard.Ledger
-	if c.Conn.Overdrawn() {
-		c.Busy("the connection has too many replies to read")
+	if why := c.Unwanted(); why != "" {
+		c.Busy(why)
 	} else if err := l.History(s.Cluster, request.Object, request.GetRead(), c.Result.Object.Head.Version, c.Reply); err != nil {
 		s.Get(c.Shard).historyFailed(c, err)
 	} else if err := l.Rotations(s.Cluster, request, c.Reply); err != nil {

@@ -251,6 +251,7 @@ func (x *Watch) GetAuthors() bool {
 }
 
 // Unwatch withdraws the Watch that was sent on this connection with the same tag. It has no answer.
+// It also withdraws a List or a Read of history with that tag, which may then be answered BUSY.
 type Unwatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
