@@ -83,6 +83,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.stream.at.Store(int64(now))
+	hello.ReportsProgress = true
 	c.wire = transport.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -116,6 +116,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 	c.all.noteArrival(hello)
 	c.keys.warnsTwice = hello.Level > 0
 	served := loops.NewConn(stream, c)
+	served.WantsProgress = hello.ReportsProgress
 	c.served.Store(served)
 	c.keys.replied.Store(hello.KeyGeneration) // A client that has moved here may have missed a rotation meanwhile.
 	served.Serve()

@@ -10,9 +10,11 @@ import (
 
 // Conn is a connection that carries requests. Closing its stream ends it.
 type Conn struct {
-	Owner  any
-	loop   *loop
-	stream transport.Stream
+	Owner any
+	// WantsProgress says that the caller is told of the progress of its slow requests. It is set before Serve.
+	WantsProgress bool
+	loop          *loop
+	stream        transport.Stream
 	// overdrawn is set while the connection's replies are refused for want of credit.
 	overdrawn atomic.Bool
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // A client can't see whether a large request is getting through, and its pings wait behind that request.
@@ -22,11 +21,11 @@ type upload struct {
 // noteProgress follows each read that has brought something.
 func (l *loop) noteProgress(c *Conn) {
 	switch u := &c.upload; {
-	case c.socket == nil || len(c.input) == 0 && !c.withinRecord || c.account.key.role == pki.Node:
+	case c.socket == nil || len(c.input) == 0 && !c.withinRecord:
 		*u = upload{}
 	case !u.underWay:
 		*u = upload{underWay: true, began: l.now, reportedAt: l.now}
-	case l.now-u.reportedAt >= reportEvery && c.unsent == 0: // Otherwise the client has something to hear already.
+	case c.WantsProgress && l.now-u.reportedAt >= reportEvery && c.unsent == 0: // Otherwise the client has something to hear already.
 		u.reportedAt = l.now
 		l.push(c, &pb.Reply{Receiving: true}, nil)
 	}

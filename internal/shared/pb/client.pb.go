@@ -172,7 +172,7 @@ type Hello struct {
 	Level           uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                            // the feature level of the sender's build
 	Address         string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                         // a node's own, so that a client can tell whether something stands between them
 	KeyGeneration   uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`       // the newest that a client has heard of, if it wants the notices of later ones
-	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // the node sends a client notices with receiving
+	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // a client wants notices with receiving, and a node sends them to those that do
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
