@@ -54,7 +54,7 @@ The leaders piled up on the rest, and p99 without faults was 182 ms. With a marg
 | 2 | `c0ac6df`, with the next paragraph's change | 77 | 1.9 | Passed |
 | 3: only the storm, in 100 s | `4f49b64` | 144; 66 to 87 in its last 40 s | 2.3 | Passed |
 
-The audit had read all 6,000 chains at once. It now reads one for each 32 appliances, and its limit applies to each chain. The same amount of history then took about a minute.
+The audit had read all 6,000 chains at once. For the second run it read one for each 32 appliances, and the same amount of history took about a minute. The full load is back, now that [nodes drop reads that were given up](bugs/given-up-reads-are-still-served.md).
 Run 1 capped the slow disk at 40 operations a second, and delayed packets by 100 ms. Run 2 had 20 and 200 ms, since the wider margin might have passed the milder faults over.
 The replacement was up 44 s after it was asked for, and had copied its shards 49 s later. So the timetable leaves it 3 minutes, and the last condition waits 5 more.
 

@@ -1,6 +1,6 @@
 # Nodes go on serving reads that their callers have given up
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -10,20 +10,22 @@ A review of tests that had been made lighter after they failed.
 
 In the drill on separate machines, an audit that read 6,000 chains at once had read 82% of them when its 3 minutes ended. The same history took a minute when it was paced. The audit was then made lighter, and still is.
 
-Known issue: A node still reads and sends the reply to a read whose caller has given up, unless the connection has closed. A crowd of long history reads with short time-outs can so spend the cluster's time on replies that nobody takes. Pace such reads, or give them long time-outs.
-
 ## Cause
 
 No message says that a call has ended, and a request has no deadline. A node skips the disk only for a connection that has closed or is overdrawn, and a leader can't see either for a forwarded read.
 
 ## Fix
 
-None was tried, for lack of time. `Unwatch` could withdraw any call by its tag, and older nodes would ignore that. The client would have to send it, and a forwarding node pass it on.
+The Go client sends an `Unwatch` for a read of history or a listing that has ended, if a copy of it is unanswered. The end of a connection withdraws all its reads, and a node passes both on to the leader.
+A withdrawn read skips the disk, and gets a short refusal. Older nodes ignore the message.
+
+The client also sent a read again when it was merely queued behind the client's other reads, and each copy was served. It now sends no copy while the node is still answering earlier requests.
+The drill's audit reads all chains at once again. That has not been run on separate machines.
 
 ## Test
 
-`TestReadThatWasGivenUpIsNotAnswered` in `internal/testing/scenario` is expected to fail. It shows the waste for one read, and not the collapse under a crowd.
+`TestReadThatWasGivenUpIsNotAnswered` and `TestCrowdOfLongReadsIsServedOnce` in `internal/testing/scenario`.
 
 ## Cost
 
-None.
+A node notes each read of history in a map while it is under way. That was not measured.

@@ -17,11 +17,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
 
-// clientsPerAuditor keeps the audit from being a storm of its own. All machines begin it together, and a chain has hundreds of versions.
-const clientsPerAuditor = 32
-
 // Fleet runs one of some equal parts of the appliances, counted from 1, through the drill and its audit.
-// It checks their record, and writes the digest. It sets the configuration's First, Clients, Replays and Auditors.
+// It checks their record, and writes the digest. It sets the configuration's First, Clients and Replays.
 // The load begins as soon as the sessions are open, so that the timetable finds it steady.
 func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, digestPath string) error {
 	if part < 1 || part > parts || parts > d.Appliances || !(d.Rate > 0) || config.Timeout <= 0 || config.Patience <= 0 {
@@ -30,7 +27,6 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	config.First = d.Appliances * (part - 1) / parts
 	config.Clients = d.Appliances*part/parts - config.First
 	config.Replays = d.retains()
-	config.Auditors = (config.Clients + clientsPerAuditor - 1) / clientsPerAuditor
 	if err := d.narrowProfile(&config, part); err != nil {
 		return err
 	}

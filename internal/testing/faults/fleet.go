@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,6 @@ type FleetConfig struct {
 	Victims bool
 	// Timeout limits one call, and Patience the start and the finish.
 	Timeout, Patience time.Duration
-	// Auditors is how many chains the audit reads at once. If it is set, Patience limits each chain, and not all together.
-	Auditors int
 	// Aliases are addresses to dial in place of others.
 	Aliases map[string]string
 }
@@ -198,21 +195,12 @@ func (f *fleet) audit() error {
 	for i := 0; f.Mixed && i < sharedObjects; i++ {
 		objects = append(objects, f.shared(i))
 	}
-	read := func(object string, ctx context.Context) error {
+	return inParallel(f.ctx, f.Patience, objects, func(object string, ctx context.Context) error {
 		if err := auditor.Audit(ctx, object, readBack); err != nil {
 			return fmt.Errorf("auditing %q: %w", object, err)
 		}
 		return nil
-	}
-	if f.Auditors == 0 {
-		return inParallel(f.ctx, f.Patience, objects, read)
-	}
-	for some := range slices.Chunk(objects, f.Auditors) {
-		if err := inParallel(f.ctx, f.Patience, some, read); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 const (
