@@ -149,13 +149,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status names an anchor with few fsyncs a second only on and off.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
-- [distant-compare-and-commit-starves](bugs/distant-compare-and-commit-starves.md): A distant loop of Head and Commit starves.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
-- [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
-- [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [names-share-live-bytes](bugs/names-share-live-bytes.md): Two names with one hash share a limit on live bytes.
@@ -169,9 +166,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
-- [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A slow node can keep its shards, or be late to give them up.
 - [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks may lose their first leader after a power cut.
+- [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
 - [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
 
 ## Fixed bugs
@@ -218,6 +215,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [different-records-damaged-livelock](bugs/different-records-damaged-livelock.md): Retries that met different damaged records kept every repair from finishing.
+- [distant-compare-and-commit-starves](bugs/distant-compare-and-commit-starves.md): A distant loop of Head and Commit starves.
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.
 - [earlier-false-when-intent-resent](bugs/earlier-false-when-intent-resent.md): Earlier was false for the verdict of a resent intent.
@@ -237,6 +235,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.
 - [gateway-waiting-write-gets-400](bugs/gateway-waiting-write-gets-400.md): A write that waited for the gateway's 64 MiB was refused as invalid.
+- [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [heads-and-values-damaged](bugs/heads-and-values-damaged.md): One damaged head, and damaged values on the other two replicas, stopped the shard.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
@@ -247,6 +246,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [interrupted-root-use-leaves-no-note](bugs/interrupted-root-use-leaves-no-note.md): After an interrupted `keys root use`, a restore went back to the old root key.
 - [kept-store-deleted-too-soon](bugs/kept-store-deleted-too-soon.md): A former replica's store was deleted while it could be the last copy.
 - [large-commit-stops-shard-on-slow-links](bugs/large-commit-stops-shard-on-slow-links.md): A large commit kept its shard in elections on slow links.
+- [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [later-wave-overwrites-hotfix](bugs/later-wave-overwrites-hotfix.md): A later wave overwrote a hotfix in another directory.
 - [lengthened-retention-still-drops](bugs/lengthened-retention-still-drops.md): A paused node dropped contents under a retention that had been turned off.
@@ -333,6 +333,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
+- [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [stall-within-a-tls-record-is-never-closed](bugs/stall-within-a-tls-record-is-never-closed.md): A connection that stopped within a small request was never closed.
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.

@@ -24,9 +24,9 @@ type kept struct {
 	until      time.Duration
 }
 
-// keepCiphertext sees a call whose reply is about to be written.
+// keepCiphertext sees a call whose reply is about to be written. Only a caller that wants to hear of slow requests would refer to it.
 func (l *loop) keepCiphertext(c *Conn, call *Call) {
-	if t := call.Request.GetCommit(); call.slow && call.Reply.Turn && t != nil {
+	if t := call.Request.GetCommit(); call.slow && c.WantsProgress && call.Reply.Turn && t != nil {
 		c.dropKept()
 		c.kept = kept{call.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor}
 		c.held += len(t.Ciphertext)
