@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"math"
 	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -20,6 +24,9 @@ const collectEvery = 3
 // A leader keeps up to so many times its usual log, for so many election time-outs after it has outrun a follower.
 // The first few times don't count, since a long copy is usually followed by shorter ones.
 const maxKeeps, outrunFor, usualRounds = 4, 100, 3
+
+// expectedFor is for how many election time-outs it keeps as much for a follower that has fallen silent.
+const expectedFor = 30
 
 type checkpointer struct {
 	unstored      int           // This is the weight of the entries applied since the last checkpoint began.
@@ -111,7 +118,27 @@ func (m *member) checkpointed(c *checkpoint) error {
 
 func (m *member) compact() {
 	m.compacted = m.unstored
-	m.tail.compact(min(m.state.Stored().Index, m.slowestInStep()), m.keep())
+	through := min(m.state.Stored().Index, m.slowestInStep())
+	m.tail.compact(through, maxKeeps*m.Sizes.Keep)
+	m.tail.compact(min(through, m.slowestExpected()), m.keep())
+}
+
+// slowestExpected returns the index up to which all followers have the log that may yet catch up from it.
+// One that has to copy a store is out of its group for much longer than its fault lasted, and the group then has none to spare.
+func (m *member) slowestExpected() uint64 {
+	slowest := uint64(math.MaxUint64)
+	if m.raft.BasicStatus().RaftState != raft.StateLeader {
+		return slowest
+	}
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		heardAt, heard := m.heard[id]
+		// A new leader does not know how much a silent follower has.
+		withinLog := p.Match >= m.tail.base.Index || p.Match == 0
+		if heard && m.Runtime.Elapsed()-heardAt < expectedFor*m.ElectionTimeout && withinLog && !p.IsLearner && !m.short[id] {
+			slowest = min(slowest, p.Match)
+		}
+	})
+	return slowest
 }
 
 // noteOutrun notes that a follower must copy a store.

@@ -59,7 +59,8 @@ func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }
 
 func (m *member) fitSuccessor() (successor uint64) {
 	preferred, short := m.preferred(), m.Log.Disk().Short
-	if preferred == m.id && !m.mustGo() && !short {
+	// A follower that is far behind can catch up only from this leader's log, since the others keep less.
+	if !m.mustGo() && !short && (preferred == m.id || m.tooFarBehind(m.slowestExpected())) {
 		return 0
 	}
 	for _, id := range m.members.Voters {

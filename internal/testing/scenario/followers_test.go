@@ -55,10 +55,8 @@ const writers = 40
 
 func (c *cluster) saturate() *load { return c.startLoad(writers, 192<<10, 0) }
 
-func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
-	c := newBoundedCluster(t)
-	c.c.disk.SyncTime = 55 * time.Millisecond
-	l := c.saturate()
+// watchForCopies returns a flag that is set once a node has dialed another for a copy.
+func (c *cluster) watchForCopies() *bool {
 	left := false
 	c.OnConnect = func(p *machine.Pipe) {
 		p.OnWrite = func(first []byte) {
@@ -67,7 +65,15 @@ func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
 			p.OnWrite = nil
 		}
 	}
-	if c.RunFor(2 * time.Second); left {
+	return &left
+}
+
+func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.c.disk.SyncTime = 55 * time.Millisecond
+	l := c.saturate()
+	left := c.watchForCopies()
+	if c.RunFor(2 * time.Second); *left {
 		t.Fatal("the follower has left its group, and has dialed a peer for a copy")
 	}
 
@@ -114,5 +120,40 @@ func TestLeaderWithTimeToSpareNeverWaitsForAFollower(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	if l.commits < 300 || l.worst > moment {
 		t.Errorf("%d commits, of which the slowest took %v", l.commits, l.worst)
+	}
+}
+
+// The paused node misses three times as much as every replica keeps in memory.
+func TestANodeThatIsPausedUnderLoadStaysInItsGroup(t *testing.T) {
+	const size = 64 << 10
+	for name, victim := range map[string]func(*cluster) *server{
+		"a follower": func(c *cluster) *server { return c.c },
+		"the leader": func(c *cluster) *server { return c.a },
+		"a follower, while the preferred leader returns": func(c *cluster) *server {
+			c.a.kill()
+			c.awaitLeader(c.b, c.c)
+			c.a.start()
+			c.RunFor(4 * moment)
+			if c.b.replica().GetLeader() {
+				return c.c
+			}
+			return c.b
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newBoundedCluster(t)
+			each(c.nodes, func(s *server) { s.disk.SyncTime = time.Millisecond })
+			l := c.startLoad(4, size, 20*time.Millisecond)
+			c.RunFor(4 * moment)
+			paused := victim(c)
+			left, resume := c.watchForCopies(), paused.process.Pause()
+			c.untilCommit(l, 3*c.sizes.Keep/size)
+			l.stopped = true
+			resume()
+			if c.RunFor(time.Second); *left {
+				t.Fatal("the node has left its group, and has dialed a peer for a copy")
+			}
+			must.Equal(t, paused.replica().Last, max(c.a.replica().Last, c.b.replica().Last))
+		})
 	}
 }
