@@ -41,6 +41,8 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 		r.asideUsers.Add(1)
 		defer r.asideUsers.Add(-1)
 		return r.serveAside(conn, request, send)
+	case request.Chunk != 0 && request.Unhurried: // The asker is of a later shard, and needs nothing that waits for a checkpoint.
+		return r.sendContents(conn, r.store.Load(), store.Chunk(request.Chunk))
 	case request.Chunk != 0:
 		return r.serveContents(ctx, conn, store.Chunk(request.Chunk))
 	case request.Pieces:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Chunk names a row of records, which is the same on every replica.
@@ -111,6 +113,30 @@ func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, er
 		return b.Commit(pebble.NoSync)
 	})
 	return mended, left, err
+}
+
+// MendFromAncestor is Mend for the Contents of a shard that this one was split from. Since the split, that has put other requests
+// at the same positions, and a placeholder may have no checksum. So a row counts only if it is the request of the receipt here.
+func (s *Store) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended int, err error) {
+	bindings := map[string]proof.Hash{}
+	err = s.db.use(func(p *pebble.DB) error {
+		key := position(chunk).key(recordsRow)
+		records, err := get(p, key)
+		if records == nil {
+			return err
+		}
+		return eachRecord(key, records, func(r *Found) { bindings[string(r.position.key(contentsRow))] = r.Binding })
+	})
+	var decoder pb.RequestDecoder
+	rows = slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool {
+		request, err := decoder.Decode(row.Value)
+		binding, known := bindings[string(row.Key)]
+		return err != nil || !known || !bytes.Equal(request.GetCommit().GetBinding(), binding[:])
+	})
+	if err == nil && len(rows) > 0 {
+		mended, _, err = s.Mend(chunk, rows)
+	}
+	return mended, err
 }
 
 // SyncMended makes all that has been mended durable. An idle shard has no next checkpoint.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -30,5 +31,23 @@ func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
 	c.a.start()
 	c.awaitLeader(c.nodes...)
 	c.RunFor(30 * time.Second) // for the others to mend theirs
+	must.Equal(t, c.unreadable(12), 0)
+}
+
+// Node c has the last intact copy of a version, and is down while its object moves to a new shard.
+func TestASplitStrandsNoLastCopy(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	c.a.rotInLog(pieces[3])
+	c.b.rotInLog(pieces[3])
+	must.Equal(t, proof.Locate(object) >= 1<<63, true)
+	c.beginSplit()
+	c.RunFor(30 * time.Second)
+	must.Equal(t, c.a.hasJoined(2), true)
+	must.Equal(t, c.unreadable(12), 1)
+
+	c.c.start()
+	c.RunFor(30 * time.Second)
 	must.Equal(t, c.unreadable(12), 0)
 }
