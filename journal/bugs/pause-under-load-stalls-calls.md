@@ -2,8 +2,6 @@
 
 Status: open
 
-Known issue: Under heavy load, a node that is paused or cut off for a few seconds has much to catch up, and may have to copy a store. If another node fails before it has, calls wait until then, which took up to 15 s at 60,000 commits a second. Wait until `ledgerlock status` exits 0 before you stop another node.
-
 ## Who found it
 
 The project's own runs on [separate machines](../separate-machines.md).
@@ -14,17 +12,27 @@ At 60,000 commits a second, faults of 3 s in a row made calls wait up to 14.6 s.
 
 ## Cause
 
-A leader does not wait for a silent follower, which soon lacks more than the log in memory. Until it has copied the rest, the shard has no replica to spare.
-The simulator shows such a stall, of about 10 s on links of 4 MiB/s. We did not trace the real runs, so they may have other causes too.
+We traced it on real processes that shared four busy cores with their load, at 35,000 commits of 1 KiB a second.
+
+1. A node that was paused for 3 s missed about 45 MB of each of three shards. Their leaders kept 32 MiB each, so it left all three groups to copy.
+2. A copy goes in rounds, each of which brings what came during the last. The less time the machines have to spare, the more rounds it takes: four to eight here.
+3. A second node was paused meanwhile. Two shards then had no leader until it woke, since the only other replica was out of its group, and was copying from the paused node.
 
 ## Fix
 
-None was tried. The follower needs the missing bytes before it can count, so the leader would have to slow down during every fault.
+For 30 time-outs after it last heard from a voter, a leader keeps the entries that the voter lacks, up to four times its usual log (`replica/checkpoint.go`).
+The follower then catches up within its group. While it is far behind, the leader does not hand the group back to the preferred one, which has kept less.
+
+With two pauses 1 s apart, in one run each, the slowest call took 5.3 s before, and 12,880 were never started. Afterwards it took 2.5 s, and all were started. The runs on separate machines have not been repeated.
+
+The rest has no fix that we would take. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
 
 ## Test
 
-`scenario.TestSecondFaultSoonAfterAPauseUnderLoadStallsNoCall` is expected to fail.
+`scenario.TestANodeThatIsPausedUnderLoadStaysInItsGroup` shows the fix. `scenario.TestSecondFaultSoonAfterAPauseUnderLoadStallsNoCall`, whose links carry a fraction of what was missed in a second, is expected to fail.
 
 ## Cost
 
-None.
+While a follower is silent or behind, its leaders' nodes may each hold up to 384 MiB of the log in memory, in place of 96.
+
+Known issue: A node that was paused or cut off under heavy load needs time to fetch what it missed, and copies a store if that is over about 384 MiB divided by the number of shards on a node. If another node fails before it has caught up, calls wait until then. Wait until `ledgerlock status` exits 0 before you stop another node.
