@@ -29,12 +29,9 @@ func (r *Replica) MendFromAncestors(ctx context.Context, m *pb.ClusterMap) {
 			mended += r.mendFrom(ctx, s, member.Node, ancestor.Id, due)
 		}
 	}
-	if mended == 0 {
-		return
-	}
-	r.Logger.Warn("found damaged contents", "mended_from_parent", mended)
-	if !r.Log.Disk().Short { // A short disk's room is kept for the next checkpoint.
-		r.note(s, s.SyncMended(), false)
+	if mended > 0 {
+		r.syncMended(s)
+		r.Logger.Warn("found damaged contents", "mended_from_parent", mended)
 	}
 }
 

@@ -195,11 +195,17 @@ func (r *Replica) Mend(ctx context.Context) {
 		}
 		r.scrubbing.Unlock()
 	}
-	if allMended > 0 && !r.Log.Disk().Short { // A short disk's room is kept for the next checkpoint.
-		r.note(s, s.SyncMended(), false)
+	if allMended > 0 {
+		r.syncMended(s)
 	}
 	if allMended > 0 || newlyLeft > 0 {
 		r.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
+	}
+}
+
+func (r *Replica) syncMended(s *store.Store) {
+	if !r.Log.Disk().Short { // A short disk's room is kept for the next checkpoint.
+		r.note(s, s.SyncMended(), false)
 	}
 }
 
