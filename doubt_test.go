@@ -3,10 +3,12 @@ package ledgerlock
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -199,6 +201,7 @@ func TestAToldVerdictIsNeverInDoubtAgain(t *testing.T) {
 			lock := must.Get(s.app.Dir(d).Lock())
 			return func() { must.Do(lock.Close()) }
 		},
+		"the disk fills":  func(_ *stage, d *machine.Disk) func() { d.Full = true; return func() { d.Full = false } },
 		"a write is lost": func(_ *stage, d *machine.Disk) func() { d.FailNext = machine.Lost; return func() {} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -210,7 +213,9 @@ func TestAToldVerdictIsNeverInDoubtAgain(t *testing.T) {
 				s.app.Go(func() { s.sleep(500 * time.Millisecond); mend = spoil(s, disk) })
 				s.put(c, "a")
 				s.equal("beside the running program", s.inDoubt(s.clientOn(disk), "a"), "[]")
-				s.is(c.Close(), nil)
+				if err := c.Close(); !disk.Full || errors.Is(err, intent.ErrUnrecorded) { // A full disk does lose the heads.
+					s.is(err, nil)
+				}
 
 				cut := s.NewDisk("cut")
 				for _, name := range disk.Names() {
@@ -227,10 +232,23 @@ func TestAToldVerdictIsNeverInDoubtAgain(t *testing.T) {
 	}
 }
 
+// withoutInodes has no room even for an empty file, once its disk is full.
+type withoutInodes struct {
+	host.Dir
+	disk *machine.Disk
+}
+
+func (d withoutInodes) Create(name string) (host.File, error) {
+	if d.disk.Full {
+		return nil, syscall.ENOSPC
+	}
+	return d.Dir.Create(name)
+}
+
 func TestCloseFailsIfItCannotRecordAToldVerdict(t *testing.T) {
 	play(t, func(s *stage) {
 		disk := s.NewDisk("state")
-		c := s.clientOn(disk)
+		c := s.clientWith(nil, func(c *setup.Client) { c.Dir = withoutInodes{s.app.Dir(disk), disk} })
 		s.slowReplies()
 		s.app.Go(func() { s.sleep(500 * time.Millisecond); disk.Full = true })
 		s.put(c, "a")
@@ -443,5 +461,40 @@ func TestAWaitingInDoubtHoldsUpNoDropAndNoWriter(t *testing.T) {
 		s.sleep(100 * time.Millisecond)
 		s.equal("in doubt after a kill", s.inDoubt(s.clientOn(disk.Copy()), "told"), "[]")
 		s.expect(Committed)(s.clientOn(disk).Put(s.within(200*time.Millisecond), object, []byte("b")))
+	})
+}
+
+func TestADropThatAFullDiskHasSetAsideIsMergedByEveryWriter(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		c := s.clientOn(disk)
+		s.slowReplies()
+		s.app.Go(func() { s.sleep(500 * time.Millisecond); disk.Full = true })
+		s.put(c, "a")
+		s.sleep(time.Second)
+		other := s.clientOn(disk)
+		s.equal("while the disk is full", s.inDoubt(other, "a"), "[]")
+		disk.Full = false
+		s.put(other, "b")
+		s.equal("after another's write", s.inDoubt(s.clientOn(disk.Copy()), "a"), "[]")
+		s.put(c, "c")
+		s.equal("after its own", s.inDoubt(s.clientOn(disk.Copy()), "a"), "[]")
+	})
+}
+
+func TestARemovedLogIsNotWrittenAgainWithIntentsThatOthersHaveSettled(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		running, line := s.clientOn(disk), s.lineOn(disk)
+		id := s.doubt(line, "a", true)
+		s.end(line)
+		s.put(running, "b")
+		s.sleep(time.Second)
+		line = s.lineOn(disk)
+		s.put(line, "a", WithID(id))
+		s.end(line)
+		must.Do(s.app.Dir(disk).Remove("intents.log"))
+		s.put(running, "c")
+		s.equal("in doubt", s.inDoubt(s.lineOn(disk), "a"), "[]")
 	})
 }

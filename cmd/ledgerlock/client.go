@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // clientFlags are the flags that every client and admin command takes.
@@ -69,10 +70,12 @@ type invocation struct {
 	ctx       context.Context // This ends with the time-out, or a signal.
 	timer     *time.Timer
 	directory *intent.Directory
+	// toldCommitted is set once it has told a receipt, and so has an intent to drop.
+	toldCommitted bool
 }
 
 // withClient runs talk with a client, within the time-out.
-func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) error) error {
+func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) error) (result error) {
 	profile, err := f.loadProfile()
 	if err != nil {
 		return err
@@ -94,16 +97,24 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	if err != nil {
 		return err
 	}
+	c := &invocation{Client: client, clientFlags: f, cmd: cmd, directory: directory}
 	defer func() {
-		if err := client.Close(); err != nil { // The error changes no verdict, so it must not change the exit code.
+		err := client.Close()
+		if err != nil {
 			note(cmd, "%v", err)
+		}
+		// The next line with these contents will be given this verdict. That must be a repeat, and not a later change.
+		if result == nil && c.toldCommitted && errors.Is(err, intent.ErrUnrecorded) && !host.IsReadOnly(err) {
+			note(cmd, "run the same line again once that is mended")
+			result = exitUnknown
 		}
 	}()
 	ctx, cancel := context.WithCancelCause(cmd.Context())
 	defer cancel(nil)
 	timer := time.AfterFunc(f.timeout, func() { cancel(link.Timeoutf("timed out after %s", f.timeout)) })
 	defer timer.Stop()
-	return talk(&invocation{client, f, cmd, ctx, timer, directory})
+	c.ctx, c.timer = ctx, timer
+	return talk(c)
 }
 
 // list prints one of many results. The time-out starts afresh, however long the printing waits.
@@ -130,7 +141,7 @@ func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
 // concludeWrite is conclude for a command that has told the state directory to hold its intents.
 // They stay unless the verdict has been printed, so that the next command still finds them.
 func (c *invocation) concludeWrite(v ledgerlock.Verdict) error {
-	if c.printVerdict(c.cmd, v) {
+	if c.toldCommitted = v.Outcome == ledgerlock.Committed; c.printVerdict(c.cmd, v) {
 		c.directory.Release()
 	} else {
 		c.directory.ReleaseAsShown()

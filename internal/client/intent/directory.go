@@ -39,6 +39,9 @@ const maxIntentBytes = 1 << 30
 // ErrMayBeSaved comes with the error of a save whose request may be in the store all the same.
 var ErrMayBeSaved = errors.New("it may have been saved all the same")
 
+// ErrUnrecorded is Close's error if a drop, or the acknowledgement of a loss, could not be made durable.
+var ErrUnrecorded = errors.New("cannot record that a verdict was told or a loss acknowledged, so it will be reported again")
+
 var errClosed = errors.New("the state directory is closed")
 
 // Directory is a Store that also keeps heads. It is safe for concurrent use, and beside other processes.
@@ -56,19 +59,21 @@ type Directory struct {
 	certificates sync.Map    // These are keyed by SignerID.
 	loaded       atomic.Bool // The log has been read.
 
-	mu      sync.Mutex
-	state   state
-	queue   []change  // The state has these changes, and the log lacks them.
-	savers  []*waiter // These wait for the queue to be durable.
-	readers []*waiter // These wait for the state to have all of the log.
-	closers []*waiter // These wait for the writer to end.
-	wake    host.Signal
-	running bool  // The writer's goroutine is running.
-	current bool  // The writer holds the lock and has read the log, so nobody else has added to it.
-	blocked error // This says why the writer can't have the lock.
-	closed  bool
-	refusal error // This ends the uses of a closed directory.
-	stale   bool  // The savers or the queue have entries of calls that have given up.
+	mu       sync.Mutex
+	state    state
+	queue    []change  // The state has these changes, and the log lacks them.
+	savers   []*waiter // These wait for the queue to be durable.
+	readers  []*waiter // These wait for the state to have all of the log.
+	closers  []*waiter // These wait for the writer to end.
+	wake     host.Signal
+	running  bool  // The writer's goroutine is running.
+	current  bool  // The writer holds the lock and has read the log, so nobody else has added to it.
+	blocked  error // This says why the writer can't have the lock.
+	closed   bool
+	refusal  error       // This ends the uses of a closed directory.
+	stale    bool        // The savers or the queue have entries of calls that have given up.
+	retry    host.Signal // While this is set, a goroutine waits to start the writer again. Close ends its wait.
+	retryDue bool        // A write has failed, and the writer is to try again even if nothing is new.
 	// These count the writes that may have put an intent on the disk. They differ while one is under way.
 	writesBegun, writesEnded uint64
 
@@ -318,6 +323,9 @@ func (d *Directory) CloseWith(refusal error) error {
 	d.closed, d.refusal = true, refusal
 	if d.open == nil {
 		return nil
+	}
+	if d.retry != nil {
+		d.retry.Notify()
 	}
 	defer func() {
 		if d.unlockSender(); d.claim != nil {

@@ -45,6 +45,18 @@ type calls struct {
 	open   map[key]int
 	sender uint64    // This is 0 from when the lock is let go until the next save, so that no number is locked twice.
 	lock   io.Closer // The writer takes this before it writes an intent that names it.
+	// lineLock is a second one that a line holds, on its change's own number, since an older release's rewrite drops the label.
+	lineLock io.Closer
+}
+
+func (k key) number() uint64 { return proof.Locate(string(k.id[:])+k.object) | 1 }
+
+// senderOf returns the lock that is held for an intent while its call is under way, or 0.
+func (d *Directory) senderOf(k key) uint64 {
+	if v, found := d.state.intents[k]; !found || v.owner != Anyone || v.sender != 0 {
+		return v.sender
+	}
+	return k.number()
 }
 
 // caller is the kind that this process is.
@@ -140,7 +152,7 @@ func (d *Directory) MayBeTold(object string, id proof.ID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	k := key{object, id}
-	if sender := d.state.intents[k].sender; d.calls.open[k] == 0 && sender != d.calls.sender {
+	if sender := d.senderOf(k); d.calls.open[k] == 0 && sender != d.calls.sender {
 		gone, _ := d.isGone(sender) // After an error it may not be.
 		return !gone
 	}
@@ -163,16 +175,31 @@ func (d *Directory) lockSender() (err error) {
 	if c := &d.calls; c.sender != 0 && c.lock == nil {
 		c.lock, err = d.log.dir.LockNumber(fileName, c.sender)
 	}
+	if c := &d.calls; d.holding && c.lineLock == nil && len(c.open) == 1 {
+		for k := range c.open {
+			if lock, err := d.log.dir.LockNumber(fileName, k.number()); err == nil { // Another line with that ID may have it.
+				c.lineLock = lock
+			}
+		}
+	}
 	return err
+}
+
+// closeLocks lets go of both locks. Their file is empty, so closing it can't fail.
+func (c *calls) closeLocks() {
+	for _, lock := range []io.Closer{c.lock, c.lineLock} {
+		if lock != nil {
+			_ = lock.Close()
+		}
+	}
+	c.lock, c.lineLock = nil, nil
 }
 
 // unlockSender lets go of the lock, if no call is under way and all their drops are durable.
 func (d *Directory) unlockSender() {
 	if c := &d.calls; d.closed || len(c.open) == 0 && !d.owes() {
-		if c.lock != nil {
-			_ = c.lock.Close() // The file is empty.
-		}
-		c.sender, c.lock = 0, nil
+		c.closeLocks()
+		c.sender = 0
 	}
 }
 
@@ -199,7 +226,7 @@ func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, 
 	own := func(l label) bool { return cmp.Or(l.owner, caller) == caller }
 	gone := map[uint64]bool{}
 	for _, id := range d.state.idsOf(object, own) {
-		gone[d.state.intents[key{object, id}].sender] = true
+		gone[d.senderOf(key{object, id})] = true
 	}
 	if len(gone) == 0 {
 		return nil, nil
@@ -215,7 +242,7 @@ func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, 
 	}
 	for _, id := range d.state.idsOf(object, own) {
 		k := key{object, id}
-		sender := d.state.intents[k].sender
+		sender := d.senderOf(k)
 		doubts = append(doubts, Doubt{id, d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender], d.state.intents[k].shown})
 	}
 	return doubts, nil

@@ -10,7 +10,7 @@ import (
 
 // read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
 func (d *Directory) read() error {
-	l, current := &d.log, d.current
+	l, current, hadLog := &d.log, d.current, d.log.edition != 0
 	var tail []byte
 	var replaced bool
 	err := d.unlocked(func() (err error) {
@@ -34,6 +34,8 @@ func (d *Directory) read() error {
 	}
 	if replaced {
 		d.state.forgetLog()
+	} else if replaced = hadLog && l.edition == 0; replaced {
+		d.forgetOthers()
 	}
 	apply := d.apply
 	if l.edition == 0 {
@@ -41,6 +43,7 @@ func (d *Directory) read() error {
 	}
 	intact := scan(tail, apply)
 	d.trim()
+	d.addSpelled()
 	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
 		d.sweep()
 		for _, c := range d.queue {
@@ -54,6 +57,15 @@ func (d *Directory) read() error {
 	d.current = l.lock != nil
 	d.loaded.Store(true)
 	return nil
+}
+
+// forgetOthers is for a log that is gone. That may have had the drop of any intent whose call is not under way here.
+func (d *Directory) forgetOthers() {
+	for k := range d.state.intents {
+		if d.calls.open[k] == 0 {
+			d.state.settle(k)
+		}
+	}
 }
 
 // readTail opens the log, and returns what follows the part that was read, or all records if the log is another.

@@ -20,6 +20,8 @@ const (
 	linger = 20 * time.Millisecond
 	// headsAfter is how long a busy writer leaves heads that have moved, since they may well move again.
 	headsAfter = 2 * time.Second
+	// retryAfter is how long the writer leaves what a failed write has not stored. After a wait for the lock it is headsAfter.
+	retryAfter = 10 * time.Second
 	lockPoll   = 8 * time.Millisecond
 	// hintLockTimeout is how long the writer waits for the lock before it sets its drops aside, and gives up unless an intent waits.
 	hintLockTimeout = 250 * time.Millisecond
@@ -31,17 +33,18 @@ const (
 // logFile is what the writer knows of the log.
 type logFile struct {
 	dir      host.Dir
-	lock     io.Closer // This is nil unless the lock is held.
-	file     host.File // This is open while the lock is held, if the log exists.
-	edition  uint64    // This is 0 if the log is missing or its header is damaged.
-	end      int64     // The intact records end here, and the state has them all.
-	last     []byte    // The log has these bytes just before that, unless an older copy of it has been put back.
-	torn     bool      // Something else follows the intact records.
-	failed   bool      // A write has failed, so the disk may not hold what reads return.
-	readOnly error     // This says why the file is open only for reading.
-	named    bool      // This edition's directory entry is known to be durable.
-	rewrite  *rewrite  // This is nil unless a rewrite is under way.
-	aside    aside     // The state has these records, and the log may lack them.
+	lock     io.Closer         // This is nil unless the lock is held.
+	file     host.File         // This is open while the lock is held, if the log exists.
+	edition  uint64            // This is 0 if the log is missing or its header is damaged.
+	end      int64             // The intact records end here, and the state has them all.
+	last     []byte            // The log has these bytes just before that, unless an older copy of it has been put back.
+	torn     bool              // Something else follows the intact records.
+	failed   bool              // A write has failed, so the disk may not hold what reads return.
+	readOnly error             // This says why the file is open only for reading.
+	named    bool              // This edition's directory entry is known to be durable.
+	rewrite  *rewrite          // This is nil unless a rewrite is under way.
+	aside    aside             // The state has these records, and the log may lack them.
+	spelled  map[string][]byte // These are the records that the empty files among those stand for.
 	wroteAt  time.Duration
 	kept     int      // The last flush, if it failed, left so many changes in the queue.
 	spare    []change // This is the queue's other buffer.
@@ -112,7 +115,8 @@ func (d *Directory) runWriter() {
 		if left := lingerEnds - d.rt.Elapsed(); left > 0 && (len(d.readers) > 0 || !d.closed && d.pause(left)) {
 			continue
 		}
-		if d.unwritten() || d.log.rewrite != nil {
+		if d.unwritten() || d.log.rewrite != nil || d.retryDue {
+			d.retryDue = false
 			err = d.flush(true)
 		}
 		if len(d.savers) == 0 {
@@ -124,14 +128,35 @@ func (d *Directory) runWriter() {
 		}
 		lingerEnds = d.rt.Elapsed() + linger
 	}
+	if errors.Is(err, host.ErrLocked) && d.unwritten() {
+		d.retryIn(headsAfter)
+	} else if err != nil && d.log.failed {
+		d.retryIn(retryAfter)
+	}
 	if d.owes() {
-		err = fmt.Errorf("cannot record that a verdict was told or a loss acknowledged, so it will be reported again: %w", err)
+		err = fmt.Errorf("%w: %w", ErrUnrecorded, err)
 	} else if d.queue = nil; errors.Is(err, host.ErrLocked) || host.IsReadOnly(err) { // Only hints are lost.
 		err = nil
 	}
 	d.unlockSender()
 	answer(take(&d.closers), err)
 	d.running, d.log.spare, d.log.records = false, nil, nil
+}
+
+// retryIn has the writer try again. Nothing else might start it, since heads that the log already lacks don't when they move.
+func (d *Directory) retryIn(pause time.Duration) {
+	if d.closed || d.retry != nil {
+		return
+	}
+	closed := d.rt.NewSignal()
+	d.retry = closed
+	d.rt.Go(func() {
+		closed.Wait(context.Background(), pause)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.retry, d.retryDue = nil, pause == retryAfter && !d.closed
+		d.changed()
+	})
 }
 
 func (d *Directory) serveReaders() {
@@ -221,10 +246,8 @@ func (d *Directory) openDir() error {
 
 // remake makes the directory again, after someone has removed it. The locks have gone with it.
 func (d *Directory) remake() error {
-	if d.unlock(); d.calls.lock != nil {
-		_ = d.calls.lock.Close() // The file is empty.
-		d.calls.lock = nil
-	}
+	d.unlock()
+	d.calls.closeLocks()
 	return d.unlocked(func() error {
 		_, err := d.open()
 		return err
