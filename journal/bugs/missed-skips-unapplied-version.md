@@ -20,7 +20,7 @@ The library knows what it has handed over, and not what the program has done wit
 
 None is possible within this call. A program that applies a receipt and closes, and one that fails to apply it and closes, make exactly the same calls. The same holds for a loop that goes on past a failure. So `Missed` must yield the same to both. To skip nothing for the second, it would have to yield every version at every start.
 
-Not counting the last receipt at `Close` was considered. It would cover one of those three cases, and would tell every sound program, at every start, that it had missed its own last commit. The missing knowledge can only come from the program, and `MissedSince` is the call that takes it.
+Not counting the last receipt at `Close` was tried. The test below then passed, but that is one of the three cases. And every sound program was told, at its next start, that it had missed its own last commit, so `ledgerlock.TestMissedShowsAReceiptThatAKilledProgramMayNotHaveApplied` failed. A program that applies what `Missed` yields would apply that change twice after each clean end, so it was undone. A refusal is no better, since the doubt is there at every start. The missing knowledge can only come from the program, and `MissedSince` is the call that takes it.
 
 Each place that moves the cursor was checked against the manual. None counts a version that was not handed to the program, and a loop that ends early, a kill and the command's use of the directory all count nothing.
 
