@@ -326,9 +326,12 @@ func TestBusyClientGoesToTheLeaderAndIdleClientRests(t *testing.T) {
 				s.equal("the last request went to the leader", last == leader, slices.Contains(s.connected(), leader))
 				s.sleep(2 * time.Minute)
 				s.equal("an idle client's connections", s.connected(), "[node-1]")
-				steps := s.Steps()
+				steps, dials := s.Steps(), s.dials
+				s.requests = nil
 				s.sleep(time.Hour)
-				s.equal("steps in an idle hour, this task's own included", s.Steps()-steps, 1)
+				s.equal("it pings at most every five minutes", len(s.requests) <= 12 && s.Steps()-steps <= 12*16, true)
+				s.equal("other calls in an idle hour", s.calls(), "[]")
+				s.equal("connections", s.dials, dials)
 			})
 		})
 	}

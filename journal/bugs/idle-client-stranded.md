@@ -1,6 +1,6 @@
 # An idle client loses the cluster after its node vanishes
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -10,20 +10,22 @@ It was a known issue, and independent testing of the operator's commands showed 
 
 An idle gateway's node lost power, and all three nodes were then replaced. The gateway knew no address that was left.
 
-Known issue: An idle client whose node vanishes without closing the connection hears of no new nodes until its next call. If every node that it knows has been replaced by then, it can't find the cluster. Put DNS names or a load balancer in profiles, or reuse an old address.
-
 ## Cause
 
 An idle client sends nothing, so it does not notice that its connection is dead, and hears no new list of nodes.
 
 ## Fix
 
-None was tried, for lack of time. Keep-alives and a prompt dial would narrow the window to their period, at a cost on metered links.
+A client's connection has TCP keep-alives, which end it 24 s after its node has vanished, or 150 s on a distant link. An idle client also pings its node within 20 minutes of silence,
+which covers a proxy. After any loss it dials within 10 s, where it waited for 5 to 10 minutes. That time doubles while connections don't last, so an outage or a revocation causes no storm.
+
+Until it has noticed, the client is like one that is cut off: it needs one node of its last list to be there. No client can do better than its period.
 
 ## Test
 
-`TestIdleClientReplacesADeadConnection` in `internal/testing/scenario` is expected to fail. It shows that the client never dials, and does not replace the nodes.
+`TestIdleClientReplacesADeadConnection` and `TestIdleClientFollowsNodesThatAreReplacedSoonAfterItsOwnHasDied` in `internal/testing/scenario`, and `TestClientConnectionHasKeepAlives` in `internal/shared/transport`.
+`TestBusyClientGoesToTheLeaderAndIdleClientRests` demanded that an idle client do nothing at all, which was the cause. It now allows the pings alone.
 
 ## Cost
 
-None.
+By arithmetic, keep-alives take about 600 kB a day on a near link, and 75 kB on a distant one. Each client has one more goroutine. The idle clients of a node that dies come to the others within seconds.

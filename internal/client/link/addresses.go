@@ -3,20 +3,14 @@ package link
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A client outlives the nodes of its profile. Every connection brings it a list of nodes, and a new one after each change.
 // It keeps the newest, so a node with an old map can't mislead it.
 
-const (
-	maxLearned = 8
-	// A client that has lost its connection, and has no call to make, dials after between half this time and all of it.
-	outOfTouch = 10 * time.Minute
-)
+const maxLearned = 8
 
 // Memory keeps the newest list of nodes for the next process.
 type Memory interface {
@@ -59,39 +53,4 @@ func (p *Pool) recall() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.search.recalling = false
-}
-
-// stayInTouch gets an idle client a new main connection some time after it has lost one, so that it goes on hearing of changes.
-func (p *Pool) stayInTouch() {
-	if p.closed || p.absence != nil {
-		return
-	}
-	back := p.rt.NewSignal()
-	p.absence = back
-	p.rt.Go(func() {
-		for !back.Wait(context.Background(), host.Jitter(outOfTouch)) {
-			p.seek()
-		}
-	})
-}
-
-// inTouch ends the goroutine of stayInTouch.
-func (p *Pool) inTouch() {
-	if p.absence != nil {
-		p.absence.Notify()
-		p.absence = nil
-	}
-}
-
-// seek searches for a while, as a call would.
-func (p *Pool) seek() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.lacksMain() {
-		signal, timeout := p.rt.NewSignal(), p.timing.dial(p.search.dials)
-		w := &Call{wake: signal}
-		p.waitForMain(w)
-		p.unlocked(func() { signal.Wait(context.Background(), timeout) })
-		p.stopWaiting(w)
-	}
 }

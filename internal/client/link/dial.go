@@ -28,7 +28,10 @@ func (p *Pool) startSearch() {
 	}
 	wake := p.rt.NewSignal()
 	p.searcher = wake
-	p.rt.Go(func() { p.runSearch(wake) })
+	p.rt.Go(func() {
+		p.runSearch(wake)
+		p.testIdle() // The first search's goroutine stays for that.
+	})
 }
 
 // runSearch starts rounds for as long as calls wait. It starts one anyway, for a call that is about to try again.

@@ -3,7 +3,7 @@
 // A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
 // Each connection has a goroutine that reads it. Nothing else runs while no reply is owed: the calls that wait
 // are the ones that notice silence (conn.go), and that keep a search for another node going (search.go, dial.go).
-// The one exception is a slow timer while the main connection is lost (addresses.go).
+// The one exception is the slow timers that keep an idle client connected (idle.go).
 package link
 
 import (
@@ -35,6 +35,8 @@ type Pool struct {
 	main     *conn       // This is nil if there is no main connection.
 	waiting  []*Call     // These calls wait for a main connection.
 	absence  host.Signal // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
+	redials  int         // This counts that goroutine's tries since a connection last lasted.
+	closing  host.Signal // This ends the goroutine that tests an idle connection. It is nil until that runs.
 	searcher host.Signal // This wakes the goroutine that starts dials. It is nil if none runs.
 	lastTag  uint64
 	timing   timing
@@ -114,6 +116,9 @@ func (p *Pool) Close() {
 	defer p.mu.Unlock()
 	p.closed = true
 	p.inTouch()
+	if p.closing != nil {
+		p.closing.Notify()
+	}
 	p.stopSearch()
 	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)

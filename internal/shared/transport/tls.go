@@ -83,6 +83,9 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		return nil, err
 	}
 	s := &tlsStream{raw: &corked{Conn: raw}, own: t.Credentials, dialedUnder: t.Credentials.CA.Current(), distant: suitLink(raw)}
+	if t.Credentials.Identity.Role == pki.Client {
+		keepAlive(raw, s.distant)
+	}
 	var presented *x509.Certificate
 	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
 		presented = state.PeerCertificates[0]
