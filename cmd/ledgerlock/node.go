@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -91,7 +93,7 @@ func nodeRemoveCommand() *cobra.Command {
 		Use:   "remove NAME",
 		Short: "Move a node's replicas elsewhere, and take it out of the cluster",
 		Long: `Move a node's replicas elsewhere, whether it is alive or dead, and then take it out of the cluster for good.
-The cluster finishes the job even if this command is interrupted. The time-out runs only while nothing advances.`,
+Once it has begun, the cluster finishes the job even if this command is interrupted. The time-out runs only while nothing advances.`,
 		Args: arguments("NAME"),
 	}, func(r *resizing, args []string) error {
 		name := args[0]
@@ -104,6 +106,11 @@ The cluster finishes the job even if this command is interrupted. The time-out r
 		}
 		if err := topology.CheckRenamed(before, name); err != nil {
 			return err
+		}
+		if wait := r.resizer.PrepareRemoval(r.ctx, before, name); wait > 0 {
+			note(r.cmd, "waiting %s, so that the idle clients of a dead node can still find %s", wait.Round(time.Second), name)
+			r.timer.Reset(wait + r.timeout)
+			host.Sleep(r.ctx, host.Real, wait)
 		}
 		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveNode: name}); err != nil {
 			return err
