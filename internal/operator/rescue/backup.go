@@ -233,7 +233,9 @@ func (c *copier) copyShard(ctx context.Context, salvage bool) (*pb.Part, error) 
 		case len(c.damaged) >= len(current.Members) && mended == silentLooks:
 			return nil, fmt.Errorf("every replica's store is damaged; --salvage takes what is left: %w", failure)
 		}
-		if !errors.As(failure, new(sourceError)) {
+		if failure == nil && c.lacks {
+			return c.fillFromLogs(ctx, now, saved)
+		} else if !errors.As(failure, new(sourceError)) {
 			return saved, failure
 		}
 		host.Sleep(ctx, c.Runtime, c.election)

@@ -24,6 +24,7 @@ type copier struct {
 	begun   map[string]int
 	damaged map[uint32]bool
 	lenders []offer // If there are any, a copy gets past damaged records with theirs.
+	lacks   bool    // No store had some contents of the copy that was saved last.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
@@ -110,6 +111,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 			saved.Unread = append(saved.Unread, fmt.Sprintf("shard %d, which has been split from it, and which the map lacks", s.Heir))
 		}
 	}
+	c.lacks = others != nil && others.lacks
 	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
 	return saved, nil
 }

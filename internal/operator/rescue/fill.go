@@ -2,7 +2,10 @@ package rescue
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,12 +17,44 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// A filler finds, in other parts, the contents that a part has placeholders for. A request counts only if it is from
+// A filler finds, in other parts or in logs, the contents that a part has placeholders for. A request counts only if it is from
 // the right entry and has the binding of the receipt, so a part from another history can give nothing wrong.
 type filler struct {
 	cluster pki.ClusterID
 	wanted  map[uint64][]store.Gap // These are by the index of their entry.
 	found   map[string][]byte      // These are by the key of their row.
+}
+
+func newFiller(part *pb.Part, gaps []store.Gap) filler {
+	f := filler{pki.ClusterID(part.Cluster), map[uint64][]store.Gap{}, map[string][]byte{}}
+	for _, gap := range gaps {
+		f.wanted[gap.Index] = append(f.wanted[gap.Index], gap)
+	}
+	return f
+}
+
+// fillFromLogs gives a saved part the contents that no store had, as far as logs have them. A replica that does not run
+// can't put its entries in its store, and only the part's receipts tell which of an entry's requests is wanted.
+func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*pb.Part, error) {
+	census, err := verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: listing its damaged contents", saved.Shard.Id)) })
+	shard := now.Map.Shard(saved.LogOf().Id)
+	if err != nil || len(census.Gaps) == 0 || shard == nil {
+		return saved, nil // A part that fails its check is still kept, and the caller's own check reports it.
+	}
+	f, copies := newFiller(saved, census.Gaps), c.withAsides(ctx, now, shard, c.offers(ctx, now.Map, shard))
+	unread := c.readLogs(ctx, shard.Id, copies, census.Gaps[0].Index-1, func(frame *pb.Transfer) { f.offerEntries(frame.Pieces) })
+	if len(f.found) < len(census.Gaps) {
+		saved.Unread = slices.Compact(slices.Sorted(slices.Values(append(saved.Unread, unread...))))
+	}
+	if len(f.found) == 0 {
+		return saved, nil
+	}
+	filled, err := copyPart(c.dir, saved, c.dir, c.name, f.found)
+	if err != nil {
+		return nil, err
+	}
+	saved.Sha256, saved.Bytes = filled.Sha256, filled.Bytes
+	return saved, nil
 }
 
 // findLost returns what some backups have of the contents that a part lacks, by the keys of their rows.
@@ -28,10 +63,7 @@ func findLost(from loaded, part *pb.Part, shard *pb.ShardInfo, backups ...loaded
 	if err != nil || census.Lost == 0 {
 		return nil, err
 	}
-	f := filler{pki.ClusterID(part.Cluster), map[uint64][]store.Gap{}, map[string][]byte{}}
-	for _, gap := range census.Gaps {
-		f.wanted[gap.Index] = append(f.wanted[gap.Index], gap)
-	}
+	f := newFiller(part, census.Gaps)
 	for _, b := range backups {
 		for _, other := range b.Parts {
 			if log := other.LogOf(); other == part || log.AsMade().Last < shard.First || shard.Last < log.First {
@@ -61,14 +93,18 @@ func (f filler) search(b loaded, part *pb.Part) error {
 				f.offer(index, row.Value)
 			}
 		}
-		for _, e := range frame.Entries {
-			requests, _ := replica.RequestsIn(e) // An entry that does not decode has committed none.
-			for _, request := range requests {
-				f.offer(e.Index, request.Data)
-			}
-		}
+		f.offerEntries(frame.Entries)
 	}
 	return nil
+}
+
+func (f filler) offerEntries(entries []*pb.Transfer_Entry) {
+	for _, e := range entries {
+		requests, _ := replica.RequestsIn(e) // An entry that does not decode has committed none.
+		for _, request := range requests {
+			f.offer(e.Index, request.Data)
+		}
+	}
 }
 
 func (f filler) offer(index uint64, request []byte) {

@@ -157,6 +157,7 @@ func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadable
 			saved.Unread = []string{fmt.Sprintf("%v. It is taken from shard %d, which has nothing that followed the split", cause, from.Id)}
 			census, err := verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: looking for it in shard %d", shard.Id, from.Id)) })
 			if err == nil && saved.Log.LastIndex > 0 && census.holds(saved, shard) {
+				s.lacks = c.lacks
 				return saved, nil
 			}
 		}
@@ -208,6 +209,11 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 // gatherRemains fetches what the replicas have left of their logs after an entry, and names those that fail to send it.
 func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer, after uint64) (remains *replica.Remains, unread []string) {
 	remains = replica.NewRemains(after)
+	return remains, c.readLogs(ctx, shard, copies, after, remains.Add)
+}
+
+// readLogs visits the frames in which the replicas send their entries after an index, and names those that fail to.
+func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, after uint64, visit func(*pb.Transfer)) (unread []string) {
 	fetch := func(o offer) error {
 		p, err := c.dial(ctx, o.node, pb.Hello_TRANSFER)
 		if err != nil {
@@ -215,7 +221,7 @@ func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer
 		}
 		defer p.close()
 		p.Send(&pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Applied: after, Pieces: true})
-		for frame := new(pb.Transfer); !frame.End; remains.Add(frame) {
+		for frame := new(pb.Transfer); !frame.End; visit(frame) {
 			frame = new(pb.Transfer)
 			if err := p.receive(frame); err != nil {
 				return err
@@ -232,7 +238,7 @@ func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer
 			unread = append(unread, link.Printable(fmt.Sprintf("the end of the log of %s: %v", o, err)))
 		}
 	}
-	return remains, unread
+	return unread
 }
 
 // reached returns the last entry that a replica has had or promised, if that is beyond a part and may have been committed. Otherwise it returns 0.
