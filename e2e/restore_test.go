@@ -189,7 +189,7 @@ func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	c.each([]string{"node-1", "node-2", "node-3"}, c.Kill)
 	admin, dir := newShell(t, c.Path("admin.toml")), t.TempDir()
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", c.Path("node-1/root-keys"), "--topology", grown}
-	admin.run(failed, restore...).says("still run", "stop node-4 for good")
+	admin.run(failed, restore...).says("still run", "stop anchor-1, anchor-2, anchor-3, node-4 for good")
 	c.each(append(c.Anchors(), "node-4"), c.Kill)
 
 	// Mistakes show before anything is confirmed.

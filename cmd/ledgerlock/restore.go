@@ -73,7 +73,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				if names := rescuer.Survivors(c.ctx, r.Backup); c.ctx.Err() != nil {
 					return context.Cause(c.ctx)
 				} else if len(names) > 0 {
-					return fmt.Errorf("nodes of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
+					return fmt.Errorf("machines of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
 						strings.Join(names, ", "))
 				}
 				consequences = lossConsequences + "\nThe old cluster must never serve again. If this is only practice, add --rehearsal."

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue: If the original cluster, or an earlier restore that has taken writes, is started again after a restore has served, one ID can get a verdict from each. `restore` refuses while it can reach an old node, but nothing can stop one that is off. Delete the old folders once you have salvaged them.
+Known issue: If the original cluster, or an earlier restore that has taken writes, is started again after a restore has served, one ID can get a verdict from each. `restore` refuses while it can reach an old node or anchor, but nothing can stop a cluster that is wholly off or out of reach. Delete the old folders once you have salvaged them.
 
 ## Who found it
 
@@ -14,17 +14,22 @@ On real processes, a restored cluster committed an ID and was stopped. The origi
 
 ## Why no fix is possible
 
-A restore is for when the old machines can't be reached, so it can write nothing to them. When they start again, their disks, clocks and messages are those of a run in which no restore was made, and in that run they must serve.
+A restore is for when the old machines can't be reached, so it can write nothing to them. Take two runs in which all old machines are off for a day. In one, the cluster is restored meanwhile, and commits an ID. In the other, nothing is done.
+The old machines then start, and a client that has not used the restored cluster resolves that ID. Their disks, clocks and messages are the same in both runs, so they answer alike.
+The second run is a power cut, after which they must close the ID. In the first, that is a second verdict.
 Giving the two clusters separate IDs would not help, since the original accepts any ID that is dated by the time, and either can be asked about any ID.
 A lease that the cluster had to renew would end every long outage in a restore, and its holder would be one more anchor.
 
 ## What has been fixed
 
-The search for old nodes now holds [through an interrupt](interrupted-restore-skips-survivor-check.md), and finds those that are [paused or under another CA](restore-misses-old-nodes-after-ca-change.md).
+`restore` looked only for old nodes. If those had lost their power while their anchors ran on elsewhere, it went ahead, and the old cluster served again as soon as the power returned.
+It now refuses while any anchor of the backup's map runs, and old nodes can't serve without them. That costs an admin who left the anchors running one more step.
+
+The search for old nodes also holds [through an interrupt](interrupted-restore-skips-survivor-check.md), and finds those that are [paused or under another CA](restore-misses-old-nodes-after-ca-change.md).
 Folders that have never decided anything were already safe to start, and now are so [after a fast clock](fast-clock-restore-second-verdict.md) too.
 
 We weighed marking the old folders that lie beside the admin's profile. Those are the ones that run only in a development cluster, and a restore that is never used would have stopped them.
 
 ## Test
 
-`scenario.TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict` is expected to fail.
+`e2e.TestARestoreFindsTheAnchorsOfNodesThatAreOff` failed before. `scenario.TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict` is expected to fail.

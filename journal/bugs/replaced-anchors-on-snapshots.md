@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue: A node that is restored to before its anchors were replaced can join on an old record, if the old anchors still run and more of them than the budget were put back from block snapshots. Stop a replaced anchor for good, and destroy its folder and its snapshots.
+Known issue: A node that is restored to before its anchors were replaced can join on an old record, if the old anchors still run and more of them than the budget were put back from block snapshots. That also takes no peer that knows of the replacement to answer as it starts, or snapshots from before the node's first start. Stop a replaced anchor for good, and destroy its folder and its snapshots.
 
 ## Who found it
 
@@ -17,14 +17,24 @@ A node with an old disk knew only the old addresses. The anchors there had forgo
 That seed had wiped the old anchors. Anchors with no record, and those on copies of their files, have since come to count against the budget, so the node now waits in both cases.
 An old anchor on its own disk knows of every replacement before its own, and sends the node on. `anchor.TestReplacedAnchorsThatAreWipedOrCopiedMisleadNoNode` now checks the first two.
 
+## What has been fixed
+
+The node joined at once, even beside a peer that knew of the replacement. It then learned of the new anchors from that peer, and wrote its old record over theirs.
+In a scenario, its vote elected a peer that lacked a confirmed commit.
+
+A node that would join on more restarted anchors than the budget now first compares maps with every node that shares a group with it (`mustAskPeers` in `internal/server/anchor/move.go`).
+One that knows of a replacement sends it to the new anchors, where it finds that its disk is stale.
+That costs one more connection to each peer after a power cut, and up to four election time-outs if a peer is silent. A node whose record shows no earlier start does not ask, since a new cluster's nodes would all wait.
+
 ## Why the rest can't be fixed
 
-The node and the anchors that it knows of hold just what they held at some earlier time, and show no sign of a copy. That is the state after a power cut at that time, from which the node must join.
-It has no address of anything that knows better, unless a peer happens to be reachable, and it can't wait for its peers: after a power cut they would all wait for each other's word.
-This is [the argument for block snapshots](block-snapshots-of-every-anchor.md), with the old set in place of the current one. Telling an old anchor that it has been replaced does not survive the snapshot.
+Take two runs that are the same up to the snapshots. In the first, the node and its anchors then lose their power. In the second, the anchors are replaced, the node promises more, and it and the old anchors are put back.
+In both, the same machines start at the same time, and those that know better stay silent: in the first run there are none, and the silent ones are dead.
+The node has the same disk and clock and gets the same messages in both, so it does the same. In the first run it must join, since a shard has to serve with a minority dead. So it joins in the second.
+A longer wait only moves the time for which the others must stay silent. Telling an old anchor that it has been replaced does not survive the snapshot.
 
 An anchor that is resumed from a snapshot of its memory, or that runs twice, is outside the fault model for the same reason.
 
 ## Test
 
-`anchor.TestReplacedAnchorsOnSnapshotsMisleadNoNode` is expected to fail.
+`scenario.TestAPeerKeepsARestoredNodeFromJoiningReplacedAnchors` failed before. `anchor.TestReplacedAnchorsOnSnapshotsMisleadNoNode`, which has no peer, is expected to fail.

@@ -86,9 +86,10 @@ func errOldName(name string) error {
 	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
 }
 
-// Survivors returns the names of the nodes that still run, at a backup's addresses or at the admin's, which may be newer.
-// They must be stopped for good before it is restored: with its anchors gone, nothing else keeps the old cluster from serving beside the new one.
-// An address at which a node can't be ruled out stands in place of a name.
+// Survivors returns the names of the machines that still run, at a backup's addresses or at the admin's, which may be newer.
+// They must be stopped for good before it is restored, since nothing else keeps the old cluster from serving beside the new one.
+// That goes for anchors too: nodes that are off can't be found, but can't serve without those when they return.
+// An address at which a machine can't be ruled out stands in place of a name.
 func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	addresses := slices.Clone(a.Addresses)
 	for _, node := range b.Map.Nodes {
@@ -97,38 +98,44 @@ func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	slices.Sort(addresses)
 	var mu sync.Mutex
 	dials := host.NewGroup(a.Runtime)
-	for _, address := range slices.Compact(addresses) {
+	probe := func(address string, role pki.Role) {
 		dials.Go(func() {
-			if name := a.survivorAt(ctx, address); name != "" {
+			if name := a.survivorAt(ctx, address, role); name != "" {
 				mu.Lock()
 				defer mu.Unlock()
 				names = append(names, name)
 			}
 		})
 	}
+	for _, address := range slices.Compact(addresses) {
+		probe(address, pki.Node)
+	}
+	for _, anchor := range b.Map.Anchors {
+		probe(anchor.Address, pki.Anchor)
+	}
 	dials.Wait()
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-// survivorAt names what may be a node of the cluster at an address, or returns nothing.
-func (a *Admin) survivorAt(ctx context.Context, address string) string {
+// survivorAt names what may be a node or an anchor of the cluster at an address, or returns nothing.
+func (a *Admin) survivorAt(ctx context.Context, address string, role pki.Role) string {
 	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
 	const probeTimeout = 20 * time.Second
-	stream, err := a.dialer.Plain().Dial(ctx, address, pki.Node, probeTimeout)
+	stream, err := a.dialer.Plain().Dial(ctx, address, role, probeTimeout)
 	if err == nil {
 		_ = stream.Close() // Nothing was sent.
 		return stream.Peer().Name
 	}
 	switch failed, accepted := errors.AsType[*transport.HandshakeError](err); {
 	case ctx.Err() != nil:
-		return "any node at " + address
+		return "any machine at " + address
 	case accepted && failed.Presented != nil: // The profile may be from before a change of the CA.
-		if who, err := pki.IdentityOf(failed.Presented); err == nil && who.Role == pki.Node && a.CA.Kindred(failed.Presented) {
+		if who, err := pki.IdentityOf(failed.Presented); err == nil && who.Role == role && a.CA.Kindred(failed.Presented) {
 			return fmt.Sprintf("%q at %s (under another CA than this profile's)", who.Name, address)
 		}
 	case accepted && errors.Is(err, context.DeadlineExceeded):
-		return "what listens at " + address + " (it does not answer, like a paused node)"
+		return "what listens at " + address + " (it does not answer, like a paused process)"
 	}
 	return ""
 }

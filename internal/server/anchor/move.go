@@ -19,6 +19,20 @@ func (s *Set) Move(anchors []*pb.AnchorInfo) {
 	s.move(anchors)
 }
 
+// mustAskPeers reports whether a node that has run before would join on the word of more restarted anchors than the budget.
+// That is usual after a power cut. But they may also be old ones, whose snapshots have taken back the news that they were replaced.
+func (s *Set) mustAskPeers(round tally, highest *pb.Record) bool {
+	return s.AskPeers != nil && !s.peersAsked && round.suspects > s.Budget && highest.Version.Incarnation > 0
+}
+
+// PeersAsked says that the node has asked its peers for their maps, and has passed any news to Move.
+func (s *Set) PeersAsked() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peersAsked = true
+	s.closeRound()
+}
+
 // move reports whether any of them is news. If so, it has started a new round.
 func (s *Set) move(anchors []*pb.AnchorInfo) (news bool) {
 	for _, l := range s.links {

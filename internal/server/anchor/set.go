@@ -29,6 +29,8 @@ type SetConfig struct {
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
 	Superseded func(error)
+	// AskPeers, if it is set, is called with the Set's lock held, perhaps again and again. The node then joins only after PeersAsked: see move.go.
+	AskPeers func()
 }
 
 // Set is a node's side of the anchor protocol.
@@ -53,6 +55,7 @@ type Set struct {
 	anchored           uint64     // This is the highest counter that a majority has stored. It is 0 until the node has joined.
 	hurried            bool       // The node has stopped waiting for the last anchors, which may know of a higher claim.
 	unknown            bool       // Every anchor has answered, and none has a record.
+	peersAsked         bool       // The node has heard of every move that its peers could tell it of.
 	spares
 	confirmations
 }
@@ -205,6 +208,10 @@ func (s *Set) closeRound() {
 		return
 	}
 	if s.record == nil {
+		if s.mustAskPeers(round, highest) {
+			s.AskPeers()
+			return
+		}
 		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
 	}
 	for _, l := range s.links {

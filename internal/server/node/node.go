@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -93,6 +94,7 @@ type node struct {
 	admin    *adminapi.API
 
 	mapChanged  host.Signal // This is for the goroutine that closes the connections of revoked clients.
+	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
 }
@@ -149,6 +151,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.hosting.Scrub)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
+	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
@@ -177,7 +180,7 @@ func Run(ctx context.Context, c Config) error {
 func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep), mapChanged: c.Runtime.NewSignal()}
-	n.rounds.Cores = c.Cores
+	n.rounds.Cores, n.started = c.Cores, c.Runtime.NewSignal()
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
@@ -208,7 +211,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
-		Anchored: n.log.Anchored, Superseded: n.Stop,
+		Anchored: n.log.Anchored, Superseded: n.Stop, AskPeers: sync.OnceFunc(func() { n.Goroutines.Go(n.askPeers) }),
 	})
 	n.hosting = hosting.New(hosting.Config{
 		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,
@@ -217,6 +220,14 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	})
 	n.router.OnMap(n.followMap)
 	return n, nil
+}
+
+// askPeers lets the node join its anchors, once its peers have had the chance to say that those were replaced.
+func (n *node) askPeers() {
+	if n.started.Wait(n.Ctx, host.Forever) {
+		n.cluster.CompareMapsWithPeers()
+		n.anchors.PeersAsked()
+	}
 }
 
 // followMap tells the parts of each map that the node learns. Old is nil the first time.
