@@ -18,6 +18,9 @@ Take two runs that are the same up to the snapshot. In one, the machines are the
 From then on every byte on every disk, every clock, and every message from a client without a proof is the same in both. So the cluster does the same in both.
 In the first run it must serve, since it promises to come back from a power cut. So it serves in the second.
 
+Nor can it serve and only withhold the closure. In the first run, a request that was lost with the power must get its verdict, and `closed` is the only true one.
+Calling every ID from before a power cut too old to tell would leave those callers in doubt for ever, and a read would still show the older head.
+
 Only state that the snapshot leaves alone can tell them apart, and an anchor on another machine is just that. A counter in hardware would be another, but a virtual machine's is in its snapshot.
 
 The same argument covers an anchor's original directory that is put back after it has run on a copy, and folders from `init` that are installed a second time on emptied machines.

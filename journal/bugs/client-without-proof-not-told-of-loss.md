@@ -18,7 +18,11 @@ The record of that version was lost with the cluster, and the client's was lost 
 The only answer that covers the first run is to tell every client without a proof, for ever, that any object may have lost versions. Each reply already says as much, by its epoch.
 No verdict is wrong meanwhile: the lost ID is too old to tell, and can never commit again.
 
-A client that forgets a proof for lack of room is in the same state. It could remember that it has forgotten something, and doubt every unknown object after a loss. We did not build that, since the limit is 16 times the largest fleet.
+A client that forgets a proof for lack of room is in the same state. With bounded state that can't be avoided: there are more sets of objects that it may have seen than states that it can be in.
+So two runs, of which only one has seen the lost object, leave it in one state, and it either misses the loss in one or invents it in the other.
+
+Two ways around that were weighed, and neither was built. The client could doubt every unknown object after a loss, but each new object would then fail until it was acknowledged, for ever.
+Or it could keep the proofs that it drops on its disk without a bound, which takes an index beside the log, shared between processes. The limit is 16 times the largest fleet.
 
 ## What has been fixed
 

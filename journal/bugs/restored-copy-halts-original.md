@@ -14,8 +14,10 @@ On real processes, the original was stopped and restored, a client committed on 
 
 ## Why the halt has to stay
 
-The shard is shown a receipt, signed under its own CA, for a version that it lacks. That is the same whether the copy was meant as practice or has replaced the original, and in the second case any further answer may contradict a confirmed one.
-Only the admin knows which, and `--rehearsal` is how they say so beforehand.
+Take two runs with the same commands and calls: the original is stopped, a copy is restored without `--rehearsal`, a client commits there, the original is started, and that client calls it.
+In one the admin meant the copy as practice, and the original should go on. In the other the copy has replaced it, and it was [started by mistake](old-cluster-started-again.md).
+No machine has any input that differs, so the shard does the same in both. If it went on, it would show a head older than a confirmed one in the second run, and could close that commit's ID.
+A halt costs time, and going on gives wrong answers, so it halts. Only the admin knows which run it is, and `--rehearsal` is how they say so beforehand.
 
 ## What has been fixed
 
