@@ -1,0 +1,15 @@
+# A split that a restore has ended keeps keys under an old root key
+
+Status: open
+
+**Found by:** A reading of the code.
+
+**How it shows.** A shard is restored, or its loss is accepted, from a copy that was taken during its split. After a later change of the root key, one row of its store, and of each new backup, still has keys under the old one: the secret for digests, and the two generations that were active and announced at the split.
+
+**Cause.** A parent keeps its child's first state until the split is reported done. A new epoch forgets the child, so that report never counts (`enter` in `internal/server/ledger/loss.go`).
+
+**Why it has not been fixed.** Dropping the row, as the epoch begins or on a later entry, makes this release store something else than the earlier ones for that entry. That needs a new feature level. No entry that they know will do: they ignore the report once the child is forgotten. Taking the row from a restore's seed misses a split that is still in the seed's log.
+
+**Test.** `ledger.TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot`, which is expected to fail.
+
+Known issue: A shard that was restored from a backup taken during its split keeps the keys of that moment under that moment's root key, even after `keys root use`. With a later backup or disk, that root key opens the contents of two key generations. Restore from a backup that was taken while no shard was splitting.
