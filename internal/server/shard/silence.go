@@ -13,6 +13,7 @@ import (
 
 // A shard that has missed a rotation notes for how long it has heard nothing from the control group, so that a restart
 // doesn't give its keys a new lease. The note is beside the log, since each replica has its own. A lost one only delays the refusal.
+// A node that has just started may soon stop again, so it notes shorter silences too, and more often.
 
 // silence is such a note.
 type silence struct {
@@ -50,26 +51,31 @@ func (m *machine) heardFromControl(at ledger.Position, now int64) {
 
 // noteSilences keeps the notes of all shards up to date, until the node stops.
 func (s *Set) noteSilences() {
-	saved := map[uint32]time.Duration{}
+	saved, started := map[uint32]time.Duration{}, s.Runtime.Elapsed()
 	for s.Sleep(time.Second) {
 		for g := range s.All() {
 			if g.Id != control.Group && g.replica.Load() != nil {
-				saved[g.Id] = g.noteSilence(saved[g.Id])
+				saved[g.Id] = g.noteSilence(saved[g.Id], s.Runtime.Elapsed()-started)
 			}
 		}
 	}
 }
 
 // noteSilence writes or removes the shard's note. It is given the time in the last one that it wrote, and returns that.
-func (g *Shard) noteSilence(saved time.Duration) time.Duration {
+func (g *Shard) noteSilence(saved, uptime time.Duration) time.Duration {
 	s, l := g.set, g.ledger.Load()
 	if l == nil || l.Generation() == 0 {
 		return 0
 	}
 	note := silence{Generation: l.Generation(), Index: g.keyedIndex.Load()}
 	note.For = s.Runtime.Elapsed() - time.Duration(g.keyed.Load())
-	switch deadline, step := s.keyDeadline(), s.period()/4+5*time.Second; {
-	case note.For < s.period()+step:
+	step := s.period()/4 + 5*time.Second
+	least := s.period() + step
+	if uptime < least {
+		least, step = step/4, min(max(uptime/2, step/4), step)
+	}
+	switch deadline := s.keyDeadline(); {
+	case note.For < least:
 		if g.noted.Swap(false) {
 			_ = s.LogDir.Remove(silenceFile(g.Id)) // One that stays counts for nothing after the next rotation.
 		}

@@ -27,3 +27,26 @@ func TestRestartDoesNotRenewOverdueKeys(t *testing.T) {
 	each(replicas, (*server).restart)
 	c.fill(4, 4)
 }
+
+func TestEarlyRestartsDoNotKeepKeysInUse(t *testing.T) {
+	const period = 20 * time.Second
+	c := newClusterWithControlApart(t, period)
+	c.fill(1, 1)
+	c.nodes[3].kill()
+	for range 16 { // Each run is too short to miss a rotation. Together they last for twice the deadline.
+		c.RunFor(period * 3 / 4)
+		each(c.nodes[:3], (*server).restart)
+	}
+	c.ends(c.newClient().put("v2"), "unknown")
+	c.holds(1)
+}
+
+func TestEarlyRestartsDoNotStopAClusterWhoseKeysRotate(t *testing.T) {
+	const period = 20 * time.Second
+	c := newClusterWithControlApart(t, period)
+	for version := 1; version <= 16; version++ {
+		c.fill(version, version)
+		c.RunFor(period * 3 / 4)
+		each(c.nodes, (*server).restart)
+	}
+}
