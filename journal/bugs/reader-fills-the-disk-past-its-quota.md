@@ -16,14 +16,14 @@ Evidence is logged, and no quota counted it. Nor did one count the repeats of a 
 
 ## Fix
 
-Both count as growth. With no growth left they are slowed and never refused, since evidence may have to halt a shard and a repeat ends a doubt. The slow pace is now 50 calls or 25 KiB a second, whichever is less. That is what such a client can still add to the log, as it always could with `Resolve`.
+Both count as growth. With no growth left they are slowed and never refused, since evidence may have to halt a shard and a repeat ends a doubt. The slow pace is now 50 calls or 25 KiB a second, whichever is less. That alone came to over 2 GiB a day, so these calls also have a daily allowance of their own: the growth limit again, or 64 MiB if that is more.
 
 Answering evidence without logging it was rejected: only the log may judge it, or replicas could differ on a halt.
 
 ## Test
 
-`TestEvidenceAndRepeatsCountAsGrowth` in `internal/testing/scenario/admission_test.go`. On real processes, 480,000 proofs now left 2 MiB.
+`TestEvidenceAndRepeatsCountAsGrowth` in `internal/testing/scenario/admission_test.go`, and `quota.TestSmallCallsCannotOutgrowTheLimitForLong`. On real processes, 480,000 proofs now left 2 MiB.
 
 ## Cost
 
-A client with no growth left gets about 15 proofs a second judged, by calculation. Nothing else was measured.
+A client with no growth left gets about 15 proofs a second judged, by calculation, and at worst one in two seconds once that allowance is gone too. Nothing else was measured.

@@ -9,6 +9,7 @@ package quota
 import (
 	"fmt"
 	"maps"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	slowPace, slowBurst = 20 * time.Millisecond, 100
 	// A call that is larger than slowSize, as evidence is, takes longer in proportion.
 	slowSize = 512
+	// Those calls have a day's allowance of their own, which is the client's growth, or minOverdraft if that is more.
+	minOverdraft = 64 << 20
 	// minSweep is the fewest accounts that are worth a search for those that can be forgotten.
 	minSweep = 4096
 )
@@ -92,12 +95,16 @@ type Meter struct {
 // account is how much of its allowance a client has used.
 type account struct {
 	used, perDay float64
+	overdrawn    float64       // Its small calls have taken this much beyond the allowance.
 	at           time.Duration // Used was right at this time.
 	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
 }
 
+func (a account) overdraft() float64 { return max(a.perDay, minOverdraft) }
+
 func (a account) refilled(now time.Duration) account {
 	if now > a.at {
+		a.overdrawn = max(a.overdrawn-a.overdraft()*float64(now-a.at)/float64(day), 0)
 		a.used, a.at = max(a.used-a.perDay*float64(now-a.at)/float64(day), 0), now
 	}
 	return a
@@ -128,7 +135,9 @@ func (m *Meter) AdmitSmall(w Write) error {
 	key := xxhash.Sum64String(w.Client)
 	a := m.accounts[key]
 	a.slowedUntil = max(a.slowedUntil, w.Now) + slowPace*time.Duration(max(w.Size, slowSize))/slowSize
-	if wait := a.slowedUntil - w.Now - slowBurst*slowPace; wait > 0 {
+	a.overdrawn = min(a.overdrawn, a.overdraft()) + float64(w.Size+recordSize)
+	repaidIn := time.Duration(math.Ceil(max(a.overdrawn/a.overdraft()-1, 0) * float64(day)))
+	if wait := max(a.slowedUntil-w.Now-slowBurst*slowPace, repaidIn); wait > 0 {
 		return &SlowedError{ExceededError{m.describeGrowth(w) + ", so its calls are slowed"}, wait}
 	}
 	m.accounts[key] = a
@@ -157,7 +166,10 @@ func (m *Meter) sweep(now time.Duration) {
 	if m.accounts == nil {
 		m.accounts = map[uint64]account{}
 	}
-	maps.DeleteFunc(m.accounts, func(_ uint64, a account) bool { return a.refilled(now).used == 0 && a.slowedUntil <= now })
+	maps.DeleteFunc(m.accounts, func(_ uint64, a account) bool {
+		a = a.refilled(now)
+		return a.used == 0 && a.overdrawn == 0 && a.slowedUntil <= now
+	})
 	m.sweepAt = max(2*len(m.accounts), minSweep)
 }
 

@@ -76,3 +76,20 @@ func TestDefaultsFollowTheDisk(t *testing.T) {
 	must.Equal(t, l.Of("a", m, 1, 0), pb.Quota{Live: 5, Growth: 7})
 	must.Equal(t, l.Of("b", m, 1, 0), pb.Quota{Live: 5, Growth: 16 << 30})
 }
+
+func TestSmallCallsCannotOutgrowTheLimitForLong(t *testing.T) {
+	m, w := new(Meter), Write{Client: "a", Size: 1500, Quota: pb.Quota{Growth: 1 << 20}}
+	var logged int64
+	for w.Now < day {
+		if slowed, ok := errors.AsType[*SlowedError](m.AdmitSmall(w)); ok {
+			must.Equal(t, slowed.Wait < 3*time.Second, true)
+			w.Now += slowed.Wait
+		} else {
+			logged += int64(w.Size + recordSize)
+		}
+	}
+	// Each allowance was full at first, and has been refilled once.
+	if logged > 2*(w.Quota.Growth+minOverdraft) || logged < 2*minOverdraft {
+		t.Errorf("%s were logged in a day", size(logged))
+	}
+}

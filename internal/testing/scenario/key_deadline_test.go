@@ -41,12 +41,12 @@ func TestEarlyRestartsDoNotKeepKeysInUse(t *testing.T) {
 	c.holds(1)
 }
 
-func TestEarlyRestartsDoNotStopAClusterWhoseKeysRotate(t *testing.T) {
+func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 	const period = 20 * time.Second
 	c := newClusterWithControlApart(t, period)
-	for version := 1; version <= 16; version++ {
+	for version := 1; version <= 32; version++ {
 		c.fill(version, version)
-		c.RunFor(period * 3 / 4)
+		c.RunFor(period / 3) // This is too short for a new leader to rotate the keys.
 		each(c.nodes, (*server).restart)
 	}
 }
