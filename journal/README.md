@@ -152,6 +152,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
+- [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [names-share-live-bytes](bugs/names-share-live-bytes.md): Two names with one hash share a limit on live bytes.

@@ -16,7 +16,7 @@ The time since the shard had heard from the control group was only in memory, an
 
 ## Fix
 
-Once a shard has missed a rotation, each replica notes the length of the silence in a file beside the log, and goes on from that when it starts (`internal/server/shard/silence.go`). The first note came after 1¼ periods and 5 s, so nodes that kept restarting sooner never wrote one. For that long after its start, a node now notes any silence of a sixteenth of a period or so, which is 39 s by default. Only the time since the last note is lost, or all of it with a new disk.
+Once a shard has missed a rotation, each replica notes the length of the silence in a file beside the log, and goes on from that when it starts (`internal/server/shard/silence.go`). The first note came after 1¼ periods and 5 s, so nodes that kept restarting sooner never wrote one. For that long after a restart, a node now notes any silence of a sixteenth of a period or so, which is 39 s by default. Only the time since the last note is lost, or all of it on a first run, with a new disk, or before any shard has a checkpoint. Doing the same on a first run was taken back, since it left a note on every healthy new node.
 
 The wall clock was rejected, since a wrong one, or a cluster that was switched off, would then stop commits. The store's age is saved only at a checkpoint, and an idle shard makes none.
 
@@ -26,4 +26,4 @@ The wall clock was rejected, since a wrong one, or a cluster that was switched o
 
 ## Cost
 
-A few small writes for each shard while the control group is away, and after each start. It was not measured.
+A few small writes for each shard while the control group is away, and after each restart. It was not measured.

@@ -68,6 +68,7 @@ type Set struct {
 	reads     readers
 	metrics   metrics
 	noting    atomic.Bool  // This is set once noteSilences has been started.
+	restarted atomic.Bool  // This is set once a shard has opened with the keys of an earlier run.
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
 
 	quotas      quota.Limits

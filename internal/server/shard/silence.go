@@ -13,7 +13,7 @@ import (
 
 // A shard that has missed a rotation notes for how long it has heard nothing from the control group, so that a restart
 // doesn't give its keys a new lease. The note is beside the log, since each replica has its own. A lost one only delays the refusal.
-// A node that has just started may soon stop again, so it notes shorter silences too, and more often.
+// A node that has just restarted may soon stop again, so it notes shorter silences too, and more often.
 
 // silence is such a note.
 type silence struct {
@@ -35,6 +35,9 @@ func (m *machine) resumeSilence() {
 	m.keyed.Store(int64(m.set.Runtime.Elapsed() - m.resumed.For))
 	if err == nil {
 		m.noted.Store(true)
+	}
+	if err == nil || m.ledger.Generation() != 0 {
+		m.set.restarted.Store(true)
 	}
 	if !m.set.noting.Swap(true) {
 		m.set.Goroutines.Go(m.set.noteSilences)
@@ -71,7 +74,7 @@ func (g *Shard) noteSilence(saved, uptime time.Duration) time.Duration {
 	note.For = s.Runtime.Elapsed() - time.Duration(g.keyed.Load())
 	step := s.period()/4 + 5*time.Second
 	least := s.period() + step
-	if uptime < least {
+	if s.restarted.Load() && uptime < least {
 		least, step = step/4, min(max(uptime/2, step/4), step)
 	}
 	switch deadline := s.keyDeadline(); {

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -31,21 +33,20 @@ func TestRestartDoesNotRenewOverdueKeys(t *testing.T) {
 func TestEarlyRestartsDoNotKeepKeysInUse(t *testing.T) {
 	const period = 20 * time.Second
 	c := newClusterWithControlApart(t, period)
-	c.fill(1, 1)
+	c.ends(c.newClient().put(strings.Repeat("x", 9<<10)), "v1") // This is enough for a checkpoint.
 	c.nodes[3].kill()
 	for range 16 { // Each run is too short to miss a rotation. Together they last for twice the deadline.
 		c.RunFor(period * 3 / 4)
 		each(c.nodes[:3], (*server).restart)
 	}
 	c.ends(c.newClient().put("v2"), "unknown")
-	c.holds(1)
 }
 
 func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 	const period = 20 * time.Second
 	c := newClusterWithControlApart(t, period)
 	for version := 1; version <= 32; version++ {
-		c.fill(version, version)
+		c.ends(c.newClient().put(strings.Repeat("x", 9<<10)), fmt.Sprint("v", version))
 		c.RunFor(period / 3) // This is too short for a new leader to rotate the keys.
 		each(c.nodes, (*server).restart)
 	}
