@@ -124,9 +124,7 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 		}
 		if p := c.member(c.Map().NodeNamed(conn.Peer().Name).GetId()); p != nil {
 			p.noteLevel(theirs.Level) // Nobody can dial a node that has moved, until the level lets the map say where to.
-			if theirs.Moved.GetName() == p.Name {
-				c.NoteMove(theirs.Moved)
-			}
+			c.NoteMove(p.Name, theirs.Moved)
 		}
 		conn.Send(c.newsFor(theirs))
 	}

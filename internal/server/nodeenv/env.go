@@ -102,7 +102,14 @@ func (e *Env) locate(name, address string) string {
 }
 
 // NoteMove takes a node's word for where it is now. The control group may need that node before it can change the map.
-func (e *Env) NoteMove(own *pb.NewAddress) { e.moved.Store(own.Name, own) }
+// With no address of its own, it is where the map says.
+func (e *Env) NoteMove(name string, own *pb.NewAddress) {
+	if own.GetName() == name {
+		e.moved.Store(name, own)
+	} else {
+		e.moved.Delete(name)
+	}
+}
 
 // DialNode is Dial for a node of the map.
 func (e *Env) DialNode(node *pb.NodeInfo, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {

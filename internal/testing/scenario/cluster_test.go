@@ -64,7 +64,8 @@ type server struct {
 	process           *machine.Process
 	err               error // with which it ended
 
-	moved pb.Addresses // These are in a node's folder.
+	moved   pb.Addresses // These are in a node's folder.
+	listens string       // If set, this is where it really is.
 
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
@@ -145,7 +146,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 	}
 }
 
-func (s *server) address() string { return s.moved.Locate(s.Name, s.Name, 0) }
+func (s *server) address() string { return cmp.Or(s.listens, s.moved.Locate(s.Name, s.Name, 0)) }
 
 func (s *server) tuneStore(o *pebble.Options) {
 	o.DisableAutomaticCompactions, o.MemTableSize = true, 1<<20

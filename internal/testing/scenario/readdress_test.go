@@ -23,3 +23,18 @@ func TestANodeThatHasMovedIsReachedWhileAnotherIsDown(t *testing.T) {
 	c.a.kill()
 	c.awaitLeader(c.b, c.c)
 }
+
+func TestAMoveThatIsUndoneBeforeItIsRecordedIsForgotten(t *testing.T) {
+	c := newCluster(t)
+	c.b.kill()
+	c.c.kill()
+	c.b.moved, c.b.listens = pb.Addresses{{Name: "b", Address: "misspelt", Moves: 1}}, "elsewhere"
+	c.b.start()
+	c.RunFor(patience)
+
+	c.b.kill()
+	c.b.moved, c.b.listens = pb.Addresses{{Name: "b", Address: "b", Moves: 2}}, ""
+	c.b.start()
+	c.awaitLeader(c.a, c.b)
+	c.fill(1, 1)
+}
