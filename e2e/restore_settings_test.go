@@ -97,3 +97,20 @@ func TestARestoreKeepsLaterQuotasAndLongerRetentions(t *testing.T) {
 	restored.each(restored.Machines(), restored.Kill)
 	admin.restored("--from", late, "--root-keys", c.Path("node-1/root-keys")).admin().run(ok, "quota").says("9.0 MiB")
 }
+
+func TestASecondRestoreKeepsWhatTheFirstCarriedOver(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, early := c.admin(), t.TempDir()
+	admin.enroll("thief", "--write", "site/")
+	admin.run(ok, "retention", "--history", "30d")
+	admin.run(ok, "backup", "create", early)
+	admin.run(ok, "retention", "--history", "90d")
+	admin.run(ok, "revoke", "thief")
+	c.each(c.Machines(), c.Kill)
+
+	args := []string{"--from", early, "--root-keys", c.Path("node-1/root-keys")}
+	first := admin.restored(args...)
+	first.each(first.Machines(), first.Kill)
+	first.admin().run(failed, append([]string{"restore", "--dir", t.TempDir()}, args...)...).says("kept for 90d", "1 revocation")
+}

@@ -331,6 +331,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [second-ca-rotate-makes-no-ca](bugs/second-ca-rotate-makes-no-ca.md): A second `keys ca rotate` exited 0 with no new CA.
 - [second-loss-prefers-dead-epoch](bugs/second-loss-prefers-dead-epoch.md): At a second loss, a backup of the dead epoch looked best.
 - [second-move-after-wipe](bugs/second-move-after-wipe.md): A second `move` of a node with an empty disk was never recorded.
+- [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
 - [second-restore-gives-up-root-key](bugs/second-restore-gives-up-root-key.md): A second restore went back to a root key that had been given up.
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.

@@ -14,6 +14,6 @@ Status: open
 
 **Tests.** `e2e.TestSecretsThatEveryoneCanReadAreMadePrivate` failed before, and `clients/typescript/test/private.test.ts` covers that library. `e2e.TestARemovedNodesFolderHasNoRootKey` is expected to fail.
 
-**Cost.** A second user who read such a file only as one of the others needs its group.
+**Cost.** A second user who read such a file only as one of the others needs its group. Independent testing showed how that comes about: one `get` by root, with a profile of mode 0644 that a service uses, locks the service out at its next start. The manual never had that mode, and the changelog has the step.
 
 Known issue: A removed node's folder keeps the root keys, so destroy it, or change the root key. A key file that everyone can read gets only a warning if it is mounted read-only or belongs to another user.

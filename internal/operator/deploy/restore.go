@@ -277,6 +277,11 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 				}
 			}
 		}
+		if c.issuer.CA.Rehearsal() == "" {
+			if err := r.registrar.HandOn(ctx, adminPath); err != nil {
+				return c, err
+			}
+		}
 		// The note comes before the profile, which may be used to restore this backup again. It is dated no later than what it is made from.
 		noted = true
 		return c, r.notes.follow(adminPath, r.issuer.CA, r.Backup.RootKey, time.UnixMilli(r.Backup.TakenMs+1), r.backedUpKey)

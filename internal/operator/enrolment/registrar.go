@@ -179,6 +179,15 @@ func (r *Registrar) CarryOver(m *pb.ClusterMap) {
 	}
 }
 
+// HandOn puts the admin's copy, with its settings, beside a restored cluster's profile, which may be used for the next restore.
+func (r *Registrar) HandOn(ctx context.Context, adminPath string) (err error) {
+	heir := Registrar{admin: &profile.Profile{Path: adminPath, Credentials: r.admin.Credentials}, known: r.known}
+	if heir.settings, err = r.readSettings(); err != nil {
+		return err
+	}
+	return heir.writeCopy(ctx)
+}
+
 // renewed notes the new expiry of those certificates whose names have an entry.
 func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) error {
 	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool {

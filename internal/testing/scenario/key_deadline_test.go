@@ -1,10 +1,14 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestRestartDoesNotRenewOverdueKeys(t *testing.T) {
@@ -40,6 +44,8 @@ func TestEarlyRestartsDoNotKeepKeysInUse(t *testing.T) {
 		each(c.nodes[:3], (*server).restart)
 	}
 	c.ends(c.newClient().put("v2"), "unknown")
+	k := c.newClient()
+	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }).Version, 1)
 }
 
 func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
