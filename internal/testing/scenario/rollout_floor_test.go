@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -27,6 +28,13 @@ func restoredRegions(t *testing.T) *regions {
 		r.admin.putTo(name, "old")
 	}
 	return r
+}
+
+func TestARegionRollsOutStraightAfterARestore(t *testing.T) {
+	r := restoredRegions(t)
+	r.id = get(r.eu, r.eu.NewID)
+	_, err := r.eu.rollout(r.plan("mended", "site/eu/")).wait()
+	known.Issue(t, "regional-rollout-refused-after-loss", err)
 }
 
 // Until the clock reaches that date, a region can't tell whether a version came before a run of its ID or after it.
