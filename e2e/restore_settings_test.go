@@ -112,5 +112,9 @@ func TestASecondRestoreKeepsWhatTheFirstCarriedOver(t *testing.T) {
 	args := []string{"--from", early, "--root-keys", c.Path("node-1/root-keys")}
 	first := admin.restored(args...)
 	first.each(first.Machines(), first.Kill)
-	first.admin().run(failed, append([]string{"restore", "--dir", t.TempDir()}, args...)...).says("kept for 90d", "1 revocation")
+	second := first.admin().restored(args...)
+	second.admin().run(ok, "retention").says("kept for 90d")
+	if shown := second.admin().run(ok, "clients", "thief").says("thief"); shown.said("  -  ") {
+		t.Errorf("the thief is not revoked: %s", shown)
+	}
 }
