@@ -38,13 +38,18 @@ type Admin struct {
 	election time.Duration // This is known after the first status.
 	// unreached says, by node, why the last dial for an offer failed.
 	unreached map[uint32]error
+	newest    *pb.ClusterMap  // No look goes back behind this map.
+	askedMap  map[uint32]bool // These nodes do not report their map's version, and have been asked for the map.
 }
 
 // New returns an admin, which must be closed.
 func New(c Config) *Admin {
 	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	c.Network = dialer // The pool's first dial then tells the other dials how long to wait.
-	return &Admin{Config: c, dialer: dialer, unreached: map[uint32]error{}, pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA))}
+	return &Admin{
+		Config: c, dialer: dialer, unreached: map[uint32]error{}, askedMap: map[uint32]bool{},
+		pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA)),
+	}
 }
 
 // Close ends its connections.
@@ -54,11 +59,13 @@ func (a *Admin) Close() { a.pool.Close() }
 type view struct{ *pb.ClusterStatus }
 
 // look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
+// Otherwise it is the newest that any node which answers has.
 func (a *Admin) look(ctx context.Context) (view, error) {
+	var behind error
 	for try := 1; ; try++ {
 		status, err := a.pool.ClusterStatus(ctx)
 		if err != nil {
-			return view{}, err
+			return view{}, errors.Join(behind, err)
 		}
 		v := view{status}
 		if v.GetMap().GetSettings() == nil {
@@ -67,9 +74,11 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 		v.Map.Readdress(v.Moved) // Without the control group, the map never learns where a machine has moved.
 		a.election = time.Duration(v.Map.Settings.ElectionTimeoutMs) * time.Millisecond
 		if !v.shard(0).GetServing() {
-			return v, nil
-		}
-		if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
+			if v, behind = a.withNewestMap(ctx, v); behind == nil { // Otherwise the nodes pass that map on in time.
+				return v, nil
+			}
+		} else if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
+			a.newest = v.Map
 			return v, err
 		}
 		host.Sleep(ctx, a.Runtime, link.Backoff(try))

@@ -82,6 +82,9 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last {
 			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
 		}
+		if !part.Current {
+			part.Unread = append(part.Unread, v.unmapped()...)
+		}
 		b.Parts = append(b.Parts, part)
 		for _, m := range shard.Members {
 			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
@@ -89,6 +92,9 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 	}
 	if v, err = a.lookAt(ctx, shards...); err != nil {
 		return err
+	}
+	if scope.Salvage && !v.shard(0).GetServing() && v.Map.Version > b.Map.Version { // A node has found a newer map on its disk, or has just started.
+		return errReshaped
 	}
 	b.RootKey, written = v.Keyring.GetRoot(), append(written, backup.Manifest)
 	return backup.SaveManifest(dir, b)

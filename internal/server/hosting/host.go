@@ -66,6 +66,7 @@ type Host struct {
 	seeding    atomic.Bool  // This is set while an admin sends a backup.
 	// anchoredAtStart is the version of the map that the anchors held when the node joined them.
 	anchoredAtStart atomic.Uint64
+	lastLogged      atomic.Uint32 // This is the highest shard that the log had at the start.
 	failures        failures
 	salvage
 	leftovers leftovers
@@ -95,6 +96,7 @@ func (h *Host) DescribeReplicas(status *pb.NodeStatus) {
 	if h.ReadOnly {
 		absent = "its node's disk is read-only"
 	}
+	h.describeMap(status)
 	for g := range h.Shards.All() {
 		if s := g.Describe(absent); s != nil {
 			s.Problem = cmp.Or(h.failures.problem(g.Id), s.Problem)
@@ -115,6 +117,7 @@ type hosted struct {
 // Run claims an incarnation, starts the replicas, and then follows the map until the node stops.
 // Logs is what the node's log held for each shard.
 func (h *Host) Run(logs map[uint32]*wal.Record) error {
+	h.lastLogged.Store(slices.Max(append(slices.Collect(maps.Keys(logs)), control.Group)))
 	if h.ReadOnly {
 		h.Logger.Error("the disk is read-only, so this node only offers it for a salvage")
 		h.offerDisk(h.Ctx, logs)

@@ -24,6 +24,8 @@ func TestASavedMapIsLoadedUnlessItIsDamaged(t *testing.T) {
 		data := must.Get(host.ReadFile(r.Dir, mapFile))
 		data[len(data)-1] ^= 1
 		must.Do(host.WriteFile(r.Dir, mapFile, data))
+		must.Equal(t, proto.Equal(must.Get(LoadMap(r.Dir)), r.Map()), true)
+		must.Do(host.WriteFile(r.Dir, spareMapFile, data))
 		must.Equal(t, must.Get(LoadMap(r.Dir)), nil)
 	})
 }

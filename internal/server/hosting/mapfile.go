@@ -8,17 +8,32 @@ import (
 	"io/fs"
 	"syscall"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // mapFile keeps the map beside the log, so that a node can start while the control group is away.
-// It holds a CRC-32 and the map. One that is lost or old is only fetched again.
-const mapFile = "0-map"
+// It holds a CRC-32 and the map. One that is lost or old is fetched again, but the last disk of a cluster
+// has nobody to ask, and its salvage needs the map. So spareMapFile holds the same.
+const mapFile, spareMapFile = "0-map", "0-map-spare"
 
-// LoadMap returns the map that was saved beside the log, or nil.
-func LoadMap(logDir host.Dir) (*pb.ClusterMap, error) {
-	data, err := host.ReadFile(logDir, mapFile)
+// LoadMap returns the newest map that was saved beside the log, or nil.
+func LoadMap(logDir host.Dir) (newest *pb.ClusterMap, _ error) {
+	for _, name := range []string{mapFile, spareMapFile} {
+		m, err := readMap(logDir, name)
+		if err != nil {
+			return nil, err
+		}
+		if newest == nil || m.GetVersion() > newest.Version {
+			newest = m
+		}
+	}
+	return newest, nil
+}
+
+func readMap(logDir host.Dir, name string) (*pb.ClusterMap, error) {
+	data, err := host.ReadFile(logDir, name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) { // A bad sector is damage like any other.
 		return nil, fmt.Errorf("cannot read the map: %w", err)
 	}
@@ -31,8 +46,11 @@ func LoadMap(logDir host.Dir) (*pb.ClusterMap, error) {
 
 func (h *Host) saveMap(m *pb.ClusterMap) error {
 	data, err := m.MarshalVT()
-	if err == nil {
-		err = host.WriteFile(h.LogDir, mapFile, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
+	data = append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
+	for _, name := range []string{mapFile, spareMapFile} {
+		if err == nil {
+			err = host.WriteFile(h.LogDir, name, data)
+		}
 	}
 	if errors.Is(err, syscall.ENOSPC) {
 		h.Logger.Warn("cannot write the map, and will fetch it again after a restart", "error", err)
@@ -40,4 +58,15 @@ func (h *Host) saveMap(m *pb.ClusterMap) error {
 		return fmt.Errorf("cannot write the map: %w", err)
 	}
 	return nil
+}
+
+// describeMap tells an admin how old the map of a node is that has not joined its anchors, so that a salvage goes by the newest.
+func (h *Host) describeMap(status *pb.NodeStatus) {
+	m := h.Map()
+	if !h.joined.Load() {
+		status.KnownMap = new(m.Version)
+	}
+	if last := h.lastLogged.Load(); last >= control.NextShard(m) {
+		status.UnmappedShard = last
+	}
 }

@@ -1600,9 +1600,11 @@ type NodeStatus struct {
 	Anchors       []*AnchorStatus        `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"`
-	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                   // used by the process so far
-	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // held by the Go runtime
-	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`   // the newest that it has anchored
+	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                           // used by the process so far
+	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`         // held by the Go runtime
+	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`           // the newest that it has anchored
+	KnownMap      *uint64                `protobuf:"varint,240,opt,name=known_map,json=knownMap,proto3,oneof" json:"known_map,omitempty"`          // the version of its map, while it has not joined its anchors
+	UnmappedShard uint32                 `protobuf:"varint,241,opt,name=unmapped_shard,json=unmappedShard,proto3" json:"unmapped_shard,omitempty"` // a shard that its log has, and that was made after its map; otherwise 0
 	ClockMs       int64                  `protobuf:"varint,60,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	ClockSkewMs   int64                  `protobuf:"varint,170,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"` // how far that clock is ahead of the cluster's time; 0 while they agree
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1702,6 +1704,20 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 func (x *NodeStatus) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetKnownMap() uint64 {
+	if x != nil && x.KnownMap != nil {
+		return *x.KnownMap
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnmappedShard() uint32 {
+	if x != nil {
+		return x.UnmappedShard
 	}
 	return 0
 }
@@ -2252,7 +2268,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xb2\x04\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x8b\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2264,13 +2280,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
 	"\vmap_version\x182 \x01(\x04R\n" +
-	"mapVersion\x12\x19\n" +
+	"mapVersion\x12!\n" +
+	"\tknown_map\x18\xf0\x01 \x01(\x04H\x00R\bknownMap\x88\x01\x01\x12&\n" +
+	"\x0eunmapped_shard\x18\xf1\x01 \x01(\rR\runmappedShard\x12\x19\n" +
 	"\bclock_ms\x18< \x01(\x03R\aclockMs\x12#\n" +
 	"\rclock_skew_ms\x18\xaa\x01 \x01(\x03R\vclockSkewMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
 	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
-	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslowness\"\xcb\x01\n" +
+	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
+	"\n" +
+	"_known_map\"\xcb\x01\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2401,6 +2421,7 @@ func file_cluster_proto_init() {
 	file_health_proto_init()
 	file_identity_proto_init()
 	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}

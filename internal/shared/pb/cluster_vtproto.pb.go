@@ -597,6 +597,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CpuUs = m.CpuUs
 	r.MemoryBytes = m.MemoryBytes
 	r.MapVersion = m.MapVersion
+	r.UnmappedShard = m.UnmappedShard
 	r.ClockMs = m.ClockMs
 	r.ClockSkewMs = m.ClockSkewMs
 	r.Identity = m.Identity.CloneVT()
@@ -616,6 +617,10 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Replicas = tmpContainer
+	}
+	if rhs := m.KnownMap; rhs != nil {
+		tmpVal := *rhs
+		r.KnownMap = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1673,6 +1678,12 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.ClockSkewMs != that.ClockSkewMs {
+		return false
+	}
+	if p, q := this.KnownMap, that.KnownMap; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.UnmappedShard != that.UnmappedShard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3451,6 +3462,20 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnmappedShard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmappedShard))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.KnownMap != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownMap))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ClockSkewMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSkewMs))
 		i--
@@ -4503,6 +4528,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ClockSkewMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSkewMs))
+	}
+	if m.KnownMap != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownMap))
+	}
+	if m.UnmappedShard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmappedShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9026,6 +9057,45 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockSkewMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownMap", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownMap = &v
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmappedShard", wireType)
+			}
+			m.UnmappedShard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmappedShard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14137,6 +14207,45 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockSkewMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownMap", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownMap = &v
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmappedShard", wireType)
+			}
+			m.UnmappedShard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmappedShard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -405,7 +405,7 @@ func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
 	c.a.kill()
 	for _, s := range []*server{c.b, c.c} {
 		s.kill()
-		s.disk.Delete("0-map")
+		s.loseMap()
 		s.start()
 	}
 	c.refuses()

@@ -1,0 +1,65 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Without the control group, the node that an admin asks may have any old map. That may name a shard whose loss has been
+// accepted since, lack one that was split off, and have old retentions and revocations. Every map that a node has is
+// committed, so the highest version is the truest.
+
+// withNewestMap returns the cluster as the node with the newest map sees it, given a view in which the control group does not serve.
+// It fails if a node has a newer map than any that can be had.
+func (a *Admin) withNewestMap(ctx context.Context, v view) (view, error) {
+	var failure error
+	var failedAt uint64
+	for tried := map[uint32]bool{}; ; {
+		i := slices.IndexFunc(v.Nodes, func(n *pb.NodeStatus) bool { return !tried[n.Id] && a.mayBeAhead(v, n) })
+		if i < 0 {
+			break
+		}
+		node := v.Nodes[i]
+		tried[node.Id] = true
+		switch theirs, err := a.lookFrom(ctx, v.Map.Node(node.Id)); {
+		case err != nil && mapVersionOf(node) > failedAt:
+			failedAt, failure = mapVersionOf(node), fmt.Errorf("%s has a newer map, and does not send it: %w", v.Map.Node(node.Id).GetName(), err)
+		case err == nil && theirs.GetMap().GetVersion() > v.Map.Version && theirs.Map.Settings != nil:
+			theirs.Map.Readdress(slices.Concat(v.Moved, theirs.Moved))
+			theirs.Shards = slices.DeleteFunc(theirs.Shards, func(s *pb.ShardStatus) bool { return s.Id == control.Group }) // It has not confirmed this map.
+			v = theirs
+		}
+		a.askedMap[node.Id] = true
+	}
+	if a.newest.GetVersion() > v.Map.Version {
+		v.Map = a.newest
+	}
+	if a.newest = v.Map; failedAt > v.Map.Version {
+		return v, failure
+	}
+	return v, nil
+}
+
+func mapVersionOf(n *pb.NodeStatus) uint64 { return cmp.Or(n.GetKnownMap(), n.MapVersion) }
+
+// mayBeAhead reports whether a node is to be asked for its map. One of an earlier release does not say which it has until it has joined its anchors.
+func (a *Admin) mayBeAhead(v view, n *pb.NodeStatus) bool {
+	untold := n.ClockMs != 0 && n.KnownMap == nil && n.MapVersion == 0
+	return mapVersionOf(n) > v.Map.Version || untold && !a.askedMap[n.Id]
+}
+
+// unmapped names the shards that a disk has, and that were made after the view's map.
+func (v view) unmapped() (unread []string) {
+	for _, n := range v.Nodes {
+		if n.UnmappedShard >= control.NextShard(v.Map) {
+			unread = append(unread, fmt.Sprintf("shard %d on %s, which no map that is left names. It may have replaced this shard, or been split from it",
+				n.UnmappedShard, v.Map.Node(n.Id).GetName()))
+		}
+	}
+	return unread
+}

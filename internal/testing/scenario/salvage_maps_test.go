@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// loseMap deletes both copies of a stopped node's saved map.
+func (s *server) loseMap() {
+	s.disk.Delete("0-map")
+	s.disk.Delete("0-map-spare")
+}
+
+// afterAcceptedLoss returns a stopped cluster, in which shard 2 has replaced shard 1 and has the third version. The data is c's from before that.
+func afterAcceptedLoss(t *testing.T) (*cluster, data) {
+	c := newCluster(t, shardOnBAndC)
+	c.fill(1, 1)
+	monday := c.newDesk()
+	monday.backUp(false)
+	c.ends(c.newClient().put("given up"), "v2")
+	old := c.c.save()
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
+	c.RunFor(patience)
+	must.Do(monday.acceptLossOf(1))
+	c.fill(2, 3)
+	c.holds(3)
+	each(c.servers(), (*server).kill)
+	return c, old
+}
+
+func (c *cluster) salvagesNewEpoch() {
+	c.t.Helper()
+	d := c.newDesk()
+	b := d.backUp(true)
+	must.Equal(c.t, b.Parts[0].Shard.Id, 2)
+	census := d.census(b)
+	must.Equal(c.t, census.Receipts+census.LoggedCommits, 3)
+}
+
+// Node c has heard from a, which has as old a map, so it is in no hurry to ask b.
+func TestASalvageGoesByTheNewestMapOfAnyNode(t *testing.T) {
+	c, old := afterAcceptedLoss(t)
+	c.a.restore(c.empty())
+	c.c.restore(old)
+	c.RunFor(patience)
+	c.b.start()
+	c.salvagesNewEpoch()
+}
+
+func TestADiskWithoutTheControlGroupIsSalvagedDespiteADamagedMap(t *testing.T) {
+	c, _ := afterAcceptedLoss(t)
+	c.b.disk.Damage("0-map", func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+	c.b.start()
+	c.salvagesNewEpoch()
+}
+
+func TestASalvageNamesAShardThatNoMapIsLeftOf(t *testing.T) {
+	c, old := afterAcceptedLoss(t)
+	c.b.loseMap()
+	c.b.start()
+	c.c.restore(old)
+	c.names(c.newDesk().backUp(true).Parts[0], "shard 2 on b, which no map")
+}
