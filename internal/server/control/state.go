@@ -28,6 +28,17 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	if err != nil || !Changes(call) {
 		return state, err
 	}
+	refusal := Advance(state, call, timeMillis)
+	data, err := state.MarshalVT()
+	s.SetValue(stateName, data)
+	if refusal != nil {
+		state.Refusal = refusal.Error()
+	}
+	return state, err
+}
+
+// Advance makes a call's change to a state in memory. It returns why a change of the map was refused, if one was.
+func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (refusal error) {
 	keyring, version := state.Keyring, state.Map.GetVersion()
 	// A rotation names the generation that it follows, so a number is never given to two keys.
 	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() && sameRoot(keyring, r.To) {
@@ -38,17 +49,11 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	}
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
 	state.Map = cmp.Or(state.Map, call.FirstMap)
-	var refusal error
 	if call.Change != nil && state.Map != nil {
 		state.Map, refusal = Changed(state.Map, call.Change)
 	}
 	revise(state, call, keyring, version)
-	data, err := state.MarshalVT()
-	s.SetValue(stateName, data)
-	if refusal != nil {
-		state.Refusal = refusal.Error()
-	}
-	return state, err
+	return refusal
 }
 
 // Changes reports whether a call needs to be in the log.

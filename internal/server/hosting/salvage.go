@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -21,31 +24,65 @@ import (
 // but what it calls committed is. These replicas never run, and no node is offered them.
 type salvage struct {
 	sought  host.Signal
-	offered atomic.Pointer[map[uint32]*replica.Replica] // This is nil until it is known.
+	offered atomic.Pointer[offering] // This is nil until it is known.
+}
+
+// offering is the replicas that the disk has of the shards of a map, and of earlier ones. It is never changed.
+type offering struct {
+	mapVersion uint64
+	replicas   map[uint32]*replica.Replica
 }
 
 // offerDisk opens the replicas that the disk has, if an admin asks before ctx ends. It has closed them when it returns.
 func (h *Host) offerDisk(ctx context.Context, logs map[uint32]*wal.Record) {
-	defer h.offered.Store(new(map[uint32]*replica.Replica))
-	if !h.sought.Wait(ctx, host.Forever) {
-		return
-	}
 	opened := map[uint32]*replica.Replica{}
-	for g := range h.Shards.All() {
-		shard, promise := g.Id, h.replicaOnDisk(g.Id)
-		if promise == nil {
-			continue
+	defer func() {
+		h.offered.Store(&offering{mapVersion: math.MaxUint64})
+		for _, shard := range slices.Sorted(maps.Keys(opened)) {
+			opened[shard].Close()
 		}
-		r, err := replica.OpenForSalvage(h.replicaConfig(g, promise), promise, logs[shard])
-		if err != nil {
-			h.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)
-			continue
+	}()
+	for h.sought.Wait(ctx, host.Forever) {
+		for h.offersOldMap() {
+			m := h.Map()
+			for _, info := range m.Shards {
+				if opened[info.Id] != nil || h.Map() != m {
+					continue
+				}
+				if r := h.openToOffer(info.Id, logs[info.Id]); r != nil {
+					opened[info.Id] = r
+				}
+			}
+			if h.Map() == m {
+				h.offered.Store(&offering{m.Version, maps.Clone(opened)})
+			}
 		}
-		defer r.Close()
-		opened[shard] = r
 	}
-	h.offered.Store(&opened)
-	h.Runtime.NewSignal().Wait(ctx, host.Forever)
+}
+
+func (h *Host) offersOldMap() bool {
+	o := h.offered.Load()
+	return o == nil || o.mapVersion < h.Map().Version
+}
+
+// openToOffer returns what the disk has of a shard, or nil. The control group's replica may have a newer map than was saved, which the node then learns.
+func (h *Host) openToOffer(shard uint32, log *wal.Record) *replica.Replica {
+	promise := h.replicaOnDisk(shard)
+	if promise == nil {
+		return nil
+	}
+	r, err := replica.OpenForSalvage(h.replicaConfig(h.Shards.Get(shard), promise), promise, log)
+	if err != nil {
+		h.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)
+		return nil
+	}
+	if shard == control.Group {
+		m, err := committedMap(r)
+		if h.Router.Learn(m); err != nil {
+			h.Logger.Error("cannot read the control group's map for a backup", "error", err)
+		}
+	}
+	return r
 }
 
 // replicaOnDisk names the replica of a shard that the log or a store has anything of, or returns nil.
@@ -66,12 +103,13 @@ func (h *Host) replicaOnDisk(shard uint32) *pb.Promise {
 
 // salvaged returns a shard's replica as the disk has it, or nil.
 func (h *Host) salvaged(shard uint32) *replica.Replica {
-	for h.sought.Notify(); h.offered.Load() == nil; {
+	for h.offersOldMap() {
+		h.sought.Notify()
 		if !h.Sleep(10 * time.Millisecond) {
 			return nil
 		}
 	}
-	return (*h.offered.Load())[shard]
+	return h.offered.Load().replicas[shard]
 }
 
 // serveKept sends an admin one of a shard's stores that are not those of the node's own replica, which may be nil.
