@@ -48,7 +48,7 @@ func (s *Store) save(t *table) error {
 // Batch.Set fails only on an indexed batch.
 func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
-	s.writeMark(b, t.through.Index)
+	s.writeMark(b, t.through)
 	t.writeHeads(into(b))
 	t.writeTo(b)
 	var scratch pointers

@@ -130,11 +130,12 @@ func (im *Import) Finish(at Point) error {
 			swept = min(slices.Min(im.swept), firstOf(at.Index+1))
 			setPosition(b, sweptRow, swept)
 		}
-		for _, index := range append(im.marks, at.Index) {
-			if firstOf(index+1) > swept || index == at.Index {
-				im.store.writeMark(b, index)
+		for _, index := range im.marks {
+			if firstOf(index+1) > swept && index < at.Index {
+				im.store.writeMark(b, Point{Index: index})
 			}
 		}
+		im.store.writeMark(b, at)
 		return setAll(b, append(im.pending, &pb.Transfer_Row{Key: []byte{appliedRow}, Value: at.encode()}))
 	})
 	if err != nil {

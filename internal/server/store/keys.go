@@ -19,7 +19,7 @@ import (
 //	h name                       modified, then an object's head, fence, head's position and highest ID, and a 1 if it is deleted,
 //	                             or else its part of its author's live bytes, if it has one (live.go)
 //	i slot position              a list that finds records by their IDs (index.go)
-//	m position                   the age at which the store first held all before that position
+//	m position                   the age at which the store first held all before that position, then perhaps the term of the entry before it
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
 //	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go), or a hole
 //	s name                       modified, then a value of the state machine's own

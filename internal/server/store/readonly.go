@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
 
 // OpenReadOnly opens a store for snapshots, scrubs and Contents only. It writes nothing and pins nothing, so it works on
@@ -22,10 +24,10 @@ func OpenReadOnly(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, objects: newCache(), active: newTable(seed{})}
+	s := &Store{db: d, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
 	err = d.use(func(p *pebble.DB) (err error) {
 		if err = checkSequenceReadOnly(p); err == nil {
-			s.stored, err = readApplied(p)
+			s.stored, err = s.lastEntry(p)
 		}
 		return err
 	})
@@ -33,6 +35,30 @@ func OpenReadOnly(c Config) (*Store, error) {
 		return nil, errors.Join(err, d.close())
 	}
 	return s, nil
+}
+
+// lastEntry returns the last entry that the store holds. A read-only store does without a damaged row for that, if its last mark
+// has a term. The marks are in other files. A store that is in use reports the damage, so that it is replaced.
+func (s *Store) lastEntry(r pebble.Reader) (Point, error) {
+	applied, damage := readApplied(r)
+	if !s.readOnly || !IsDamage(damage) {
+		return applied, damage
+	}
+	marks, err := r.NewIter(&pebble.IterOptions{LowerBound: []byte{markRow}, UpperBound: []byte{markRow + 1}})
+	if err != nil {
+		return Point{}, damage
+	}
+	defer marks.Close()
+	if !marks.Last() {
+		return Point{}, damage
+	}
+	row, err := marks.ValueAndErr()
+	in := wal.NewCursor(row)
+	in.Number() // This is the age.
+	if term := in.Number(); err == nil && term != 0 {
+		return Point{Index: positionIn(marks.Key()).index() - 1, Term: term}, nil
+	}
+	return Point{}, damage
 }
 
 // checkSequenceReadOnly is checkSequence without a write, and without a look at any table's file.

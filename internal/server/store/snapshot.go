@@ -37,7 +37,7 @@ func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
 		s.db.snapshots.Store(snap.snapshot, nil)
 		// That row shares a block with the first heads. Without it the asker only sweeps more than it must.
 		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil || IsDamage(err) {
-			snap.Point, err = readApplied(snap.snapshot)
+			snap.Point, err = s.lastEntry(snap.snapshot)
 		}
 		return err
 	})

@@ -16,6 +16,7 @@ import (
 // Store is an open store.
 type Store struct {
 	db         *db
+	readOnly   bool
 	bulk       int
 	maxObjects int
 	log        *wal.Pins

@@ -28,12 +28,13 @@ const (
 
 func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
 
-// writeMark notes the age at which the store first held an entry.
-func (s *Store) writeMark(b *pebble.Batch, index uint64) {
+// writeMark notes the age at which the store first held an entry. The last mark must be of the entry in the applied row,
+// and in the same batch, since it stands in for that row. Any other may have 0 for a term.
+func (s *Store) writeMark(b *pebble.Batch, entry Point) {
 	age := binary.AppendUvarint(nil, uint64(s.age()))
 	_ = b.Set([]byte{ageRow}, age, nil)
 	s.saveScrub(b)
-	_ = b.Set(firstOf(index+1).key(markRow), age, nil)
+	_ = b.Set(firstOf(entry.Index+1).key(markRow), binary.AppendUvarint(age, entry.Term), nil)
 }
 
 // sweepRange is the work of one sweep. It is empty if nothing is due.
@@ -128,7 +129,7 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 		for _, pin := range s.pins[:done] {
 			_ = b.Delete(pin.key(), nil)
 		}
-		_ = b.DeleteRange([]byte{markRow}, (to + 1).key(markRow), nil)
+		_ = b.DeleteRange([]byte{markRow}, to.key(markRow), nil) // The last mark always stays.
 		setPosition(b, sweptRow, to)
 		return s.dropReplaced(p, b, from, to)
 	})
