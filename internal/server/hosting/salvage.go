@@ -120,6 +120,10 @@ func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own 
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
+		if stem, kept := store.UnreadableStem(name); kept { // No replica offers these, not even its own.
+			shard, isStore := shardOfStore(stem)
+			return !isStore || shard != g.Id
+		}
 		stem := store.Stem(name)
 		shard, isStore := shardOfStore(stem)
 		return !isStore || shard != g.Id || own != nil && stem == h.StoreFS.PathBase(own.Store.Dir) ||

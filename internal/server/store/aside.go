@@ -19,6 +19,9 @@ import (
 
 const asideSuffix = ".damaged"
 
+// unreadableSuffix takes its place once a store has been replaced, if that is kept for what it may still hold.
+const unreadableSuffix = ".unreadable"
+
 // asideNumber is what may follow it. A directory with any other name is an operator's.
 var asideNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
@@ -30,6 +33,12 @@ func Stem(name string) string {
 		return stem
 	}
 	return name
+}
+
+// UnreadableStem returns the name that a store had before it was kept as unreadable, if it was.
+func UnreadableStem(name string) (stem string, ok bool) {
+	stem, suffix, found := strings.Cut(name, unreadableSuffix)
+	return stem, found && asideNumber.MatchString(suffix)
 }
 
 // Asides returns the places of the stores that have been put aside. The first is the one that PutBack takes.
@@ -119,7 +128,7 @@ func dropOrKeep(aside Config) error {
 		return err
 	}
 	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), asideSuffix)
-	return moveToNew(aside, stem+".unreadable")
+	return moveToNew(aside, stem+unreadableSuffix)
 }
 
 // DropAside deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
