@@ -19,12 +19,12 @@ The backup took its retentions and revocations from that map too. The plan of `a
 ## Fix
 
 A node that has not joined its anchors reports its map's version. The admin takes the newest map of any node that answers, and never goes back behind it. If it can't get that map, it waits, and fails at its time-out.
-A node of an earlier release does not report the version, so it is asked for its map once. A node saves its map twice, in `0-map` and `0-map-spare`.
+A node of an earlier release does not report the version, so it is asked for its map once. A node saves its map twice, in `0-map` and `0-map-spare`, and on a full disk it tries again until there is room.
 If a disk's log has a shard that no map names, because both copies and the control group are gone or the disk was too full to save them, the salvage names it as `NOT READ`.
 
 ## Test
 
-`scenario.TestASalvageGoesByTheNewestMapOfAnyNode`, `TestADiskWithoutTheControlGroupIsSalvagedDespiteADamagedMap` and `TestASalvageNamesAShardThatNoMapIsLeftOf`.
+`scenario.TestASalvageGoesByTheNewestMapOfAnyNode`, `TestADiskWithoutTheControlGroupIsSalvagedDespiteADamagedMap`, `TestAMapThatDidNotFitIsSavedOnceThereIsRoom` and `TestASalvageNamesAShardThatNoMapIsLeftOf`.
 
 ## Cost
 

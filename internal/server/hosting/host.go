@@ -74,6 +74,7 @@ type Host struct {
 	// These belong to the goroutine of Run.
 	replicas  []*hosted
 	undecided bool // Some store is unused, and the node's own map is too old to say why.
+	unsaved   bool // The disk had no room for the map.
 }
 
 // New returns a Host that has no replicas until Run.
@@ -140,9 +141,9 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.joined.Store(true)
 	h.Goroutines.Go(h.reviewLeftovers)
 
-	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.learned.Wait(h.Ctx, host.Forever) {
+	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.awaitMap() {
 		m := h.Map()
-		if m.Version > saved {
+		if m.Version > saved || h.unsaved {
 			if err := h.saveMap(m); err != nil {
 				return err
 			}

@@ -52,12 +52,24 @@ func (h *Host) saveMap(m *pb.ClusterMap) error {
 			err = host.WriteFile(h.LogDir, name, data)
 		}
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		h.Logger.Warn("cannot write the map, and will fetch it again after a restart", "error", err)
-	} else if err != nil {
+	full := errors.Is(err, syscall.ENOSPC)
+	if full && !h.unsaved {
+		h.Logger.Warn("cannot write the map, and will try again", "error", err)
+	}
+	if h.unsaved = full; err != nil && !full {
 		return fmt.Errorf("cannot write the map: %w", err)
 	}
 	return nil
+}
+
+// awaitMap waits for a newer map, or for the next try at saving one.
+func (h *Host) awaitMap() {
+	const retryAfter = 10 // This is in election time-outs.
+	if h.unsaved {
+		h.learned.Wait(h.Ctx, retryAfter*h.Election)
+	} else {
+		h.learned.Wait(h.Ctx, host.Forever)
+	}
 }
 
 // describeMap tells an admin how old the map of a node is that has not joined its anchors, so that a salvage goes by the newest.

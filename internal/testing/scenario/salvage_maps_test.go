@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -61,4 +63,18 @@ func TestASalvageNamesAShardThatNoMapIsLeftOf(t *testing.T) {
 	c.b.start()
 	c.c.restore(old)
 	c.names(c.newDesk().backUp(true).Parts[0], "shard 2 on b, which no map")
+}
+
+func TestAMapThatDidNotFitIsSavedOnceThereIsRoom(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		m.Nodes = append(m.Nodes, &pb.NodeInfo{Id: 4, Name: "d", Address: "d", Anchors: m.Nodes[0].Anchors})
+	})
+	idle := c.nodes[3] // It has no replica, so it has nothing else to write.
+	c.leave(0, idle)
+	c.change(&pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}})
+	c.RunFor(patience)
+	must.Equal(t, slices.Contains(idle.disk.Names(), "0-map"), false)
+	c.leave(diskSize, idle)
+	c.RunFor(patience)
+	must.Equal(t, slices.Contains(idle.disk.Names(), "0-map"), true)
 }
