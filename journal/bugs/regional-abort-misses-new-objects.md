@@ -26,4 +26,4 @@ A look for an abort before each creation was rejected, since the abort can still
 
 ## Cost
 
-One more commit, and one hidden object for good, for each object that a rollout creates, and one more listing. The time was not measured. Such an object's name may have 463 bytes, where it could have 512. A run of the second release makes no notices.
+One more commit, and one hidden object for good, for each object that a rollout creates, and one more listing. The time was not measured. Such an object's name may have 463 bytes, where it could have 512. A run of the second release makes no notices, and an abort of that release reads none.
