@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // Like any write, it returns an error only if it sent nothing.
 //
 // A closure on a misspelt object would be read as the verdict of a change that may have committed. So if the object has
-// no version and no intent, and the state directory knows the ID on another, it closes nothing, and returns ErrNotFound.
+// no version, and no intent or verdict for the ID, and the state directory knows the ID on another, it closes nothing, and returns ErrNotFound.
 func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, error) {
 	return c.resolveID(ctx, object, id, true)
 }
@@ -48,10 +49,15 @@ func (k *call) checkSpelling(ctx context.Context, id ID) error {
 		return err
 	}
 	p, err := k.read(ctx, &pb.Read{})
-	if err == nil && p.head.Version == 0 {
-		err = fmt.Errorf("%w: %q has no version and no intent, and this client knows the ID on %q", ErrNotFound, k.object, others[0])
+	if err != nil || p.head.Version > 0 {
+		return err
 	}
-	return err
+	if f, err := k.lookup(ctx, id); f != nil || errors.Is(err, ErrTooOld) { // There is nothing left to close.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %q has no version and no intent, and this client knows the ID on %q", ErrNotFound, k.object, others[0])
 }
 
 // settle resolves an ID, whose unsettled request may be nil.

@@ -22,6 +22,10 @@ func TestResolveClosesNothingOnAMisspeltObject(t *testing.T) {
 		s.expect(Committed)(s.client().Put(s.ctx, "site/8", nil))
 		s.expect(Closed)(c.Resolve(s.ctx, "site/8", id))
 		s.expect(Closed)(c.Resolve(s.ctx, "site/9", must.Get(c.NewID(s.ctx))))
+
+		// A verdict that the ID already has is told, though its object has no version.
+		s.expect(Closed)(s.client().Commit(s.ctx, "site/10", Head{Version: 1}, nil, WithID(id)))
+		s.equal("reason", s.expect(Closed)(c.Resolve(s.ctx, "site/10", id)).Closure.Reason, HeadMoved)
 	})
 }
 
