@@ -419,6 +419,13 @@ func TestOpenLeavesTheIntentOfACallThatIsUnderWay(t *testing.T) {
 					sender = start(disk)
 				}
 				s.equal("in doubt", s.inDoubt(sender, "a"), []ID{v.ID})
+
+				if shape != "a store of the caller's" { // Whoever was given the listing may have gone on.
+					s.script = nil
+					s.put(s.client(), "b")
+					_, err := sender.InDoubt(s.ctx, object, []byte("a"))
+					s.is(err, ErrUnknown)
+				}
 			})
 		})
 	}

@@ -140,6 +140,9 @@ func (c *Client) usesDirectory() bool { return c.intents == IntentStore(c.state)
 func (c *Client) drop(v Verdict) {
 	switch mayHaveCommitted := v.Outcome == Unknown || v.Receipt != nil; {
 	case mayHaveCommitted && c.state.MayBeTold(v.Object, v.ID):
+		if v.Receipt != nil && c.usesDirectory() {
+			c.state.NoteListed(v.Object, v.ID)
+		}
 	case c.usesDirectory():
 		c.state.Conclude(v.Object, v.ID, mayHaveCommitted)
 	default:

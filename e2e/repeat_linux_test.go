@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -18,4 +19,27 @@ func TestALineThatCannotDropItsIntentAsksToBeRepeated(t *testing.T) {
 	line.exits(unknown).says("cannot record", "run the same line again")
 	d.commit(ok, "a")
 	d.isAt("a", 1)
+}
+
+func TestAnExitCodeAgreesWithWhatTheNextLineWillRead(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+
+	// The drop can be read though its sync has failed, so a repeat would commit again.
+	unsynced := d
+	unsynced.wrapper = []string{"strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO"}
+	d.doubt(true, "a")
+	unsynced.run(ok, "reconcile", "a").says("cannot record")
+	unsynced.run(ok, "resolve", "b", d.doubt(true, "b")).says("cannot record")
+	d.commit(ok, "b")
+	d.isAt("b", 2)
+
+	// The intent stays, so a later change would be taken for a repeat.
+	id := d.doubt(true, "c")
+	readOnly := d
+	readOnly.shell = d.unshared(mountReadOnly, d.state)
+	readOnly.run(unknown, "reconcile", "c").says("run the same line again")
+	readOnly.run(unknown, "resolve", "c", id).says("run the same line again")
+	d.commit(ok, "c")
+	d.isAt("c", 1)
 }

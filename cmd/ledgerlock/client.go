@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // clientFlags are the flags that every client and admin command takes.
@@ -70,8 +70,7 @@ type invocation struct {
 	ctx       context.Context // This ends with the time-out, or a signal.
 	timer     *time.Timer
 	directory *intent.Directory
-	// toldCommitted is set once it has told a receipt, and so has an intent to drop.
-	toldCommitted bool
+	told      []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop.
 }
 
 // withClient runs talk with a client, within the time-out.
@@ -86,14 +85,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	if err := checkOperator(cmd, profile); err != nil {
 		return err
 	}
-	var directory *intent.Directory
-	client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
-		s.DeletesOnce = f.deletesOnce
-		s.OnState = func(d *intent.Directory) {
-			directory = d
-			d.UseForCommand()
-		}
-	})
+	client, directory, err := f.newClient(profile)
 	if err != nil {
 		return err
 	}
@@ -103,8 +95,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 		if err != nil {
 			note(cmd, "%v", err)
 		}
-		// The next line with these contents will be given this verdict. That must be a repeat, and not a later change.
-		if result == nil && c.toldCommitted && errors.Is(err, intent.ErrUnrecorded) && !host.IsReadOnly(err) {
+		if result == nil && errors.Is(err, intent.ErrUnrecorded) && c.wouldBeToldAgain(profile) {
 			note(cmd, "run the same line again once that is mended")
 			result = exitUnknown
 		}
@@ -115,6 +106,38 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	defer timer.Stop()
 	c.ctx, c.timer = ctx, timer
 	return talk(c)
+}
+
+func (f *clientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock.Client, directory *intent.Directory, err error) {
+	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
+		s.DeletesOnce = f.deletesOnce
+		s.OnState = func(d *intent.Directory) {
+			directory = d
+			d.UseForCommand()
+		}
+	})
+	return client, directory, err
+}
+
+// wouldBeToldAgain reports whether the next line with the same contents will be given a receipt that this one has told.
+// That line must then be a repeat, and not a later change. A write that has failed may be readable all the same, so it reads the directory afresh.
+func (c *invocation) wouldBeToldAgain(profile *ledgerlock.Profile) bool {
+	client, directory, err := c.newClient(profile)
+	if err != nil {
+		return len(c.told) > 0
+	}
+	defer client.Close()
+	return slices.ContainsFunc(c.told, func(v ledgerlock.Verdict) bool {
+		doubts, err := directory.Doubts(context.WithoutCancel(c.ctx), v.Object)
+		return err != nil || slices.Contains(doubts, intent.Doubt{ID: v.ID})
+	})
+}
+
+// noteTold is for a verdict that the command tells its caller.
+func (c *invocation) noteTold(v ledgerlock.Verdict) {
+	if v.Outcome == ledgerlock.Committed {
+		c.told = append(c.told, v)
+	}
 }
 
 // list prints one of many results. The time-out starts afresh, however long the printing waits.
@@ -141,7 +164,7 @@ func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
 // concludeWrite is conclude for a command that has told the state directory to hold its intents.
 // They stay unless the verdict has been printed, so that the next command still finds them.
 func (c *invocation) concludeWrite(v ledgerlock.Verdict) error {
-	if c.toldCommitted = v.Outcome == ledgerlock.Committed; c.printVerdict(c.cmd, v) {
+	if c.noteTold(v); c.printVerdict(c.cmd, v) {
 		c.directory.Release()
 	} else {
 		c.directory.ReleaseAsShown()

@@ -53,6 +53,7 @@ func (c *invocation) reconcile(object string) error {
 		if err := c.list(v, v.String()); err != nil {
 			return err
 		}
+		c.noteTold(v)
 	}
 	c.directory.Release()
 	for v, err := range session.Missed(c.ctx) {

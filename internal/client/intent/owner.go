@@ -164,10 +164,25 @@ func (d *Directory) NoteShown(ctx context.Context, object string, id proof.ID) e
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.refresh(ctx)
-	if k := (key{object, id}); err == nil && !d.state.intents[k].shown {
-		d.note(change{key: k, saved: saved{label: label{shown: true}}, left: true})
+	if err == nil {
+		d.show(key{object, id})
 	}
 	return err
+}
+
+// NoteListed is NoteShown for an intent that a listing has left to a call under way. A caller of the sender's kind may end that call, and act on the listing.
+func (d *Directory) NoteListed(object string, id proof.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if k := (key{object, id}); !d.isAnothers(d.state.intents[k].label) {
+		d.show(k)
+	}
+}
+
+func (d *Directory) show(k key) {
+	if !d.state.intents[k].shown {
+		d.note(change{key: k, saved: saved{label: label{shown: true}}, left: true})
+	}
 }
 
 // lockSender is for the writer, before it writes intents.
