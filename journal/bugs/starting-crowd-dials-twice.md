@@ -11,7 +11,8 @@ Known issue: A client whose first handshake waits in a node's queue for more tha
 **Cause.** A client can't tell a node with a long queue from one that hangs, and it must leave a hung one within a second.
 A queued node once sent a byte ahead of its handshake to say that it was alive. That was dropped, since it made no measurable difference to a long queue, and slowed a short one.
 
-**Fix.** None was tried. A longer wait would break the promise about a hung node, so a fix needs some sign of life again.
+**Fix.** We tried a wait of 3 s for a handshake. The crowd then made one each, but three tests of leaving a hung node failed, among them `TestFirstDialThatHasReachedAMachineGetsMostOfASecond`.
+Both cases look the same to a client for that first second, so no wait serves both. Only a sign of life from the node could, and that is what was measured and dropped.
 
 **Test.** `TestCrowdThatStartsAtOnceShakesHandsOnceEach` in the root package is back, and is expected to fail.
 

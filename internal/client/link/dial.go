@@ -102,6 +102,9 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 		return wanted
 	})
 	c, err := p.dial(ctx, a.address, a.timeout, new(pb.Hello))
+	if err == nil && p.tryOut(ctx, a, c) {
+		return
+	}
 	p.tell(func(now time.Duration) {
 		switch wanted, refused := p.search.ended(now, a, err); {
 		case err == nil && wanted:

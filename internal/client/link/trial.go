@@ -1,0 +1,45 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A silent node may only be overloaded, and then the others probably are too. A client that moved its calls would lose its place
+// in one queue, and add to another. So it leaves such a node only for one that answers a ping first.
+
+// tryOut ends a dial that has connected while the main connection is silent, and reports whether that was so.
+func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.main == nil || !errors.Is(p.main.doubt, errSilent) {
+		return false
+	}
+	p.lastTag++
+	signal := p.rt.NewSignal()
+	w := &Call{wake: signal, sentAt: p.rt.Elapsed()}
+	c.pending[p.lastTag] = w
+	c.wire.Send(&pb.Request{Tag: p.lastTag, Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+	p.rt.Go(func() { p.read(c) })
+	p.unlocked(func() { signal.Wait(ctx, a.timeout) })
+	var err error
+	if w.reply == nil || c.pending == nil {
+		err = cmp.Or(w.err, errSilent)
+	}
+	switch wanted, refused := p.search.ended(p.rt.Elapsed(), a, err); {
+	case err == nil && wanted:
+		p.install(c)
+		p.search.succeeded()
+		p.checkHome(c)
+	case wanted:
+		p.afterFailure(refused)
+		fallthrough
+	default:
+		p.drop(c, errSilent)
+	}
+	p.act()
+	return true
+}
