@@ -93,7 +93,7 @@ func TestAttemptIsSentWholeIfItsCiphertextIsNoLongerKept(t *testing.T) {
 	k := c.slowWriter(size, "a")
 	c.ends(c.newClient().put("rival"), "v2")
 	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
-	c.After(6900*time.Millisecond, func() { c.After(12*time.Second, k.process.Pause()) })
+	c.After(time.Second, func() { k.disk.SyncTime, k.disk.Steady = 12*time.Second, true }) // The second attempt is saved late.
 	must.Equal(t, k.writesWithin(30*time.Second, putOfSize(size)), nil)
 	must.Equal(t, *sent/size, 2)
 }
