@@ -1,20 +1,18 @@
-# Starved nodes with slow disks may lose their first leader after a power cut
+# Starved nodes with slow disks lost their first leader after a power cut
 
-Status: open
+Status: fixed
 
 **Found by** putting back the limit of `TestSlowNodesElectALeader`, which had gone from 5 s and 25 writes to 60 writes.
 
-Known issue: If all nodes are short of processor time and all fsyncs take most of a second, the first leader after a power cut now and then loses its place. Commits then resume after 40 s or more. Nothing is lost, and nothing needs to be done.
+**How it showed.** One case of 14 failed, with seed 12 of the first 100. Its fifth commit came after 44.7 s, and the limit is 43 s.
 
-**How it showed.** One case of 14 failed, with seed 12 of 12. Its fifth commit came after 44.7 s, and the limit is 43 s.
+**Cause.** The nodes joined their anchors seconds apart. One that had not written yet reported no delay, so each node that did write found itself much slower than its peers.
+It stayed so for its probation, and handed over the shard as soon as it had won it. That cost two more elections.
 
-**Cause.** The trace shows two elections. Both followers took node 1 for their leader at 16.5 s, but one gave up on it at 19.8 s, before node 1 had itself
-reported that it led, at 20.5 s. It stepped down at 24.4 s, and led again from 36.1 s. We did not find why the follower's time-out was too short.
+We first guessed that a follower's time-out was too short, and then that the leader took itself for stuck. A wider margin for that changed nothing.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** A peer counts as a measure only once it has finished a write (`health/judge.go`).
 
-**Test.** `TestSlowNodesElectALeader` has its old limit, so it fails with some seeds until this is fixed. `TestStarvedNodesKeepTheirFirstLeaderAfterAPowerCut` is expected to fail.
-An earlier one cut the power until the limit was missed, but it needed 121 cuts and 28 s, which is too long under the race detector.
-A fixed seed would not do, since any change to what is sent gives it another run, so it searches from a seed that showed the bug.
+**Test.** `health.TestAPeerThatHasNotWrittenIsNoMeasure`. That case of `TestSlowNodesElectALeader` keeps its limit, and passed with seeds 1 to 300. It replaces a test that ran the same case with one seed after another until it failed.
 
 **Cost.** None.

@@ -120,6 +120,8 @@ func (j *Judge) quorumTrip(others []uint32, now time.Duration) time.Duration {
 
 // compare returns why the node is slower than most of its peers, or nil if it isn't.
 func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slowness {
+	// A peer that has finished no write since its start would look quick, however slow it is.
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.LastWriteUs == 0 })
 	// A peer that is slow itself is no measure, unless all are.
 	healthy := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.Slow })
 	shortHanded := 3*(len(peers)-len(healthy)) > len(peers)

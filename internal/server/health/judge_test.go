@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ type rig struct {
 	judges      [3]*Judge
 	samples     [3]Sample
 	delays      [3]time.Duration // These are added to what each sends, and stay below an interval.
+	lastWrites  [3]time.Duration
 	silent      [3]bool
 	sameAnchors bool
 	everSlow    [3]bool
@@ -45,7 +47,10 @@ func (r *rig) run(d time.Duration) {
 		var reports [3][3]*pb.HealthReport
 		for i, j := range r.judges {
 			others := []Peer{{uint32(i+1) % 3, r.sameAnchors}, {uint32(i+2) % 3, r.sameAnchors}}
-			j.Observe(r.now, r.samples[i], others, nil)
+			sample := r.samples[i]
+			r.lastWrites[i] = cmp.Or(sample.Write, r.lastWrites[i])
+			sample.LastWrite = r.lastWrites[i]
+			j.Observe(r.now, sample, others, nil)
 			r.everSlow[i] = r.everSlow[i] || j.Own().Slow
 			for _, other := range others {
 				reports[i][other.ID] = j.ReportFor(other.ID, r.now)
@@ -95,6 +100,13 @@ func TestSlowNodeFindsItsCause(t *testing.T) {
 			must.Equal(t, seen.Slow, true)
 		})
 	}
+}
+
+// After a power cut, one node has joined its anchors and writes, while its peers are still waiting for theirs.
+func TestAPeerThatHasNotWrittenIsNoMeasure(t *testing.T) {
+	r := &rig{judges: [3]*Judge{New(election), New(election), New(election)}, samples: [3]Sample{{Write: time.Second, Sync: time.Second}}}
+	r.run(5 * time.Second)
+	must.Equal(t, r.everSlow, [3]bool{})
 }
 
 func TestNobodyIsSlow(t *testing.T) {
