@@ -54,7 +54,7 @@ Delay and loss that reach the clients too were measured only in the simulator, w
 ## What went wrong on the way
 
 - **Twice as slow and 15 ms more was too eager on busy machines.** On 12 separate nodes near their limit, host noise put some at 65 to 88 ms beside peers at 20 to 26. Their shards overloaded the neighbours, and p99 went from 82 ms to 130-306.
-  On seven one-core nodes, six gave way in turn within 25 s. A peer's own delay says how near its limit it is, so the margin now grows with its square.
+  On seven one-core nodes, six gave way in turn within 25 s. A peer's own delay says how near its limit it is, so the margin now grows with its square, up to four times that delay.
   And once over a third of a node's peers have given way, lateness alone no longer makes it slow. The price is that near the limit a mildly slow node keeps its shards.
 - **A slow peer hid a second slow node,** since it was the measure. Such peers are now left out.
 - **A follower with a 2 s disk stalled its leader for 200 ms,** once, 4 s into the fault. It had held 60 answers to heartbeats until its term was anchored, and the leader sent the whole backlog for each: 45 MB for 1 MB of commits.

@@ -67,9 +67,9 @@ func New(election time.Duration) *Judge {
 // Slower reports whether one machine's delay is so much above another's that callers would gain by the other.
 // Beside a quick machine that is twice as much and 15 ms more, with the default time-out. But a machine whose own
 // delay is growing is near its limit, and more work would make it far worse. So the margin grows with the square
-// of that delay: 6 ms allows 31, 20 ms allows 95, and 50 ms allows 365. From 100 ms on, both are slow.
+// of that delay, until it allows four times as much: 6 ms allows 31, 20 ms allows 95, and 50 ms allows 215. From 100 ms on, both are slow.
 func Slower(delay, other, election time.Duration) bool {
-	strain := time.Duration(float64(other) * float64(other) / float64(election/30))
+	strain := min(time.Duration(float64(other)*float64(other)/float64(election/30)), 2*other)
 	return other < election/3 && delay > 2*other+election/20+strain
 }
 

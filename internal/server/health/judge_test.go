@@ -102,6 +102,16 @@ func TestSlowNodeFindsItsCause(t *testing.T) {
 	}
 }
 
+func TestSlowNodeGivesWayToBusyPeers(t *testing.T) {
+	r := newRig()
+	r.samples = [3]Sample{slowDisk, slowDisk, slowDisk}
+	r.run(5 * time.Second)
+	r.samples[0] = Sample{Write: 6 * slowDisk.Write, Sync: 6 * slowDisk.Write}
+	r.run(time.Minute)
+	must.Equal(t, r.everSlow, [3]bool{true, false, false})
+	must.Equal(t, r.judges[0].Own().Slow, true)
+}
+
 // After a power cut, one node has joined its anchors and writes, while its peers are still waiting for theirs.
 func TestAPeerThatHasNotWrittenIsNoMeasure(t *testing.T) {
 	r := &rig{judges: [3]*Judge{New(election), New(election), New(election)}, samples: [3]Sample{{Write: time.Second, Sync: time.Second}}}
