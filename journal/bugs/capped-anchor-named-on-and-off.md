@@ -1,19 +1,21 @@
-# The status names an anchor with few fsyncs a second only on and off
+# The status may be late to name an anchor with few fsyncs a second
 
 Status: open
 
 **Found by** putting back a check that had been dropped from `TestCallersDoNotSeeASlowAnchor`.
 
-Known issue: If an anchor's disk is capped at a few dozen fsyncs a second, `status` may name it as slow some seconds late, and then only on and off. Commits are not held up. Look at the status more than once.
-
 **How it showed.** With seed 9 of 12, an anchor that is capped at 40 fsyncs a second was not named after 4 s. It was named 1.5 s later, and ten seconds after that was missing again for two.
 
-**Cause.** This is from reading the code. Each node soon makes the anchor a spare, and then writes to it about ten times a second. Three nodes so stay under the cap,
-and only writes that collide are slow. The anchor is named while 6 of its last 30 samples are slow, and their number hovers about that.
+**Cause.** Each node soon makes the anchor a spare, and then writes to it about ten times a second. Three nodes so stay under the cap,
+and only writes that collide are slow. The anchor was named while 6 of its last 30 samples were slow, and their number hovers about that.
 
-**Fix.** None was tried, for lack of time. An anchor that has been named could stay so until a whole window is quick.
+**Fix.** An anchor that has been named stays so while 2 of 30 are slow, and for 32 election time-outs more (`health/anchors.go`). With 3 of 30, it still went missing once in 80 simulated minutes.
 
-**Test.** `TestAnAnchorWithFewFsyncsASecondStaysNamed` in `internal/testing/scenario` is expected to fail. It looks for ten simulated minutes, and needed at most 11 s with seeds 1 to 10.
-`TestCallersDoNotSeeASlowAnchor` looks once, so it fails with some seeds until this is fixed.
+It still takes 6 to be named at first, and 10 of 80 seeds had not reached that after 4 s. We left that, since fewer would name a healthy anchor for one stall of half a second.
 
-**Cost.** None.
+**Test.** `scenario.TestAnAnchorWithFewFsyncsASecondStaysNamed` shows the fix. `TestAnAnchorWithFewFsyncsASecondIsAlwaysNamedWithinFourSeconds` searches the seeds, and is expected to fail.
+`TestCallersDoNotSeeASlowAnchor` has the same limit, so it fails with some seeds.
+
+**Cost.** An anchor that has recovered is named for about 10 s longer.
+
+Known issue: If an anchor's disk is capped at a few dozen fsyncs a second, `status` may name it as slow some seconds late. Commits are not held up.

@@ -20,7 +20,7 @@ func (l *link) noteReply(reply *pb.AnchorReply) {
 }
 
 // Sample ends an interval of the histories.
-func (s *Set) Sample() {
+func (s *Set) Sample(election time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.Runtime.Elapsed()
@@ -31,16 +31,25 @@ func (s *Set) Sample() {
 		}
 		l.history.EndInterval(now, waiting)
 	}
+	set := s.histories()
+	for _, a := range set {
+		a.Compare(set, now, election)
+	}
+}
+
+// histories returns that of each anchor. The caller holds the lock.
+func (s *Set) histories() (set []*health.Anchor) {
+	for _, l := range s.links {
+		set = append(set, &l.history)
+	}
+	return set
 }
 
 // DescribeSpeed marks the slow anchors in a status that Describe has filled in.
 func (s *Set) DescribeSpeed(status *pb.NodeStatus, election time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var set []*health.Anchor
-	for _, l := range s.links {
-		set = append(set, &l.history)
-	}
+	set := s.histories()
 	for i, a := range set {
 		status.Anchors[i].Slowness = a.Among(set, s.Runtime.Elapsed(), election)
 	}

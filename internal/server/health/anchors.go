@@ -13,6 +13,8 @@ type Anchor struct {
 	write     window
 	worst     time.Duration // This is of the current interval.
 	sampledAt time.Duration
+	// named is the delay for which the anchor is named as slow until a time, and usual that of its set then.
+	named struct{ delay, usual, until time.Duration }
 	// slowest is the slowest answer of late, which shows the cause.
 	slowest struct{ took, sync, at time.Duration }
 }
@@ -36,14 +38,35 @@ func (a *Anchor) EndInterval(now, waiting time.Duration) {
 	}
 }
 
-// Among returns why the anchor is much slower than the quickest majority of its set, or nil if it isn't.
-func (a *Anchor) Among(set []*Anchor, now, election time.Duration) *pb.Slowness {
+// Compare judges the anchor against its set, after an interval has ended for all of them.
+// A slow anchor is passed over, and with fewer writes may be slow less often. So a third as many slow intervals
+// keep it named, and it then has a probation, as a node does.
+func (a *Anchor) Compare(set []*Anchor, now, election time.Duration) {
+	delay, usual := a.write.trusted, usualDelay(set)
+	if now < a.named.until && !Slower(delay, usual, election) {
+		delay = a.write.suspected
+	}
+	if Slower(delay, usual, election) {
+		a.named.delay, a.named.usual, a.named.until = delay, usual, now+probation*election
+	}
+}
+
+// usualDelay is that of the quickest majority of a set.
+func usualDelay(set []*Anchor) time.Duration {
 	var delays []time.Duration
 	for _, other := range set {
 		delays = append(delays, other.write.figure)
 	}
 	slices.Sort(delays)
-	delay, usual := a.write.trusted, delays[len(delays)/2]
+	return delays[len(delays)/2]
+}
+
+// Among returns why the anchor is much slower than the quickest majority of its set, or nil if it isn't.
+func (a *Anchor) Among(set []*Anchor, now, election time.Duration) *pb.Slowness {
+	delay, usual := a.write.trusted, usualDelay(set)
+	if now < a.named.until && !Slower(delay, usual, election) {
+		delay, usual = a.named.delay, a.named.usual
+	}
 	if !Slower(delay, usual, election) || now-a.sampledAt > anchorMemory {
 		return nil
 	}

@@ -33,7 +33,7 @@ func (n *node) watchHealth() {
 			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}
 		n.Health.Observe(now, sample, peers, groups)
-		n.anchors.Sample()
+		n.anchors.Sample(n.Election)
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
 				p.SendHealth()

@@ -145,6 +145,22 @@ func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 	}
 }
 
+// Once the anchor is passed over, only writes that collide are slow.
+func TestAnAnchorWithFewFsyncsASecondStaysNamed(t *testing.T) {
+	c := newRoomyCluster(t)
+	c.startTimedLoad(6, 60*time.Millisecond)
+	slowWays["40 fsyncs a second"].apply(c.anchors[0])
+	named := func() bool { return c.a.status().Anchors[0].Slowness != nil }
+	c.RunFor(4 * time.Second)
+	must.Equal(t, c.eventually(named), true)
+	for end := c.Now() + 40*time.Second; c.Now() < end; c.RunFor(moment) {
+		must.Equal(t, named(), true)
+	}
+	c.anchors[0].mend()
+	c.RunFor(15 * time.Second)
+	must.Equal(t, named(), false)
+}
+
 // A node whose disk is slow again whenever it has had its groups back is trusted less each time.
 func TestLeadershipReturnsOnlyAfterAProbation(t *testing.T) {
 	c := newRoomyCluster(t)

@@ -22,18 +22,16 @@ func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
 	known.Issue(t, "background-work-takes-most-commits", broken)
 }
 
-func TestAnAnchorWithFewFsyncsASecondStaysNamed(t *testing.T) {
-	c := newRoomyCluster(t)
-	c.startTimedLoad(6, 60*time.Millisecond)
-	slowWays["40 fsyncs a second"].apply(c.anchors[0])
-	var broken error
-	c.RunFor(4 * time.Second)
-	for began := c.Now(); c.Now() < began+10*time.Minute && broken == nil; c.RunFor(moment) {
-		if c.a.status().Anchors[0].Slowness == nil {
-			broken = fmt.Errorf("the status does not name the anchor %v after it should first have", c.Now()-began)
+func TestAnAnchorWithFewFsyncsASecondIsAlwaysNamedWithinFourSeconds(t *testing.T) {
+	known.Issue(t, "capped-anchor-named-on-and-off", firstFailure(t, 13, func(t *testing.T) error {
+		c := newRoomyCluster(t)
+		c.startTimedLoad(6, 60*time.Millisecond)
+		slowWays["40 fsyncs a second"].apply(c.anchors[0])
+		if c.RunFor(4 * time.Second); c.a.status().Anchors[0].Slowness == nil {
+			return fmt.Errorf("with seed %d, the status does not name the anchor", *seed)
 		}
-	}
-	known.Issue(t, "capped-anchor-named-on-and-off", broken)
+		return nil
+	}))
 }
 
 // firstFailure runs a script with one seed after another, from one that showed the failure when the test was written.
