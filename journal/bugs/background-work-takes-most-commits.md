@@ -10,7 +10,8 @@ Known issue: While a repair, a split and a backup all run on disks that they sat
 
 **Cause.** A commit needs two disks, and each gives up to half of its time to steps that last as long as five commits.
 
-**Fix.** None was tried, for lack of time. Shorter steps should help, at some cost to a copy's speed.
+**What was tried.** A source shortened its steps on a slow disk, down to 64 KiB. With steps of up to 15 ms the writer made 25 to 40 commits (8 seeds), and with 7.5 ms 25 to 45 (16 seeds), so some runs stayed under a third.
+We took that out again. By the code, short steps keep each write under the 20 ms from which background work gives up any of its share. A lower limit would slow every repair beside an ordinary load.
 
 **Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. It makes up to 30 tries, and needed at most 6 with seeds 1 to 10.
 `TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup` requires a fifth.

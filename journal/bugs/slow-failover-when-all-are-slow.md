@@ -18,7 +18,10 @@ The time-outs stretch with the round trip, to at most 4.8 s. An election, its an
 
 ## Fix
 
-None for this. That [a large entry on a thin link](large-commit-stops-shard-on-slow-links.md) caused elections without end is fixed.
+None can meet the test's limit of 10 s for three commits. With round trips of 2 s, a commit takes at least 5 s: a round trip to a follower, one from there to its anchors, and the leader's answer to the client.
+Without any fault, three took 15 to 21 s in 4 runs. The first commit after a kill came after 25 to 38 s. Each vote must be anchored before it is sent, so a time-out, a pre-vote, an election and a first entry alone take over 15 s.
+
+That [a large entry on a thin link](large-commit-stops-shard-on-slow-links.md) caused elections without end is fixed.
 
 ## Test
 
