@@ -29,4 +29,4 @@ We did not give heartbeats a connection of their own. Raft may send a probing ap
 ## Cost
 
 The case above committed in 2.9 s in one run, with no election. Small commits waited up to 1.9 s behind it.
-A leader that fails while its link is backlogged is missed up to one time-out later. One whose own link alone is slow is no longer voted out while its entries move.
+A leader that fails while its link is backlogged is missed up to one time-out later. One whose own link alone is slow is [voted out only after 6 s](thin-leader-holds-its-shards.md).

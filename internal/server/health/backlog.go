@@ -14,6 +14,9 @@ func (j *Judge) Arriving(from uint32, now time.Duration) (backlogged bool) {
 	if p == nil || now-p.heardAt <= j.election/2 {
 		return false
 	}
+	if p.inboundAt == 0 || now-p.inboundAt > 3*j.election {
+		p.inboundSince = now
+	}
 	p.inboundAt = now
 	return true
 }
@@ -36,4 +39,25 @@ func (j *Judge) Backlogged(node uint32, after time.Duration) (inbound, outbound 
 		return false, false
 	}
 	return p.inboundAt > max(after, p.heardAt), p.outboundAt > max(after, 0)
+}
+
+// BackloggedFor is how long the latest backlog of the link from a peer has lasted.
+func (j *Judge) BackloggedFor(node uint32) time.Duration {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if p := j.peers[node]; p != nil {
+		return p.inboundAt - p.inboundSince
+	}
+	return 0
+}
+
+// thinFor is how long a backlog is held against a link, in election time-outs.
+const thinFor = 2000
+
+// SeemsWide reports whether a peer is alive, and neither the link from it nor the link to it has lately been backlogged.
+func (j *Judge) SeemsWide(node uint32, now time.Duration) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := j.lately(node, now)
+	return p != nil && max(p.inboundAt, p.outboundAt) <= max(now-thinFor*j.election, 0)
 }

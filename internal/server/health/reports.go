@@ -40,6 +40,8 @@ type peer struct {
 
 	// These are when the link from the peer, and the link to it, were last seen to be backlogged. They are 0 if it never was.
 	inboundAt, outboundAt time.Duration
+	// inboundSince is when that backlog of the link from the peer began. A report that comes between two long frames does not end it.
+	inboundSince time.Duration
 }
 
 // Hear takes a peer's report, and reports whether it shows that one of this node's has arrived there.

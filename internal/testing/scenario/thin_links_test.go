@@ -69,3 +69,40 @@ func TestWipedNodeRepairsItselfOverAThinLink(t *testing.T) {
 		must.Equal(t, c.c.replica().Joined, true)
 	}
 }
+
+// startLargeCommits has each of some clients commit the most that it may, once.
+func (c *cluster) startLargeCommits(count int) *load {
+	l := c.startLoad(count, proof.MaxContents, 0)
+	c.RunFor(time.Second)
+	l.stopped = true
+	return l
+}
+
+func TestALeaderWhoseOwnLinksAloneAreThinIsReplaced(t *testing.T) {
+	c := newRoomyCluster(t)
+	c.OnConnect = func(p *machine.Pipe) {
+		if p.From == c.a.process && (p.To == c.b.process || p.To == c.c.process) {
+			p.Rate = 600 << 10
+		}
+	}
+	for _, p := range c.Pipes() {
+		c.OnConnect(p)
+	}
+	c.startLargeCommits(24)
+	began := c.Now()
+	c.ends(c.newClientAt(c.b).put("small"), "v1")
+	if took := c.Now() - began; took > 9*time.Second {
+		t.Errorf("a small commit took %v", took)
+	}
+}
+
+func TestLeadersAreNotReplacedInTurnWhenAllLinksAreThin(t *testing.T) {
+	c := newRoomyCluster(t)
+	term := c.a.replica().Term
+	c.thinLinks(600 << 10)
+	l := c.startLargeCommits(16)
+	c.RunFor(time.Minute)
+	if elections := c.b.replica().Term - term; elections > 3 || l.commits < 4 {
+		t.Errorf("%d elections and %d commits", elections, l.commits)
+	}
+}
