@@ -147,7 +147,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
-- [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status names an anchor with few fsyncs a second only on and off.
+- [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status may be late to name an anchor with few fsyncs a second.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
@@ -169,8 +169,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
-- [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A slow node can keep its shards, or be late to give them up.
-- [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks may lose their first leader after a power cut.
+- [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets can be late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
 - [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
 
@@ -223,6 +222,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.
 - [earlier-false-when-intent-resent](bugs/earlier-false-when-intent-resent.md): Earlier was false for the verdict of a resent intent.
+- [exit-4-after-visible-drop-commits-twice](bugs/exit-4-after-visible-drop-commits-twice.md): A line whose drop could not be synced asked to be repeated, and then committed twice.
 - [failed-backup-deletes-finished-one](bugs/failed-backup-deletes-finished-one.md): A backup that gave up deleted another's finished backup.
 - [failed-replica-retried-late](bugs/failed-replica-retried-late.md): A shard stayed down long after its stores were mended.
 - [failed-save-fills-disk-for-good](bugs/failed-save-fills-disk-for-good.md): A client filled a small disk with its own garbage.
@@ -290,6 +290,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reader-cannot-acknowledge-loss](bugs/reader-cannot-acknowledge-loss.md): A read-only client could not acknowledge a loss.
 - [reader-fills-the-disk-past-its-quota](bugs/reader-fills-the-disk-past-its-quota.md): A read-only client filled every replica's disk, past its quota.
 - [reads-hang-on-leader-without-anchors](bugs/reads-hang-on-leader-without-anchors.md): A quiet leader that had lost its anchors kept the lead, and answered no read.
+- [reconcile-beside-line-swallows-later-change](bugs/reconcile-beside-line-swallows-later-change.md): After `reconcile` had shown a running line's verdict, a later change was never made.
 - [reconcile-drops-running-lines-intent](bugs/reconcile-drops-running-lines-intent.md): `reconcile` dropped the intent of a line that was still running.
 - [regional-abort-misses-new-objects](bugs/regional-abort-misses-new-objects.md): A regional abort does not stop a wider run that is creating objects there.
 - [regional-rerun-skips-wider-waves](bugs/regional-rerun-skips-wider-waves.md): A region that had begun a rollout went past the admin's failed canary.
@@ -346,6 +347,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
+- [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks lost their first leader after a power cut.
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.
 - [stall-within-a-tls-record-is-never-closed](bugs/stall-within-a-tls-record-is-never-closed.md): A connection that stopped within a small request was never closed.
@@ -355,6 +357,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [stopped-rollout-rerun-without-waves](bugs/stopped-rollout-rerun-without-waves.md): A stopped rollout went to the whole fleet when it was run again without waves.
 - [stored-junk-field-breaks-other-clients](bugs/stored-junk-field-breaks-other-clients.md): A commit with invalid protobuf was stored, and other clients could not read it.
 - [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
+- [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.
 - [told-intent-swallows-later-change](bugs/told-intent-swallows-later-change.md): A verdict that `lookup` or an exit code had told answered a later change.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
@@ -371,6 +374,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unfinished-revoke-lost-in-restore](bugs/unfinished-revoke-lost-in-restore.md): A revocation that never finished was missing after a restore.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 - [unverified-evidence-after-ca-rotate](bugs/unverified-evidence-after-ca-rotate.md): Unverified evidence got a signed loss after the CA was replaced.
+- [unwritable-state-swallows-later-change](bugs/unwritable-state-swallows-later-change.md): With a read-only state directory, a later change was reported and never made.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
