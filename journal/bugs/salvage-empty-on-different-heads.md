@@ -1,15 +1,16 @@
-# A salvage saves nothing of a shard whose replicas each have a damaged head
+# A salvage saved nothing of a shard whose replicas each had another damaged head
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the recovery tools.
 
-**How it shows.** One bit flips in the heads of each store, and the anchors are lost. The salvage fails with "its store is damaged", though every row has two intact copies.
+**How it showed.** One bit flipped in the heads of each store, and the anchors were lost. The salvage failed with "its store is damaged", though every row had two intact copies.
 
-**Cause.** Only a running replica [rebuilds its heads](heads-damaged-on-every-replica.md). A salvage borrows contents and records, and gives up at a head.
+**Cause.** Only a running replica [rebuilt its heads](heads-damaged-on-every-replica.md). A salvage borrowed contents and records, and gave up at a head.
 
-**Fix.** The replica that sends its store can take those rows from its peers, by the rule of the rebuild. That worked in a trial, and is not merged.
+**Fix.** A replica that meets such damage while it sends a store to a salvage takes the rows from its peers, by the rule of the rebuild. A node that has opened its disk for a salvage answers that request.
+So the nodes must reach each other, and [the rebuild's limit](heads-reopened-on-every-replica.md) applies. A head that no other store has is still not made up, since its fence has no record.
 
-**Test.** `scenario.TestASalvageMergesStoresWhoseHeadsAreDamaged`, which is expected to fail.
+**Test.** `scenario.TestASalvageMergesStoresWhoseHeadsAreDamaged`, with stores at one entry and at three.
 
-Known issue: If every remaining store of a shard has a damaged head, and its replicas can't run, a salvage saves nothing of that shard, and says so. Keep the disks, and go on from a backup.
+**Cost.** None without damage.

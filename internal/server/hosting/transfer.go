@@ -29,6 +29,8 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	r := h.Shards.ReplicaOf(request.Source())
 	if r == nil && conn.Peer().Role == pki.Admin {
 		r = h.salvaged(request.Source())
+	} else if offered := h.offered.Load(); r == nil && offered != nil && request.Progress.GetPatch() != nil {
+		r = offered.replicas[request.Source()] // A peer is being salvaged too. An old disk can vouch for rows as well as any.
 	}
 	if request.Aside >= replica.FirstKept && conn.Peer().Role == pki.Admin {
 		return h.serveKept(conn, request, r)

@@ -92,20 +92,30 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 		if all = append(all, rows...); err == nil {
 			continue
 		}
-		request := &pb.TransferRequest{
-			Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
-			Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term}},
-		}
-		patched := store.IsDamage(err) && r.askForPatch(ctx, request, func(source answer) bool {
-			rows, moved := own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
-			all = append(all, rows...)
-			return moved
-		})
-		if !patched {
+		if rows, err = r.patchNamed(ctx, own, err); err != nil {
 			return nil, fmt.Errorf("no peer has the heads or values that it lacks: %w", err)
 		}
+		all = append(all, rows...)
 	}
 	return all, nil
+}
+
+// patchNamed takes a snapshot past a failure among its heads or values, with a peer's. If it can't, it returns that failure.
+func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
+	if !store.IsDamage(failure) || !own.AtNamed() {
+		return nil, failure
+	}
+	request := &pb.TransferRequest{
+		Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
+		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term}},
+	}
+	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
+		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
+		return moved
+	}) {
+		return rows, nil
+	}
+	return nil, failure
 }
 
 // nextPositioned returns some more contents or records. Contents that no peer has become placeholders.

@@ -51,7 +51,7 @@ func ServeKept(ctx context.Context, c Config, conn *transport.Conn, request *pb.
 }
 
 // serveAside is Serve for a store that has been put aside. If there is none with that number, it sends nothing.
-func (r *Replica) serveAside(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
+func (r *Replica) serveAside(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
 	asides, err := store.Asides(r.Store)
 	number := int(request.Aside)
 	if r.id == 0 { // It is ServeKept's.
@@ -75,7 +75,7 @@ func (r *Replica) serveAside(conn *transport.Conn, request *pb.TransferRequest, 
 	if state, entries, ok := r.pieceTogether(s.Stored()); ok {
 		log = &tail{state: state, base: s.Stored(), entries: entries}
 	}
-	return r.serveCut(conn, request, s, log, send)
+	return r.serveCut(ctx, conn, request, s, log, send)
 }
 
 func (r *Replica) openAside(c store.Config) (*store.Store, error) {

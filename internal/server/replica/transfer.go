@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -40,7 +41,7 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 		progress(sourceTimeout)
 		r.asideUsers.Add(1)
 		defer r.asideUsers.Add(-1)
-		return r.serveAside(conn, request, send)
+		return r.serveAside(ctx, conn, request, send)
 	case request.Chunk != 0 && request.Unhurried: // The asker is of a later shard, and needs nothing that waits for a checkpoint.
 		return r.sendContents(conn, r.store.Load(), store.Chunk(request.Chunk))
 	case request.Chunk != 0:
@@ -51,11 +52,11 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	if err := r.prepare(ctx, request); err != nil {
 		return err
 	}
-	return r.serveCut(conn, request, r.store.Load(), &r.tail, send)
+	return r.serveCut(ctx, conn, request, r.store.Load(), &r.tail, send)
 }
 
 // serveCut sends a store, and the entries of a log that follow it.
-func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
+func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
 	if patch := request.Progress.GetPatch(); patch != nil {
 		return r.servePatch(conn, patch, s, t)
 	}
@@ -79,8 +80,13 @@ func (r *Replica) serveCut(conn *transport.Conn, request *pb.TransferRequest, s 
 	if keeps(log, request.Promise) {
 		for err == nil && !snapshot.Done() {
 			rows, failure := snapshot.Next(transferFrame)
-			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}
-			if r.note(s, failure, r.advances(s, request.Promise.Replica, frame.Progress)); failure != nil {
+			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress()}
+			r.note(s, failure, r.advances(s, request.Promise.Replica, frame.Progress))
+			if failure != nil && request.PastDamage && conn.Peer().Role == pki.Admin { // A salvage has no other way to get heads.
+				rows, failure = snapshot.Narrow(r.patchNamed(ctx, snapshot.Snapshot, failure))
+				frame.Rows = append(frame.Rows, rows...)
+			}
+			if frame.Damaged = failure != nil; frame.Damaged {
 				return errors.Join(failure, sendLast(conn, frame))
 			}
 			err = send(frame)

@@ -117,8 +117,10 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 }
 
 // Next is Snapshot.Next, for the range.
-func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) {
-	rows, failure := c.Snapshot.Next(size)
+func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) { return c.Narrow(c.Snapshot.Next(size)) }
+
+// Narrow keeps those of the snapshot's next rows that belong to the cut, and passes on the failure that came with them.
+func (c *Cut) Narrow(rows []*pb.Transfer_Row, failure error) ([]*pb.Transfer_Row, error) {
 	if !c.forChild && c.last == math.MaxUint64 {
 		return rows, failure
 	}
