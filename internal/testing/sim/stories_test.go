@@ -23,11 +23,25 @@ func tell(t *testing.T, story func(*sim)) {
 			s.longest, s.sizes.Checkpoint, s.sizes.Keep = 1, 4<<10, 0
 			s.reshapes = false
 			s.begin()
-			s.RunFor(10 * s.election) // node-1 leads by now
+			s.RunFor(10 * s.election)
+			if !s.RunUntil(time.Minute, func() bool { return s.leaderOf(1) == s.nodes[0].programs[0] }) { // Another may have won the first election.
+				t.Fatal("node-1 does not get the lead")
+			}
 			story(s)
 			s.finish()
 		})
 	}
+}
+
+// leaderOf returns the leader of a shard's latest term, or nil.
+func (s *sim) leaderOf(shard uint32) (leader *program) {
+	var latest uint64
+	for b, process := range s.leaders {
+		if b.shard == shard && b.term > latest {
+			leader, latest = s.running[process], b.term
+		}
+	}
+	return leader
 }
 
 // isolate cuts a program off from some others, both ways, until heal is called. What it was sent meanwhile is lost.
