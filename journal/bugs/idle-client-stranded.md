@@ -30,3 +30,5 @@ A client on a distant link or behind a proxy may take longer to notice. Until th
 ## Cost
 
 By arithmetic, keep-alives take about 600 kB a day on a near link, and 75 kB on a distant one. Each client has one more goroutine. The idle clients of a node that dies come to the others within seconds. A removal may wait up to 40 s.
+
+The first form of the fix hung the simulator at seed 1213. A killed task unwinds, and the redial did not release the pool's mutex on that path. Real processes were not affected.

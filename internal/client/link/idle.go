@@ -28,14 +28,19 @@ func (p *Pool) stayInTouch() {
 	p.absence = back
 	p.rt.Go(func() {
 		for !back.Wait(context.Background(), host.Jitter(pause)) {
-			p.mu.Lock()
-			if p.redials++; p.lacksMain() && len(p.waiting) == 0 {
-				p.ping()
-			}
-			pause = p.redialPause()
-			p.mu.Unlock()
+			pause = p.redial()
 		}
 	})
+}
+
+// redial tries once, unless a call is trying, and returns the pause before the next try.
+func (p *Pool) redial() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.redials++; p.lacksMain() && len(p.waiting) == 0 {
+		p.ping()
+	}
+	return p.redialPause()
 }
 
 func (p *Pool) redialPause() time.Duration { return min(firstRedial<<min(p.redials, 6), outOfTouch) }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -33,7 +34,7 @@ func newFiller(part *pb.Part, gaps []store.Gap) filler {
 	return f
 }
 
-// fillFromLogs gives a saved part the contents that no store had, as far as logs have them. A replica that does not run
+// fillFromLogs gives a saved part the contents that no store had, as far as logs, or the stores of earlier shards, have them. A replica that does not run
 // can't put its entries in its store, and only the part's receipts tell which of an entry's requests is wanted.
 func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*pb.Part, error) {
 	census, err := verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: listing its damaged contents", saved.Shard.Id)) })
@@ -43,6 +44,11 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 	}
 	f, copies := newFiller(saved, census.Gaps), c.withAsides(ctx, now, shard, c.offers(ctx, now.Map, shard))
 	unread := c.readLogs(ctx, shard.Id, copies, census.Gaps[0].Index-1, func(frame *pb.Transfer) { f.offerEntries(frame.Pieces) })
+	for _, ancestor := range now.Map.Shards {
+		if ancestor.Last < shard.First && shard.First <= ancestor.AsMade().Last && len(f.found) < len(census.Gaps) {
+			unread = append(unread, c.searchAncestor(ctx, now, ancestor, census.Gaps, f)...)
+		}
+	}
 	if len(f.found) < len(census.Gaps) {
 		saved.Unread = slices.Compact(slices.Sorted(slices.Values(append(saved.Unread, unread...))))
 	}
@@ -55,6 +61,26 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 	}
 	saved.Sha256, saved.Bytes = filled.Sha256, filled.Bytes
 	return saved, nil
+}
+
+// searchAncestor asks the stores of a shard that once held a part's range, since a split ends without a replica that is down.
+// It names those that fail to answer.
+func (c *copier) searchAncestor(ctx context.Context, now view, ancestor *pb.ShardInfo, gaps []store.Gap, f filler) (unread []string) {
+	m := mender{Admin: c.Admin, shard: ancestor.Id}
+	for _, o := range c.withAsides(ctx, now, ancestor, c.offers(ctx, now.Map, ancestor)) {
+		for _, gap := range gaps {
+			if o.Unreadable != "" || f.found[gap.Key] != nil {
+				continue
+			}
+			rows, err := m.fetch(ctx, o, gap.Chunk)
+			if err != nil {
+				unread = append(unread, link.Printable(fmt.Sprintf("shard %d on %s: %v", ancestor.Id, o, err)))
+				break
+			}
+			f.offerRows(rows)
+		}
+	}
+	return unread
 }
 
 // findLost returns what some backups have of the contents that a part lacks, by the keys of their rows.
@@ -88,14 +114,18 @@ func (f filler) search(b loaded, part *pb.Part) error {
 		if err := r.Read(frame); err != nil {
 			return err
 		}
-		for _, row := range frame.Rows {
-			if index, ok := store.EntryOfContents(row); ok {
-				f.offer(index, row.Value)
-			}
-		}
+		f.offerRows(frame.Rows)
 		f.offerEntries(frame.Entries)
 	}
 	return nil
+}
+
+func (f filler) offerRows(rows []*pb.Transfer_Row) {
+	for _, row := range rows {
+		if index, ok := store.EntryOfContents(row); ok {
+			f.offer(index, row.Value)
+		}
+	}
 }
 
 func (f filler) offerEntries(entries []*pb.Transfer_Entry) {

@@ -24,6 +24,7 @@ type Census struct {
 type Gap struct {
 	Key, Object string
 	Index       uint64 // This is the index of the entry that made it.
+	Chunk       Chunk
 	Binding     proof.Hash
 }
 
@@ -129,7 +130,7 @@ func (c *checker) record(r *Found) {
 	}
 	if c.Receipts++; isPlaceholder(request) {
 		c.Lost++
-		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), r.Binding})
+		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), Chunk(r.position.chunk()), r.Binding})
 	}
 	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
 }

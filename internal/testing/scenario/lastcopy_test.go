@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -50,4 +51,20 @@ func TestASplitStrandsNoLastCopy(t *testing.T) {
 	c.c.start()
 	c.RunFor(30 * time.Second)
 	must.Equal(t, c.unreadable(12), 0)
+}
+
+// The anchors are lost before node c returns, so no replica of the child runs to ask its parent.
+func TestASalvageTakesAChildsContentsFromItsParent(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	c.a.rotInLog(pieces[3])
+	c.b.rotInLog(pieces[3])
+	c.beginSplit()
+	c.RunFor(30 * time.Second)
+	each(c.servers(), (*server).kill)
+	each(c.nodes, (*server).start)
+	d := c.newDesk()
+	census := d.census(&pb.Backup{Parts: d.backUp(true).Parts[1:]})
+	must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, 0})
 }

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,8 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestAStartLeavesAnOperatorsCopiesOfAStoreAlone(t *testing.T) {
@@ -121,6 +126,48 @@ func TestASalvageReadsTheStoreOfAFormerReplica(t *testing.T) {
 		c.RunFor(patience)
 		d = c.newDesk()
 		census = d.census(d.backUp(true))
-		must.Equal(t, census.Receipts > 3 && census.Lost == 0, true)
+		must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, 0})
 	}
+}
+
+// Node c's disk goes back to before its replica moved. The commits are only in the log that stays with that replica's store.
+func TestASalvageReadsTheLogOfAFormerReplica(t *testing.T) {
+	salvaged := func(anchored bool) int {
+		c := newChangingCluster(t)
+		c.c.stopCheckpoints()
+		c.fill(1, 3)
+		c.holds(3) // Its reads tell the disks that the last version is committed.
+		c.RunFor(time.Second)
+		old := c.c.save()
+		c.c.tableErr.Store(nil)
+		c.moveFromCToD()
+		c.RunFor(patience)
+		each(c.nodes, (*server).kill)
+		if !anchored {
+			each(c.anchors, (*server).kill)
+		}
+		for _, s := range c.nodes {
+			if s != c.c {
+				s.restore(c.empty())
+			}
+		}
+		c.c.restore(old)
+		c.RunFor(patience)
+		d := c.newDesk()
+		var b *pb.Backup
+		if d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
+			b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true})
+			return err
+		}) != nil {
+			return 0
+		}
+		census := d.census(b)
+		return census.Receipts + census.LoggedCommits
+	}
+	must.Equal(t, salvaged(false), 3)
+	var broken error
+	if n := salvaged(true); n != 3 {
+		broken = fmt.Errorf("the salvage has %d of the disk's 3 commits", n)
+	}
+	known.Issue(t, "salvage-ignores-kept-replicas-log", broken)
 }
