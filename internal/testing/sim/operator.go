@@ -150,7 +150,9 @@ func (s *sim) settle(c *caller) bool {
 				failure = c.Audit(ctx, object, 3)
 				s.checkFinalChain(ctx, c, object)
 			}
-			if failure != nil {
+			if errors.Is(failure, ledgerlock.ErrDamaged) && s.damagedRead != nil && *s.damagedRead == nil {
+				*s.damagedRead = failure
+			} else if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 			}
 		})

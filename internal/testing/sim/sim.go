@@ -34,6 +34,8 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
+	// damagedRead, if set, takes the error of a final read of contents that no replica has, which otherwise fails the run.
+	damagedRead *error
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer
@@ -58,8 +60,9 @@ type sim struct {
 }
 
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
-func Run(t *testing.T, seed uint64, out io.Writer) Result {
-	s := newSim(t, seed, out)
+func Run(t *testing.T, seed uint64, out io.Writer) Result { return newSim(t, seed, out).run(seed) }
+
+func (s *sim) run(seed uint64) Result {
 	s.collectEagerly()
 	s.begin()
 	s.startFaults()
