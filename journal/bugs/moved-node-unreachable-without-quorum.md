@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** A node gives its own new address in the exchange of maps, and tells the control group's members whenever the change of the map fails. They dial it there until the map has as many moves. A node is believed only about itself, and its certificate is checked at each dial as before. Nodes of earlier releases ignore the field.
 
-The first form of the fix never forgot an address. Independent testing of it showed that a move to a wrong address, undone before the map had it, left the peers dialing there. They now forget it when the node stops giving it.
+The first form of the fix [never forgot an address](move-undone-leaves-peers-dialing.md).
 
-**Test.** `scenario.TestANodeThatHasMovedIsReachedWhileAnotherIsDown` and `scenario.TestAMoveThatIsUndoneBeforeItIsRecordedIsForgotten`.
+**Test.** `scenario.TestANodeThatHasMovedIsReachedWhileAnotherIsDown`.
 
 **Cost.** One more field in `MapNews`.

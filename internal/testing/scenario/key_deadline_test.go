@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -56,4 +57,19 @@ func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 		c.RunFor(period / 3) // This is too short for a new leader to rotate the keys.
 		each(c.nodes, (*server).restart)
 	}
+}
+
+func TestKeysRotateThoughEveryNodeRestartsOften(t *testing.T) {
+	const period = 20 * time.Second
+	c := newClusterWithControlApart(t, period)
+	first := c.ends(c.newClient().put("v1"), "v1").Receipt.KeyGeneration
+	for range 12 {
+		c.RunFor(period / 3)
+		each(c.nodes, (*server).restart)
+	}
+	var broken error
+	if last := c.ends(c.newClient().put("v2"), "v2").Receipt.KeyGeneration; last == first {
+		broken = fmt.Errorf("generation %d is still in use after four periods", last)
+	}
+	known.Issue(t, "restarts-stop-key-rotation", broken)
 }

@@ -26,15 +26,15 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := newSim(t, seed, out)
 			if strings.HasPrefix(t.Name(), "TestRetentionsChangeInAStorm/") && seed == 26 {
-				s.damagedRead = new(error)
+				s.damaged = `version 1 of "site/3"` // Version 2 has replaced it.
 			}
 			shape(s)
 			s.begin()
 			s.startFaults()
 			start(s)
 			s.RunFor(s.storm)
-			if add(total, s.finish().Counts); s.damagedRead != nil {
-				known.Issue(t, "dropped-contents-called-damaged", *s.damagedRead)
+			if add(total, s.finish().Counts); s.damaged != "" {
+				known.Issue(t, "dropped-contents-called-damaged", s.damagedRead)
 			}
 		})
 	}

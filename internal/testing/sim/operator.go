@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -150,8 +151,8 @@ func (s *sim) settle(c *caller) bool {
 				failure = c.Audit(ctx, object, 3)
 				s.checkFinalChain(ctx, c, object)
 			}
-			if errors.Is(failure, ledgerlock.ErrDamaged) && s.damagedRead != nil && *s.damagedRead == nil {
-				*s.damagedRead = failure
+			if errors.Is(failure, ledgerlock.ErrDamaged) && s.damaged != "" && strings.Contains(failure.Error(), s.damaged) {
+				s.damagedRead = failure
 			} else if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 			}

@@ -34,8 +34,9 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
-	// damagedRead, if set, takes the error of a final read of contents that no replica has, which otherwise fails the run.
-	damagedRead *error
+	// If damaged names a version, such as `version 2 of "a"`, a final read may find that no replica has its contents. damagedRead is then its error.
+	damaged     string
+	damagedRead error
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer

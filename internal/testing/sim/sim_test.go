@@ -31,9 +31,9 @@ func run(t *testing.T, seed uint64) (result Result) {
 	t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 		s := newSim(t, seed, nil)
 		if seed == destroysEveryCopy {
-			s.damagedRead = new(error)
+			s.damaged = `version 2 of "site/1"`
 		}
-		if result = s.run(seed); s.damagedRead != nil && *s.damagedRead == nil {
+		if result = s.run(seed); s.damaged != "" && s.damagedRead == nil {
 			t.Error("this seed no longer destroys every copy: take out its exception")
 		}
 	})
