@@ -168,7 +168,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
-- [salvage-ignores-kept-replicas-log](bugs/salvage-ignores-kept-replicas-log.md): A salvage reads a former replica's kept store, but not its log.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
@@ -330,6 +329,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
 - [salvage-ignores-former-replicas](bugs/salvage-ignores-former-replicas.md): A salvage neither read nor named the stores of former replicas.
+- [salvage-ignores-kept-replicas-log](bugs/salvage-ignores-kept-replicas-log.md): A salvage read a former replica's kept store, but not its log.
 - [salvage-ignores-parent-disk](bugs/salvage-ignores-parent-disk.md): A salvage could not reach a child's versions in its parent's stores.
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.

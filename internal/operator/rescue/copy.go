@@ -25,6 +25,7 @@ type copier struct {
 	damaged map[uint32]bool
 	lenders []offer // If there are any, a copy gets past damaged records with theirs.
 	lacks   bool    // No store had some contents of the copy that was saved last.
+	before  uint64  // If this is not 0, a copy's log ends before this entry, unless its store has it.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
@@ -60,9 +61,12 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	}
 	c.begun[source.String()]++
 	rest := slices.DeleteFunc(slices.Clone(end.entries), func(e *pb.Transfer_Entry) bool { return e.Index <= log.Commit })
+	if c.before > log.StoreIndex {
+		log.Commit, rest = min(log.Commit, c.before-1), slices.DeleteFunc(rest, func(e *pb.Transfer_Entry) bool { return e.Index >= c.before })
+	}
 	last := log.Commit + uint64(len(rest))
 	// The term of the last entry is in the manifest only, since it is not known yet.
-	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-max(log.Commit, end.recorded)
+	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
 	term, size, values := log.StoreTerm, 0, map[string][]byte{}
 	receive := func(frame *pb.Transfer) error {
 		if err := p.next(ctx, frame); err != nil {

@@ -55,13 +55,14 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 	return offers
 }
 
-// offersFrom asks a node for its stores of a shard, by a run of their numbers. If it is expected to answer, one that it leaves unanswered counts as unreadable.
+// offersFrom asks a node for its stores of a shard, by a run of their numbers. One that it is slow to offer counts as unreadable,
+// and so does any other failure, if it is expected to answer.
 func (a *Admin) offersFrom(ctx context.Context, node *pb.NodeInfo, shard, first, count uint32, expected bool) (offers []offer) {
 	for aside := first; aside < first+count; aside++ {
 		asked := a.Runtime.Elapsed()
 		p, log, err := a.ask(ctx, node, &pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Aside: aside})
 		if err != nil { // A node that has no more of them closes the connection at once.
-			if expected && (!errors.Is(err, io.EOF) || a.Runtime.Elapsed()-asked > frameTimeout/2*a.election) {
+			if expected && !errors.Is(err, io.EOF) || a.Runtime.Elapsed()-asked > frameTimeout/2*a.election {
 				offers = append(offers, offer{node, &pb.Offer{Aside: aside, Unreadable: "it does not answer: " + err.Error()}})
 			}
 			break
@@ -146,9 +147,10 @@ func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadable
 	for child := shard; child.Parent != 0 && now.Map.Shard(child.Parent) != nil; {
 		from := now.Map.Shard(child.Parent)
 		c := s.newCopier(s.dir, s.start, shard.Id, from)
-		for copies := s.withAsides(ctx, now, from, s.offers(ctx, now.Map, from)); len(copies) > 0; copies = copies[1:] {
+		for copies := s.withAsides(ctx, now, from, s.offers(ctx, now.Map, from)); len(copies) > 0; {
 			saved, err := c.salvageBest(ctx, now, copies, false)
 			if errors.As(err, new(sourceError)) {
+				copies = copies[1:]
 				continue
 			} else if err != nil {
 				return nil, err
@@ -159,6 +161,11 @@ func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadable
 			if err == nil && saved.Log.LastIndex > 0 && census.holds(saved, shard) {
 				s.lacks = c.lacks
 				return saved, nil
+			}
+			if end := census.endedAt[child.Id]; c.before == 0 && end != 0 { // The store still has the rows that its log goes on to give up.
+				c.before = end
+			} else {
+				copies = copies[1:]
 			}
 		}
 		child = from
@@ -220,7 +227,7 @@ func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, aft
 			return err
 		}
 		defer p.close()
-		p.Send(&pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Applied: after, Pieces: true})
+		p.Send(&pb.TransferRequest{Promise: committedTo(shard, math.MaxUint64), Applied: after, Pieces: true, Aside: o.Aside})
 		for frame := new(pb.Transfer); !frame.End; visit(frame) {
 			frame = new(pb.Transfer)
 			if err := p.receive(frame); err != nil {
@@ -231,7 +238,7 @@ func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, aft
 		return nil
 	}
 	for _, o := range copies {
-		if o.Aside != 0 {
+		if o.Aside != 0 && o.Aside < replica.FirstKept { // Its replica's own store comes with the same log.
 			continue
 		}
 		if err := fetch(o); err != nil {

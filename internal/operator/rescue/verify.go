@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,7 @@ type Census struct {
 	// Those entries split off these children, each from the hash given, and end the splits of these.
 	loggedSplits map[uint32]uint64
 	endedSplits  []uint32
+	endedAt      map[uint32]uint64 // This is the first of those entries that ends each child's split.
 	// While the census is being taken, these are each named object's stored version, and what the logged commits expect.
 	named    map[string]proof.Version
 	expected map[objectVersion]bool
@@ -70,6 +72,7 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		}
 		if split := request.GetSplit(); split.GetDone() {
 			c.endedSplits = append(c.endedSplits, split.Child)
+			c.endedAt[split.Child] = cmp.Or(c.endedAt[split.Child], e.Index)
 		} else if split != nil {
 			c.loggedSplits[split.Child] = split.First
 		}
@@ -100,6 +103,7 @@ func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, pa
 func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	census.named, census.expected, census.loggedSplits = map[string]proof.Version{}, map[objectVersion]bool{}, map[uint32]uint64{}
+	census.endedAt = map[uint32]uint64{}
 	defer func() {
 		if census.named, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)

@@ -44,6 +44,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	}
 	var newest wal.SegmentID // A kept store may point into this one, and older ones.
 	var failure error
+	var unused []string
 	h.undecided = false
 	free, doubted := h.leftovers.takeFree(), map[string]uint32{}
 	for _, name := range slices.Sorted(slices.Values(names)) {
@@ -53,7 +54,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 		switch {
 		case !isStore, slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
 		case m.Version < h.anchoredAtStart.Load():
-			h.undecided = true
+			h.undecided, unused = true, append(unused, stem)
 		case free[name]:
 			h.Logger.Info("deleting the store of a replica that has moved", "dir", path)
 			failure = errors.Join(failure, h.StoreFS.RemoveAll(path))
@@ -65,6 +66,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 		}
 	}
 	h.leftovers.doubt(doubted)
+	h.unused.Store(&unused)
 	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
 	return failure
 }
@@ -72,22 +74,28 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 // keep returns the newest segment that an unused store may point into. Failing to note that only keeps more.
 func (h *Host) keep(dir string) (newest wal.SegmentID) {
 	h.Logger.Warn("keeping a store that may hold the last copy of something; once it is of no more use, delete it and restart the node", "dir", dir)
-	path := h.StoreFS.PathJoin(dir, keptFile)
-	if f, err := h.StoreFS.Open(path); err == nil {
-		name, _ := io.ReadAll(f)
-		_ = f.Close()
-		if id, ok := wal.ParseSegmentID(string(name)); ok {
-			return id
-		}
+	if id, marked := h.keptUntil(dir); marked {
+		return id
 	}
 	if segments := h.WAL.Segments(); len(segments) > 0 {
 		newest = segments[len(segments)-1]
 	}
-	if f, err := h.StoreFS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+	if f, err := h.StoreFS.Create(h.StoreFS.PathJoin(dir, keptFile), vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = f.Write([]byte(newest.String()))
 		_ = f.Close()
 	}
 	return newest
+}
+
+// keptUntil reads a store's keptFile.
+func (h *Host) keptUntil(dir string) (newest wal.SegmentID, marked bool) {
+	f, err := h.StoreFS.Open(h.StoreFS.PathJoin(dir, keptFile))
+	if err != nil {
+		return newest, false
+	}
+	defer f.Close()
+	name, _ := io.ReadAll(f)
+	return wal.ParseSegmentID(string(name))
 }
 
 var storeNames = regexp.MustCompile(`^shard-(0|[1-9][0-9]*)(-v[1-9][0-9]*)?$`)

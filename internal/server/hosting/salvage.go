@@ -25,6 +25,7 @@ import (
 type salvage struct {
 	sought  host.Signal
 	offered atomic.Pointer[offering] // This is nil until it is known.
+	unused  atomic.Pointer[[]string] // No replica that the anchors know of has these stores, whatever the node's map says.
 }
 
 // offering is the replicas that the disk has of the shards of a map, and of earlier ones. It is never changed.
@@ -71,7 +72,11 @@ func (h *Host) openToOffer(shard uint32, log *wal.Record) *replica.Replica {
 	if promise == nil {
 		return nil
 	}
-	r, err := replica.OpenForSalvage(h.replicaConfig(h.Shards.Get(shard), promise), promise, log)
+	var former *replica.Former
+	if !h.WAL.WasCurrent(shard) { // It was deleted before this start.
+		log, former = nil, h.formerLog(shard, storeName(promise))
+	}
+	r, err := replica.OpenForSalvage(h.replicaConfig(h.Shards.Get(shard), promise), promise, log, former)
 	if err != nil {
 		h.Logger.Error("cannot open a replica for a backup", "shard", shard, "error", err)
 		return nil
@@ -126,8 +131,7 @@ func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own 
 		}
 		stem := store.Stem(name)
 		shard, isStore := shardOfStore(stem)
-		return !isStore || shard != g.Id || own != nil && stem == h.StoreFS.PathBase(own.Store.Dir) ||
-			slices.ContainsFunc(h.Map().FirstPromises(h.ID), func(p *pb.Promise) bool { return stem == storeName(p) })
+		return !isStore || shard != g.Id || h.mayUse(stem, own)
 	})
 	i := int(request.Aside - replica.FirstKept)
 	if slices.Sort(names); i >= len(names) {
@@ -135,5 +139,34 @@ func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own 
 	}
 	c := h.replicaConfig(g, &pb.Promise{Shard: g.Id})
 	c.Store.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])
-	return replica.ServeKept(h.Ctx, c, conn, request)
+	former := new(replica.Former)
+	if stem, _, _ := strings.Cut(names[i], "."); request.Chunk == 0 && !h.mayUse(stem, own) {
+		former = h.formerLog(g.Id, names[i])
+	}
+	return replica.ServeKept(h.Ctx, c, former, conn, request)
+}
+
+// formerLog reads the log of the deleted replica that had a store.
+func (h *Host) formerLog(shard uint32, name string) *replica.Former {
+	newest, marked := h.keptUntil(h.StoreFS.PathJoin(h.StoreDir, name))
+	if !marked {
+		newest = wal.SegmentID{Incarnation: math.MaxUint64}
+	}
+	stem, _, _ := strings.Cut(name, ".")
+	fragments, err := h.WAL.FormerFragments(newest, func(p *pb.Promise) bool { return p.Shard == shard && storeName(p) == stem })
+	if err != nil {
+		h.Logger.Error("cannot read the log of a former replica for a backup", "store", name, "error", err)
+	}
+	return &replica.Former{Fragments: fragments, Failure: err}
+}
+
+// mayUse reports whether a store is that of a replica which is open, or may be about to open. Own may be nil.
+func (h *Host) mayUse(stem string, own *replica.Replica) bool {
+	if own != nil && stem == h.StoreFS.PathBase(own.Store.Dir) {
+		return true
+	}
+	if unused := h.unused.Load(); unused != nil && slices.Contains(*unused, stem) {
+		return false
+	}
+	return slices.ContainsFunc(h.Map().FirstPromises(h.ID), func(p *pb.Promise) bool { return stem == storeName(p) })
 }

@@ -21,6 +21,7 @@ type damage struct {
 	opens      bool          // The store that was set aside is worth putting back.
 	pastDamage bool          // No source can send all contents, so the repair accepts placeholders for the rest.
 	unreadable string        // This says why the store of a replica that is being salvaged does not open.
+	former     *Former       // This is set in a replica that has been deleted, and is only being salvaged.
 	quietUntil time.Duration // Readers' reports of damage are ignored until this time.
 	// stayAside is the time before which no store is put back. One that fails again at once is of more use as a source.
 	stayAside   time.Duration

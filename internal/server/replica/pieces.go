@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -68,11 +69,19 @@ func appendRun(list []*pb.Transfer_Entry, after, previousTerm uint64, run []*raf
 	return list
 }
 
+// fragments returns what the replica's disk had of its log at the start, or when the replica was deleted.
+func (r *Replica) fragments() []*wal.Record {
+	if r.former != nil {
+		return r.former.Fragments
+	}
+	return r.Log.wal.Fragments(r.shard)
+}
+
 // ownPieces lists the entries after an index that follow a state of the replica's store, or that its disk has left.
 func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Entry {
 	_, entries, _ := r.tail.after(stored)
 	list := appendRun(nil, after, stored.Term, entries)
-	for _, fragment := range r.Log.wal.Fragments(r.shard) {
+	for _, fragment := range r.fragments() {
 		list = appendRun(list, after, fragment.PreviousTerm, fragment.Entries)
 	}
 	return list
@@ -84,7 +93,7 @@ func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry,
 	_, _, intact := r.tail.after(stored)
 	own := pieces{}
 	own.add(r.ownPieces(stored, stored.Index))
-	for _, fragment := range slices.Backward(r.Log.wal.Fragments(r.shard)) {
+	for _, fragment := range slices.Backward(r.fragments()) {
 		p := fragment.Promise
 		if p.Replica != r.id || intact && p.Stamp.Compare(r.diskStamp) <= 0 {
 			break

@@ -25,13 +25,16 @@ import (
 
 // ServeRemains answers an admin's request for pieces.
 func (r *Replica) ServeRemains(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
+	if r.former != nil && r.former.Failure != nil {
+		return r.former.Failure
+	}
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
 	joined := r.Status().Joined
 	return r.servePieces(conn, request, func(frame *pb.Transfer) error {
 		if progress(sourceTimeout); frame.Offer != nil {
 			frame.Remains = &pb.Remains{Replica: r.id, Joined: joined || r.Status().Joined, Voters: r.votersAt(frame.Offer)}
-			for _, fragment := range r.Log.wal.Fragments(r.shard) {
+			for _, fragment := range r.fragments() {
 				frame.Remains.Logs = append(frame.Remains.Logs, fragment.Promise)
 			}
 		}

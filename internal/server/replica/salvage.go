@@ -15,9 +15,10 @@ import (
 )
 
 // OpenForSalvage opens a replica that only Serve may use. It changes nothing on the disk, which may be read-only.
-// Disk is what the node's log holds for it, or nil.
-func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record) (*Replica, error) {
+// Disk is what the node's log holds for it, or nil. Former is nil unless that log has dropped the replica.
+func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (*Replica, error) {
 	r := newReplica(c, p)
+	r.former = former
 	s, err := store.OpenReadOnly(c.Store)
 	if err != nil { // Its log, or a store that is aside, may still be of use.
 		if _, missing := c.Store.FS.Stat(c.Store.Dir); !errors.Is(missing, fs.ErrNotExist) {
@@ -45,16 +46,40 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record) (*Replica, error)
 // An earlier release has no store with such a number, and so sends nothing.
 const FirstKept = 1000
 
-// ServeKept is Serve for such a store, which c names. No log follows it.
-func ServeKept(ctx context.Context, c Config, conn *transport.Conn, request *pb.TransferRequest) error {
-	return newReplica(c, &pb.Promise{Shard: request.Source()}).Serve(ctx, conn, request)
+// Former is what a node's log has left of a replica that has been deleted.
+type Former struct {
+	Fragments []*wal.Record
+	// Failure says why the log could not be read. The store is still offered, but a request for pieces fails, so the salvage names the gap.
+	Failure error
+}
+
+// ServeKept is Serve and ServeRemains for such a store, which c names.
+func ServeKept(ctx context.Context, c Config, former *Former, conn *transport.Conn, request *pb.TransferRequest) error {
+	last := &pb.Promise{Shard: request.Source()}
+	if n := len(former.Fragments); n > 0 {
+		last = former.Fragments[n-1].Promise
+	}
+	if !request.Pieces {
+		r := newReplica(c, last)
+		r.former = former
+		return r.Serve(ctx, conn, request)
+	}
+	if len(former.Fragments) == 0 && former.Failure == nil {
+		return sendLast(conn, &pb.Transfer{End: true})
+	}
+	r, err := OpenForSalvage(c, last, nil, former)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return r.ServeRemains(ctx, conn, request)
 }
 
 // serveAside is Serve for a store that has been put aside. If there is none with that number, it sends nothing.
 func (r *Replica) serveAside(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
 	asides, err := store.Asides(r.Store)
 	number := int(request.Aside)
-	if r.id == 0 { // It is ServeKept's.
+	if r.former != nil && number >= FirstKept { // It is ServeKept's.
 		asides, number = []store.Config{r.Store}, 1
 	}
 	if err == nil && number > len(asides) {

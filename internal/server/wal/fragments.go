@@ -1,10 +1,5 @@
 package wal
 
-import (
-	"errors"
-	"io/fs"
-)
-
 // A fragment is an unbroken run of entries of a log that a replica once had, with the promise at which it ends.
 // An intact disk has one. Damage cuts it in several, and says nothing of how they fit together: a write that
 // is lost between two of them may have replaced the earlier one's entries.
@@ -80,7 +75,7 @@ func (l *Log) Segments() (ids []SegmentID) {
 
 // Search visits every intact record of a shard in a segment, whether or not a later one has replaced its entries.
 func (l *Log) Search(shard uint32, id SegmentID, visit func(*Record)) error {
-	err := readSegment(l.dir, id, func(b batch, _ bool) bool {
+	return l.readIfPresent(id, func(b batch, _ bool) bool {
 		for _, r := range b.records {
 			if r.Promise.Shard == shard {
 				visit(r)
@@ -88,8 +83,4 @@ func (l *Log) Search(shard uint32, id SegmentID, visit func(*Record)) error {
 		}
 		return true
 	})
-	if errors.Is(err, fs.ErrNotExist) { // Nobody needed it.
-		return nil
-	}
-	return err
 }

@@ -35,6 +35,8 @@ type Log struct {
 	stored   map[uint32]uint64 // Each shard's store is durable up to this index.
 	// fragments are what Open found of each shard's log, until its replica has joined.
 	fragments map[uint32][]*Record
+	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
+	current map[uint32]bool
 }
 
 type segment struct {

@@ -21,19 +21,27 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 			l.segments = append(l.segments, &segment{id: id})
 		}
 	}
-	live, err := l.liveSegments()
+	live, err := l.live(l.Segments())
 	if err != nil {
 		return nil, nil, err
 	}
+	l.current = map[uint32]bool{}
 	logs, found := map[uint32]*Record{}, newFragmentFinder()
-	for _, s := range live {
-		damaged := false
+	for _, s := range l.segments {
+		if !slices.Contains(live, s.id) {
+			continue
+		}
+		damaged, first := false, true
 		err := readSegment(dir, s.id, func(b batch, afterGap bool) bool {
 			if afterGap {
 				damaged = true
 				found.gap()
+			} else if first { // It carries over every shard that is left.
+				l.current = map[uint32]bool{}
 			}
+			first = false
 			for _, r := range b.records {
+				l.current[r.Promise.Shard] = true
 				if found.add(r); damaged {
 					s.noteEntries(r)
 				} else {
@@ -51,12 +59,12 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 	return l, logs, dir.SyncDir()
 }
 
-// liveSegments returns those that may hold entries that no store has: the newest one whose first batch is intact,
+// live returns those of some segments that may hold entries that no store has: the newest one whose first batch is intact,
 // the older ones that this batch lists, and all later ones.
-func (l *Log) liveSegments() ([]*segment, error) {
-	for _, newest := range slices.Backward(l.segments) {
+func (l *Log) live(ids []SegmentID) ([]SegmentID, error) {
+	for _, newest := range slices.Backward(ids) {
 		var first *batch
-		err := readSegment(l.dir, newest.id, func(b batch, afterGap bool) bool {
+		err := l.readIfPresent(newest, func(b batch, afterGap bool) bool {
 			if !afterGap {
 				first = &b
 			}
@@ -66,12 +74,12 @@ func (l *Log) liveSegments() ([]*segment, error) {
 			return nil, err
 		}
 		if first != nil {
-			return slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool {
-				return s.id.Compare(newest.id) < 0 && !slices.Contains(first.older, s.id)
+			return slices.DeleteFunc(slices.Clone(ids), func(id SegmentID) bool {
+				return id.Compare(newest) < 0 && !slices.Contains(first.older, id)
 			}), nil
 		}
 	}
-	return l.segments, nil
+	return ids, nil
 }
 
 // replay applies a record to a replica's log so far.

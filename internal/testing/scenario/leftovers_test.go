@@ -1,8 +1,6 @@
 package scenario
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,11 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
-	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestAStartLeavesAnOperatorsCopiesOfAStoreAlone(t *testing.T) {
@@ -131,8 +126,9 @@ func TestASalvageReadsTheStoreOfAFormerReplica(t *testing.T) {
 }
 
 // Node c's disk goes back to before its replica moved. The commits are only in the log that stays with that replica's store.
+// If the others are wiped, c's map stays too old to say why its replica has gone. Otherwise it keeps the store, and is then restarted.
 func TestASalvageReadsTheLogOfAFormerReplica(t *testing.T) {
-	salvaged := func(anchored bool) int {
+	for _, how := range []struct{ anchored, learns bool }{{false, false}, {true, false}, {true, true}, {false, true}} {
 		c := newChangingCluster(t)
 		c.c.stopCheckpoints()
 		c.fill(1, 3)
@@ -142,32 +138,22 @@ func TestASalvageReadsTheLogOfAFormerReplica(t *testing.T) {
 		c.c.tableErr.Store(nil)
 		c.moveFromCToD()
 		c.RunFor(patience)
-		each(c.nodes, (*server).kill)
-		if !anchored {
+		others := []*server{c.a, c.b, c.nodes[3]}
+		if how.learns {
+			each(others[1:], (*server).kill) // The shard is not whole, so c keeps the store.
+			c.c.restore(old)
+			c.RunFor(patience)
+			must.Get(c.c.store.Stat("store/shard-1/KEPT"))
+			old = c.c.save()
+		}
+		if each(c.nodes, (*server).kill); !how.anchored {
 			each(c.anchors, (*server).kill)
 		}
-		for _, s := range c.nodes {
-			if s != c.c {
-				s.restore(c.empty())
-			}
-		}
+		each(others, func(s *server) { s.restore(c.empty()) })
 		c.c.restore(old)
 		c.RunFor(patience)
 		d := c.newDesk()
-		var b *pb.Backup
-		if d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
-			b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true})
-			return err
-		}) != nil {
-			return 0
-		}
-		census := d.census(b)
-		return census.Receipts + census.LoggedCommits
+		census := d.census(d.backUp(true))
+		must.Equal(t, [2]int{census.Receipts, census.LoggedCommits}, [2]int{0, 3})
 	}
-	must.Equal(t, salvaged(false), 3)
-	var broken error
-	if n := salvaged(true); n != 3 {
-		broken = fmt.Errorf("the salvage has %d of the disk's 3 commits", n)
-	}
-	known.Issue(t, "salvage-ignores-kept-replicas-log", broken)
 }

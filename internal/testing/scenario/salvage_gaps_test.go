@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -190,6 +192,31 @@ func TestAChildGoesOnFromItsParentsStores(t *testing.T) {
 		must.Do(d.acceptLossOf(child))
 		c.holds(3)
 	}
+}
+
+// The parent's stores are from before the split, and its logs from after. Every store of the child is gone.
+func TestAChildGoesOnFromAParentWhoseLogAloneHasEndedTheSplit(t *testing.T) {
+	c := newCluster(t, inUpperHalf)
+	c.fill(1, 3)
+	c.RunFor(time.Minute)
+	each(c.nodes, (*server).kill)
+	each(c.nodes, func(s *server) { must.Get(vfs.Clone(s.store, s.store, "store/shard-1", "before")) })
+	each(c.nodes, (*server).start)
+	c.holds(3)
+	c.beginSplit()
+	must.Equal(t, c.eventually(func() bool { return !c.change(nil).Shard(3).Unborn }), true)
+	c.RunFor(3 * time.Second)
+	each(c.servers(), (*server).kill)
+	for _, s := range c.nodes {
+		s.move("store/shard-1", "after")
+		s.move("before", "store/shard-1")
+		s.move("store/"+s.storesNamed("shard-3"), "gone")
+		s.start()
+	}
+	d := c.newDesk()
+	child := d.backUp(true).Parts[1:]
+	must.Equal(t, child[0].Source.GetId(), 1)
+	must.Equal(t, d.census(&pb.Backup{Parts: child}).Receipts, 3)
 }
 
 func TestAChildDoesNotGoOnFromAParentThatHasLetItsRowsGo(t *testing.T) {
