@@ -251,7 +251,7 @@ func (w *write) send(r *Request) action {
 	if w.sending = r; r.attempt > 0 {
 		w.prepareToLose(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
-		w.persist(len(r.saved))
+		w.prepareToBeClosed(len(r.saved))
 	}
 	return action{do: doSave, then: (*write).durable}
 }

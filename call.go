@@ -48,7 +48,9 @@ func (c *Client) begin(ctx context.Context, object string) (call, error) {
 }
 
 func (c *Client) callOn(object string, k known) call {
-	return call{Client: c, object: object, known: k, view: k.get()}
+	next := call{Client: c, object: object, known: k, view: k.get()}
+	next.noteCall()
+	return next
 }
 
 // beginWrite is begin for a call that may change the object or its fence.
@@ -81,7 +83,7 @@ var errDiverged = errors.New("the shard lacks a proven head")
 
 // take is accept for the reply to a request that named the newest proven head.
 func (k *call) take(reply *pb.Reply) ([]fact, error) {
-	if reply.Status == pb.Reply_DIVERGED {
+	if k.noteReply(); reply.Status == pb.Reply_DIVERGED {
 		return nil, errDiverged
 	}
 	return k.accept(reply)

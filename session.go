@@ -61,7 +61,7 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 	}
 	for try := 0; ; try++ {
 		if k.askForTurn(0, try, 0); try == 0 {
-			k.persist(0)
+			k.prepareToOpen()
 		}
 		writer := successor(k.view.fence)
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A writer that loses a race gets a turn: the object's leader holds other writers back until its next try has come.
@@ -16,8 +15,6 @@ const (
 	turnSlack = 200 * time.Millisecond
 	// One round trip is enough, but a proxy that answers TCP's handshake itself makes it seem half as long.
 	turnRoundTrips = 2
-	// A loop makes a read or an Open between two commits, and perhaps a second Open. The same proxy may halve those.
-	loopRoundTrips = 4
 	// The time that a call has left must hold a wait in line, a refusal, its own turn and the answer.
 	turnsPerDeadline = 4
 )
@@ -47,31 +44,6 @@ func (w *write) prepareToLose(size int) {
 		work = w.update.took
 	}
 	w.askForTurn(size, w.made-1, work)
-}
-
-// persist asks for a turn if a Commit or an Open comes so soon after a Commit has lost a race that its caller must be in a loop.
-// One that comes later asks for none, since its caller need not come back, and the others would wait for nothing.
-func (k *call) persist(size int) {
-	closedAt := k.known.getClosedAt()
-	if closedAt == 0 {
-		return
-	}
-	if pause := k.rt.Elapsed() - closedAt; pause <= turnSlack+k.pool.ExchangeTime(loopRoundTrips, size) {
-		k.askForTurn(size, 0, pause)
-		k.turn.persists = true
-	}
-}
-
-// noteRace takes the verdict of a write, for persist.
-func (w *write) noteRace(f *fact) {
-	if w.kind != kindCommit && w.kind != kindSession {
-		return
-	}
-	var at time.Duration
-	if f.Kind == proof.Closure && f.Reason != proof.Resolved && !w.verdict.Earlier {
-		at = w.rt.Elapsed()
-	}
-	w.known.setClosedAt(at)
 }
 
 // fitTurn keeps the turn that a request asks for well within its call's deadline. If the call timed out in a longer turn,

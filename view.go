@@ -29,20 +29,19 @@ type lastView struct {
 	mu   sync.Mutex
 	view view
 	lost Head // This is the last head whose loss the application has been told of.
-	// closedAt is when the last Commit lost a race, or 0 if it did not.
-	closedAt time.Duration
+	race race
 }
 
-func (l *lastView) setClosedAt(at time.Duration) {
+func (l *lastView) changeRace(change func(*race)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.closedAt = at
+	change(&l.race)
 }
 
-func (l *lastView) getClosedAt() time.Duration {
+func (l *lastView) getRace() race {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.closedAt
+	return l.race
 }
 
 // noteLoss reports whether the application has yet to be told of this loss.

@@ -1,6 +1,6 @@
 # Commits that are closed again and again hold up an object's other writers
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the fixes to turns. No release has it: it came with the fix of [distant-compare-and-commit-starves](distant-compare-and-commit-starves.md).
 
@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** A caller gets a turn after its second closure in a row, and the object is held while it sleeps, even if it can never win.
 
-**Fix.** None has been tried.
+**Fix.** The client asks for a turn only if its caller has taken up the head that the last closure named, and has spent at most a round trip and 5 ms between its calls. An `Open` asks only if the last session committed at once.
+A caller that has ignored that head, or has slept through a brief turn, also declines the brief turn. Eight of those would otherwise cost a line 400 ms a round, and keep it from ever ending.
 
-**Test.** `scenario.TestCommitsThatAreAlwaysClosedDoNotHoldUpTheOwner`, which is expected to fail.
+We considered a turn for a loop that backs off, after many losses. In a large crowd every loop loses that often, so the object would again stand idle through each one's sleep.
 
-Known issue: Several Go clients that repeat a closed `Commit` about every 100 ms or less can delay the object's other writers by seconds. The second release did not. No verdict is wrong. Use `Update`, or read the head and commit only if that can succeed, or wait 300 ms between tries.
+**Test.** `scenario.TestCommitsThatAreAlwaysClosedDoNotHoldUpTheOwner` and `scenario.TestCallersThatCannotUseATurnTakeNone`. On real processes the owner's median `Put` now takes 6 to 7 ms, and the eight loops make about 690 commits.
+
+**Cost.** A distant loop that pauses for longer than its round trip can lose every race against a busy near writer, as in the second release. `Update` gets a turn whatever its function takes.

@@ -17,7 +17,7 @@ A closed `Commit` starts no line, and keeps a turn for only 50 ms, since its cal
 ## Fix
 
 The client notices a `Commit` or an `Open` that comes right after a `Commit` on that object has lost a race, and says in the request that its caller persists.
-If that commit is closed too, the leader gives it a full turn, sized by the caller's own pause. So the third try wins. A caller that does not try again at once asks for nothing, and holds nobody up.
+If that commit is closed too, the leader gives it a full turn, sized by the caller's own pause. So the third try wins. A caller that does not try again at once asks for nothing, and holds nobody up. See also [closed-commits-hold-the-object](closed-commits-hold-the-object.md).
 
 ## Test
 

@@ -14,8 +14,6 @@ import (
 const (
 	// A client that doesn't say how long it needs gets defaultTurn after its first attempt, and twice as long after each further one.
 	defaultTurn = 250 * time.Millisecond
-	// briefTurn is for a writer that has its answer, but may well write again: a new session, or a Commit that was closed.
-	briefTurn = 50 * time.Millisecond
 	// A turn ends with this many answers. An Update that loses twice needs four before its last attempt.
 	maxAnswers = 5
 	// After this many lapses in a row, the writers that their name has waiting are presumed gone.
@@ -108,7 +106,7 @@ func mustTryAgain(request *pb.Request, result *ledger.Result) bool {
 
 // keepsTurn takes an answer to the holder, and reports whether the line should go on waiting for it.
 func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Duration) bool {
-	length := briefTurn
+	length := pb.BriefTurn
 	if attempt := request.GetCommit().GetAttempt(); attempt == 0 || attempt > l.refused { // Otherwise it is a copy.
 		l.answers++
 	}
@@ -119,7 +117,7 @@ func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Du
 		return true
 	case readsForUpdate(request), mustTryAgain(request, result):
 		length, l.informed, l.refused = needs(request), true, max(l.refused, result.Statement.Attempt)
-	case result.Committed, l.holder.id != proof.ID{}, len(l.waiting) == 0:
+	case result.Committed, l.holder.id != proof.ID{}, len(l.waiting) == 0, request.TurnMs == pb.NoTurnMs:
 		return false
 	}
 	l.deadline = min(now+length, l.began+pb.MaxTurn)
