@@ -196,3 +196,20 @@ func TestShardsHearAtOnceFromAControlGroupThatWasAway(t *testing.T) {
 	s.RunFor(5 * time.Minute)
 	must.Equal(t, s.installed, [3]uint64{0, 2, 2})
 }
+
+func TestLeadersThatAreSoonKilledKeepTheKeysRotating(t *testing.T) {
+	for _, clockSetBack := range []time.Duration{0, 24 * time.Hour} {
+		s := newSchedule(t)
+		leader := s.start()
+		s.RunFor(time.Second)
+		s.state.RotatedMs += clockSetBack.Milliseconds()
+		for range 370 { // This is just over an hour, or six periods.
+			leader.Kill()
+			leader = s.start()
+			s.RunFor(10 * time.Second)
+		}
+		if rotations := s.state.Keyring.Active - 1; rotations < 4 || rotations > 6 {
+			t.Errorf("with the clock set back by %s, the keys rotated %d times", clockSetBack, rotations)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Scheduler struct {
 
 const (
 	recheckAfter = 50 * time.Millisecond
+	// shortestWait lets the shards hear from a new leader, and serve those who waited for it, before it rotates overdue keys.
+	shortestWait = 2 * time.Second
 	// At most window shards are sent their keys at once, not counting those that have been silent for slowAfter.
 	// A new leader needs a handshake for each, and hundreds at once would cost it its own groups.
 	window, slowAfter = 16, 300 * time.Millisecond
@@ -62,10 +64,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 func (s *Scheduler) step(state *pb.ControlState) {
 	active, now := state.Keyring.GetActive(), s.Runtime.Elapsed()
 	if active != s.seen {
-		// The wall clock only carries the schedule across a change of leader, and within bounds.
-		period := time.Duration(state.Map.Settings.RotateEveryMs) * time.Millisecond
-		left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
-		s.seen, s.due = active, now+min(max(left, period/2), period)
+		s.seen, s.due = active, now+s.untilRotation(state)
 	}
 	if least := state.Map.Settings.LeastGeneration; now >= s.due || active < least {
 		if roots := usableRoots(state, s.Roots.Current()); len(roots) > 0 {
@@ -91,6 +90,24 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	}
 	if (state.RetiredBelow < active || state.InstalledRevision < revision) && s.everywhere(state.Map, active, revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
+	}
+}
+
+// untilRotation returns how long a generation that this scheduler has just seen for the first time stays active.
+// The wall clock only carries the schedule across a change of leader, and within bounds, since it may be wrong.
+func (s *Scheduler) untilRotation(state *pb.ControlState) time.Duration {
+	period := time.Duration(state.Map.Settings.RotateEveryMs) * time.Millisecond
+	left := time.UnixMilli(state.RotatedMs).Add(period).Sub(s.Runtime.Now())
+	wait, least := min(max(left, period/2), period), min(shortestWait, period/2)
+	// A new process may be one of many that each stop before that wait is over. So it puts a rotation off only until
+	// that is half a period late, and doesn't wait for a clock that has been set back by more than a period.
+	switch {
+	case s.seen != 0:
+		return wait
+	case left > 2*period:
+		return least
+	default:
+		return max(min(wait, left+period/2), least)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -54,7 +53,7 @@ func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 	c := newClusterWithControlApart(t, period)
 	for version := 1; version <= 32; version++ {
 		c.ends(c.newClient().put(strings.Repeat("x", 9<<10)), fmt.Sprint("v", version))
-		c.RunFor(period / 3) // This is too short for a new leader to rotate the keys.
+		c.RunFor(period / 3)
 		each(c.nodes, (*server).restart)
 	}
 }
@@ -67,9 +66,7 @@ func TestKeysRotateThoughEveryNodeRestartsOften(t *testing.T) {
 		c.RunFor(period / 3)
 		each(c.nodes, (*server).restart)
 	}
-	var broken error
-	if last := c.ends(c.newClient().put("v2"), "v2").Receipt.KeyGeneration; last == first {
-		broken = fmt.Errorf("generation %d is still in use after four periods", last)
+	if rotations := c.ends(c.newClient().put("v2"), "v2").Receipt.KeyGeneration - first; rotations < 2 || rotations > 4 {
+		t.Errorf("the keys rotated %d times in four periods", rotations)
 	}
-	known.Issue(t, "restarts-stop-key-rotation", broken)
 }
