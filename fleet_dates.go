@@ -2,9 +2,11 @@ package ledgerlock
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -38,6 +40,24 @@ func (f fleetClient) Clock() time.Time { return f.client.pool.Clock() }
 func (f fleetClient) LossFloor(ctx context.Context) (time.Time, error) {
 	reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
 	return time.UnixMilli(reply.GetEarliestMs()), err
+}
+
+func (f fleetClient) HasNoRecord(ctx context.Context, id ID, answered func()) (bool, error) {
+	for first := uint64(0); ; {
+		search := &pb.List{SearchRollout: id[:], Prefix: []byte(proof.NoPrefix), First: first, Last: math.MaxUint64}
+		reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: search}})
+		if err == nil {
+			err = link.StatusError(reply)
+		}
+		part := reply.GetListing()
+		if err != nil || !part.GetRolloutAbsent() || part.Last < first {
+			return false, err
+		}
+		if answered(); part.Last == math.MaxUint64 {
+			return true, nil
+		}
+		first = part.Last + 1
+	}
 }
 
 func (f fleetClient) Mark(ctx context.Context, object string, id ID) error {

@@ -160,10 +160,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
-- [regional-rollout-refused-after-loss](bugs/regional-rollout-refused-after-loss.md): After a restore, a regional profile could not roll out twice.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
-- [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
@@ -297,6 +295,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reconcile-drops-running-lines-intent](bugs/reconcile-drops-running-lines-intent.md): `reconcile` dropped the intent of a line that was still running.
 - [regional-abort-misses-new-objects](bugs/regional-abort-misses-new-objects.md): A regional abort does not stop a wider run that is creating objects there.
 - [regional-rerun-skips-wider-waves](bugs/regional-rerun-skips-wider-waves.md): A region that had begun a rollout went past the admin's failed canary.
+- [regional-rollout-refused-after-loss](bugs/regional-rollout-refused-after-loss.md): After a restore, a regional profile could not roll out twice.
 - [regional-run-commits-after-abort](bugs/regional-run-commits-after-abort.md): A regional profile's run committed after the admin's abort.
 - [regional-run-overwrites-hotfix-after-loss](bugs/regional-run-overwrites-hotfix-after-loss.md): After an accepted loss, a regional run overwrote a hotfix.
 - [regional-wave-overwrites-hotfix](bugs/regional-wave-overwrites-hotfix.md): A regional profile's run overwrote a hotfix that the rollout's record knew of.
@@ -310,6 +309,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [repair-livelocks-on-shared-link](bugs/repair-livelocks-on-shared-link.md): A wiped node made no headway with its repair over a slow link.
 - [resolve-closes-misspelt-object](bugs/resolve-closes-misspelt-object.md): The library's Resolve gave a signed "closed" for a misspelt object.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.
+- [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.

@@ -1,6 +1,6 @@
 # After a restore, a regional profile could not roll out twice
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,27 +8,32 @@ Independent testing of the operator's tools. No release had it. It was fixed, an
 
 ## How it showed
 
-After a restore or an accepted loss, a profile for `site/eu/` was refused every rollout over a version written since: "may have changed after the ID was minted". A new ID did not help.
+After a restore or an accepted loss, a profile for `site/eu/` was refused every rollout over a version written since: "may have changed after the ID was minted". A new ID did not help for eleven minutes.
+With no loss, the same profile was refused a first run if a target had changed since the ID was minted. The second release allowed both.
 
 ## Cause
 
-[An earlier fix](regional-wave-overwrites-hotfix.md) has such a profile replace only versions whose IDs are older than its own. For about eleven minutes after a loss, all new IDs have one date.
+A profile that may not read every object could not tell that no run had begun. So it [replaced only versions that are older than its ID](regional-wave-overwrites-hotfix.md), and after a loss all new IDs have one date.
 
-## Why it is open
+## Fix
 
-The refusal is safe. It says when a new ID will help, and that an admin's profile can go on at once. It lasts until the clock has reached that date.
+Such a run asks every shard whether any object holds a record of the ID (`SearchRollout` in `internal/server/ledger/list.go`). The answer is one bit, and has no names. If none does, the run is the first.
+The search goes by the records themselves, so it finds those of the second release too. It changes nothing that is stored or applied.
 
-At first a narrow profile took a missing mark for proof that its run was the first. That was undone, since it [overwrote a hotfix](released-rollout-hotfix-overwritten.md) after a run of the second release, which sets no mark.
-Dropping the comparison of the IDs was rejected, since it would have widened [the overwrite after a loss](regional-run-overwrites-hotfix-after-loss.md).
+It is a listing with a prefix that no name has. A leader of an earlier release thus answers with an empty page, which counts as "can't tell".
 
-An ID could carry the time at which it was minted, in the second above the floor that it may use. A run would then know when it can have begun. That was not built: it changes how IDs are minted after a loss, and a busy client's counter could push a date past the truth.
+| Idea | Why not |
+|---|---|
+| Take a missing mark for proof | It [overwrote a hotfix](released-rollout-hotfix-overwritten.md) after a run of the second release, which sets no mark. |
+| Drop the comparison of the IDs | It would have widened [the overwrite after a loss](regional-run-overwrites-hotfix-after-loss.md). |
+| Index the records by ID | That is a new disk format. |
+| Search in pages | A page's end would tell the caller a name that it may not read. |
 
 ## Test
 
-`scenario.TestARegionRollsOutStraightAfterARestore` is expected to fail. `TestRolloutsAfterARestore` shows the refusal, and both ways round it.
+`scenario.TestARegionRollsOutStraightAfterARestore`, `TestAnyProfileKnowsWhetherItsRunIsTheFirst`, `TestARegionFindsARecordOnAnyShard` and `ledger.TestASearchForARolloutReadsEveryPage`
 
 ## Cost
 
-A profile that can't read everything still waits for up to eleven minutes before it can roll out over a version that was made since the loss.
-
-Known issue: For about eleven minutes after an accepted loss or a restore, a profile that may not read every object is refused a rollout over a version that was made since, or in the minute before. Nothing is closed. Use an admin's profile, or mint a new ID after the time that the refusal names.
+A run that sees no record of its ID makes each shard read all its names, as an admin's run does. A search counts as one of the four listings that a name may have under way.
+A shard gives up after 2 s. The run is then refused over a version that is not older than its ID, as it is while any node that it meets has an earlier release.

@@ -119,7 +119,7 @@ func (s *survey) stopEach(ctx context.Context, prefixes []string) error {
 	})
 }
 
-func (r *record) stopName() string { return r.prefix + segmentMark(r.id) + "stop" }
+func (r *record) stopName() string { return r.prefix + proof.RolloutSegmentMark(r.id) + "stop" }
 
 // readStop finds out whether an abort has closed the ID on the record's stop object.
 func (r *record) readStop(ctx context.Context, client Client) error {

@@ -16,7 +16,8 @@ import (
 // No run is older than its ID, so a presumed head that is older than the ID is safe to replace. A later one may be
 // a hotfix, or the ID may just have been minted early. So dates only ever cause a refusal, and never close an ID.
 //
-// Only a profile that may read every record can tell that no run has begun. A run of an earlier release leaves no other trace.
+// Only the absence of any record shows that no run has begun, since a run of an earlier release leaves no other trace.
+// A profile that may not read every object has the shards search for one.
 //
 // For some minutes after an accepted loss or a restore, every new ID is dated at the loss's floor, ahead of the clock.
 // A run may then be older than its ID. And a loss may take the records of any ID from before it.
@@ -62,14 +63,20 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	err = r.withIdleTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
+	absent := len(listed) == 0
+	err = r.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
+		if absent && !r.Identity.CanRead("") {
+			if absent, err = r.Client.HasNoRecord(ctx, r.id, answered); markError(err) != nil {
+				return err
+			}
+		}
 		r.lossFloor, err = r.Client.LossFloor(ctx)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	r.isFirst = len(listed) == 0 && r.Identity.CanRead("") && !r.id.Time().Before(r.lossFloor)
+	r.isFirst = absent && !r.id.Time().Before(r.lossFloor)
 	return r.everywhere.readListed(ctx, listed)
 }
 
@@ -114,7 +121,7 @@ func (r *run) checkPresumed(ctx context.Context) error {
 	}
 	newID := "a new ID"
 	if r.isDatedAhead() {
-		newID = "an admin's profile, or an ID that is minted after " + r.id.Time().Add(2*floorRoom).UTC().Format(time.RFC3339) + ","
+		newID += " (on nodes of an earlier release, one that is minted after " + r.id.Time().Add(2*floorRoom).UTC().Format(time.RFC3339) + ")"
 	}
 	return fmt.Errorf("%s may have changed after the ID was minted, and no record that this profile can read shows whether the rollout "+
 		"had begun by then: leave out each such object, or use %s if this change is to replace what it holds", which, newID)

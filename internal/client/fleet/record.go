@@ -137,9 +137,9 @@ func (r *record) startOf(object string) (start proof.Version, ok bool) {
 	return e.Start, ok
 }
 
-func segmentMark(id proof.ID) string { return proof.RolloutRecordMark + id.String() + "/" }
-
-func (r *record) nextName() string { return r.prefix + segmentMark(r.id) + strconv.Itoa(r.segments) }
+func (r *record) nextName() string {
+	return r.prefix + proof.RolloutSegmentMark(r.id) + strconv.Itoa(r.segments)
+}
 
 // read fetches the segments that follow those already read, until there are no more or it has limit in all.
 func (r *record) read(ctx context.Context, client Client, limit int, answered func()) error {

@@ -101,7 +101,7 @@ func (s *survey) above() (above []string) {
 
 // listHeads reads the heads, and returns how many segments the ID has at each prefix.
 func (s *survey) listHeads(ctx context.Context) (map[string]int, error) {
-	segments, mark, notice := map[string]int{}, segmentMark(s.id), noticeSuffix(s.id)
+	segments, mark, notice := map[string]int{}, proof.RolloutSegmentMark(s.id), noticeSuffix(s.id)
 	s.hasListed, s.heads, s.reports, s.noticed = true, nil, map[string]bool{}, map[string]bool{}
 	return segments, s.list(ctx, s.prefix, func(head Head) {
 		if !proof.IsRolloutRecord(head.Object) {

@@ -27,3 +27,15 @@ func TestAWriterMayOnlyResolveAndLookUpWhereRolloutsAreMarked(t *testing.T) {
 		}
 	}
 }
+
+// A leader of an earlier release takes a search for a listing, so its prefix must be one that no name has.
+func TestOnlyAWriterSearchesForARolloutAndNeverUnderARealPrefix(t *testing.T) {
+	writer, reader := pki.Identity{Role: pki.Client, Write: []string{"config"}}, pki.Identity{Role: pki.Client, Read: []string{"config"}}
+	may := func(who pki.Identity, prefix string) bool {
+		_, err := permit(who, &pb.Request{Call: &pb.Request_List{List: &pb.List{SearchRollout: make([]byte, 16), Prefix: []byte(prefix)}}})
+		return err == nil
+	}
+	if !may(writer, proof.NoPrefix) || may(reader, proof.NoPrefix) || may(writer, "") || may(writer, "other") {
+		t.Error("a search is allowed to the wrong callers")
+	}
+}

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -35,6 +39,28 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 		}
 	}
 	return listing, nil
+}
+
+// SearchRollout is List for a call that asks whether a rollout has a record. It reads every name, since a record may lie
+// under any prefix, and returns none of them. It gives up between two pages once goOn returns false.
+func (l *Ledger) SearchRollout(list *pb.List, goOn func() bool) (*pb.Listing, error) {
+	id, err := proof.IDOf(list.SearchRollout)
+	if err != nil {
+		return &pb.Listing{Last: list.Last}, nil
+	}
+	mark := proof.RolloutSegmentMark(id)
+	isRecord := func(o store.Named) bool { return o.Head.Version > 0 && strings.Contains(o.Name, mark) }
+	for after := ""; ; {
+		objects, err := l.store.List("", after, maxListed)
+		first, last := l.Range() // As in List, the range is read last.
+		if err != nil || list.First < first || list.First > last {
+			return nil, err
+		}
+		if found, ended := slices.ContainsFunc(objects, isRecord), len(objects) < maxListed; found || ended || !goOn() {
+			return &pb.Listing{Last: min(last, list.Last), RolloutAbsent: ended && !found}, nil
+		}
+		after = objects[len(objects)-1].Name
+	}
 }
 
 // IsHead reports whether the shard owns an object, and its head is a given one as of the last entry applied.

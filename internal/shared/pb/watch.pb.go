@@ -33,8 +33,11 @@ type List struct {
 	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the objects that hold the records of rollouts
 	Deleted        bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // also the objects whose heads are deletions
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A rollout's ID. The call then lists nothing, and asks whether any object holds a record of that rollout.
+	// Any writer may ask. The prefix must be the byte 0xff, which no name has, so a leader that lacks this field lists nothing too.
+	SearchRollout []byte `protobuf:"bytes,171,opt,name=search_rollout,json=searchRollout,proto3" json:"search_rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
@@ -109,12 +112,20 @@ func (x *List) GetDeleted() bool {
 	return false
 }
 
+func (x *List) GetSearchRollout() []byte {
+	if x != nil {
+		return x.SearchRollout
+	}
+	return nil
+}
+
 // Listing answers a List. It is not signed.
 type Listing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // by rising name; there may be none, even if more follow
-	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`     // where the shard's part of the range ends. The rest needs a List of its own.
-	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // `after` for the next page of this part; empty if there is none
+	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`                                     // by rising name; there may be none, even if more follow
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`                                         // where the shard's part of the range ends. The rest needs a List of its own.
+	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                           // `after` for the next page of this part; empty if there is none
+	RolloutAbsent bool                   `protobuf:"varint,171,opt,name=rollout_absent,json=rolloutAbsent,proto3" json:"rollout_absent,omitempty"` // answers search_rollout: this part has no record. It is unset if the search was cut short.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +179,13 @@ func (x *Listing) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *Listing) GetRolloutAbsent() bool {
+	if x != nil {
+		return x.RolloutAbsent
+	}
+	return false
 }
 
 // Watch is held by the node that receives it, without a time limit, while the object's head is the given one.
@@ -575,18 +593,20 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\xa3\x01\n" +
+	"ledgerlock\"\xcb\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\"\xe9\x01\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12&\n" +
+	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\"\x91\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\x1a\x80\x01\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x12&\n" +
+	"\x0erollout_absent\x18\xab\x01 \x01(\bR\rrolloutAbsent\x1a\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

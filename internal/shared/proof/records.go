@@ -16,3 +16,9 @@ const (
 
 // IsRolloutRecord reports whether an object is part of a rollout's record, which listings pass by.
 func IsRolloutRecord(object string) bool { return strings.Contains(object, RolloutRecordMark) }
+
+// RolloutSegmentMark stands between the prefix and the number in the name of each segment of a rollout's record.
+func RolloutSegmentMark(id ID) string { return RolloutRecordMark + id.String() + "/" }
+
+// NoPrefix is a prefix of no object, since names are UTF-8.
+const NoPrefix = "\xff"

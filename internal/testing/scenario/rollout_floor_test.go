@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -32,24 +31,16 @@ func restoredRegions(t *testing.T) *regions {
 
 func TestARegionRollsOutStraightAfterARestore(t *testing.T) {
 	r := restoredRegions(t)
-	r.id = get(r.eu, r.eu.NewID)
-	_, err := r.eu.rollout(r.plan("mended", "site/eu/")).wait()
-	known.Issue(t, "regional-rollout-refused-after-loss", err)
-}
-
-// Until the clock reaches that date, a region can't tell whether a version came before a run of its ID or after it.
-func TestRolloutsAfterARestore(t *testing.T) {
-	r := restoredRegions(t)
 	for _, contents := range []string{"again", "mended"} {
-		r.id = get(r.admin, r.admin.NewID)
+		r.id = get(r.eu, r.eu.NewID)
 		must.Equal(t, r.id.Time().Sub(r.newID().Time()) > time.Minute, true)
-		r.refuses(r.eu, r.plan(contents, "site/eu/"), "minted after")
-		r.commits(r.admin, r.plan(contents, "site/eu/", "site/eu/1"), 1)
-		r.commits(r.admin, r.plan(contents, "site/eu/"), 2)
+		r.commits(r.eu, r.plan(contents, "site/eu/", "site/eu/1"), 1)
+		r.commits(r.eu, r.plan(contents, "site/eu/"), 2)
 	}
-	r.RunFor(12 * time.Minute)
-	r.id = get(r.eu, r.eu.NewID)
-	r.commits(r.eu, r.plan("later", "site/eu/"), 2)
+	r.id = get(r.admin, r.admin.NewID)
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
+	r.admin.putTo("site/eu/2", "hotfix")
+	r.refuses(r.eu, r.plan("new", "site/eu/", "site/eu/2"), laterThanID)
 }
 
 // Only the shard that was lost needs IDs that are dated ahead, so a hotfix on another may have one from a right clock.
@@ -153,4 +144,27 @@ func TestARunOfTheSecondReleaseKeepsAHotfixInAnotherTopDirectory(t *testing.T) {
 	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
 	r.refuses(r.writerOf("site/"), r.plan("new", "site/"), laterThanID)
 	r.commits(r.writerOf("site/"), r.plan("new", "site/", "site/eu/1"), 1)
+}
+
+// Each record lies on either shard in turn, and the region may read none of them.
+func TestARegionFindsARecordOnAnyShard(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: 1 << 63, Last: m.Shards[1].Last, Members: m.Shards[1].Members})
+		m.Shards[1].Last = 1<<63 - 1
+	})
+	r := &regions{cluster: c, admin: c.newClientOn(adminID, c.NewDisk("state"))}
+	r.eu = r.writerOf("site/eu/")
+	for half := uint64(0); half < 2; {
+		if r.id = r.newID(); proof.Locate("depot/"+proof.RolloutSegmentMark(r.id)+"0")>>63 != half {
+			continue
+		}
+		half++
+		r.RunFor(time.Second)
+		r.admin.putTo("site/eu/1", "changed after the ID was minted")
+		trial := r.plan("new", "site/eu/", "site/eu/1")
+		trial.DryRun = true
+		must.Equal(t, must.Get(r.eu.rollout(trial).wait()).Unsent, 1)
+		r.recordAsSecondRelease("depot/", "new")
+		r.refuses(r.eu, r.plan("new", "site/eu/", "site/eu/1"), laterThanID)
+	}
 }

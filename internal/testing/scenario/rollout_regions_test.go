@@ -118,22 +118,22 @@ func TestAnIDThatWasMintedEarlyClosesNothing(t *testing.T) {
 	r := newRegions(t)
 	r.RunFor(time.Second)
 	r.admin.putTo("site/eu/2", "changed before any run")
-	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
-	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1) // An admin can see that no run has begun.
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID) // The region can't see that the change came first.
 	r.commits(r.admin, r.plan("new", "site/eu/", "site/eu/1"), 1)
 	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
 }
 
-func TestAProfileWithATopDirectoryReplacesOnlyWhatIsOlderThanItsID(t *testing.T) {
-	r := newRegions(t)
-	r.RunFor(time.Second)
-	r.admin.putTo("site/us/1", "changed before any run")
-	r.refuses(r.writerOf("site/"), r.plan("new", "site/"), laterThanID)
-	r.RunFor(time.Second)
-	r.id = r.newID()
-	r.commits(r.writerOf("site/"), r.plan("new", "site/"), 5)
-	r.admin.putTo("depot/1", "hotfix")
-	r.refuses(r.writerOf("depot/"), r.plan("new", "depot/"), laterThanID)
+func TestAnyProfileKnowsWhetherItsRunIsTheFirst(t *testing.T) {
+	for prefix, objects := range map[string]int{"site/": 5, "site/eu/": 2} {
+		r := newRegions(t)
+		r.RunFor(time.Second)
+		r.admin.putTo("site/eu/2", "changed before any run")
+		r.commits(r.writerOf(prefix), r.plan("new", prefix, "site/eu/1"), 1)
+		r.commits(r.writerOf(prefix), r.plan("new", prefix), objects)
+		r.admin.putTo("depot/1", "hotfix")
+		r.refuses(r.writerOf("depot/"), r.plan("new", "depot/"), laterThanID)
+	}
 }
 
 func TestNoRunIsOlderThanItsID(t *testing.T) {
