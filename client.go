@@ -68,8 +68,8 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnState != nil {
 		s.OnState(c.state)
 	}
-	if s.OnFleet != nil {
-		s.OnFleet(c.fleetCalls())
+	if s.OnMarkers != nil {
+		s.OnMarkers(c.fleetCalls().MarkerContents)
 	}
 	if c.pool.Remember(c.state); !c.sharesState {
 		c.pool.RememberHome(c.state)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -21,13 +20,13 @@ const contactTimeout = 5 * time.Second
 type follower struct {
 	Config
 	client        atomic.Pointer[ledgerlock.Client]
-	calls         atomic.Pointer[fleet.Client] // These are that client's.
-	proofs        string                       // This is the client's state directory.
-	newest        chan offer                   // This holds the newest value that the agent has not taken.
-	withdrawals   atomic.Int64                 // This counts the times that the cluster may have lost what the agent was offered.
-	had           Version                      // This is the last version that the agent was given, or found in its record.
-	lacksContents bool                         // The agent may lack that version's contents.
-	trouble       error                        // This is the trouble that was last reported.
+	marker        atomic.Pointer[setup.MarkerContents] // This is that client's.
+	proofs        string                               // This is the client's state directory.
+	newest        chan offer                           // This holds the newest value that the agent has not taken.
+	withdrawals   atomic.Int64                         // This counts the times that the cluster may have lost what the agent was offered.
+	had           Version                              // This is the last version that the agent was given, or found in its record.
+	lacksContents bool                                 // The agent may lack that version's contents.
+	trouble       error                                // This is the trouble that was last reported.
 }
 
 // recall fetches the contents of the record's version, which is no longer the head. It gives up if they are gone, or if the file
@@ -86,14 +85,14 @@ func (f *follower) withdraw() {
 
 // newClient replaces the client, if there is one, and so its connections.
 func (f *follower) newClient() error {
-	var calls fleet.Client
+	var marker setup.MarkerContents
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
-		s.OnFleet = func(c fleet.Client) { calls = c }
+		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 	})
 	if err != nil {
 		return err
 	}
-	f.calls.Store(&calls)
+	f.marker.Store(&marker)
 	if old := f.client.Swap(client); old != nil {
 		return old.Close()
 	}

@@ -181,7 +181,7 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 }
 
 func (r *reporter) createMarker(ctx context.Context, client *ledgerlock.Client, marker string) (ledgerlock.Head, error) {
-	contents, err := (*r.follower.calls.Load()).MarkerContents(ctx, r.Report, r.Object)
+	contents, err := (*r.follower.marker.Load())(ctx, r.Report, r.Object)
 	if err != nil {
 		return ledgerlock.Head{}, err
 	}

@@ -3,7 +3,8 @@
 package setup
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"context"
+
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -24,10 +25,13 @@ type Client struct {
 	SharedState *intent.Directory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
-	// OnFleet is given the client's calls for package fleet.
-	OnFleet func(fleet.Client)
+	// OnMarkers is given the client's way to make a report's marker.
+	OnMarkers func(MarkerContents)
 	// DeletesOnce makes Delete give up, with ErrNotFound, if the object has no version or is deleted already.
 	DeletesOnce bool
 	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.
 	EagerMoves bool
 }
+
+// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
+type MarkerContents func(ctx context.Context, report, object string) ([]byte, error)

@@ -100,13 +100,13 @@ func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
 
 func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
 	w := newWaveRig(t, 2)
-	var calls fleet.Client
+	var markerContents setup.MarkerContents
 	must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
 		p := w.agents.process
-		s.Runtime, s.Network, s.Dir, s.OnFleet = p, p, p.Dir(w.NewDisk("agent")), func(c fleet.Client) { calls = c }
+		s.Runtime, s.Network, s.Dir, s.OnMarkers = p, p, p.Dir(w.NewDisk("agent")), func(m setup.MarkerContents) { markerContents = m }
 	}))
 	name, report := w.plan.Objects[0], w.plan.Objects[0]+"/second"
-	marker := string(get(w.agents, func(ctx context.Context) ([]byte, error) { return calls.MarkerContents(ctx, report, name) }))
+	marker := string(get(w.agents, func(ctx context.Context) ([]byte, error) { return markerContents(ctx, report, name) }))
 	w.agents.putTo(fleet.ReportMarker(report, name), marker)
 	w.agents.putTo(fleet.ReportMarker(name+"/forged", name), marker)
 	running := w.newClient().rollout(w.plan)

@@ -22,7 +22,7 @@ var (
 		{"health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
-	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet"}, {"setup"}}), []string{adminLibrary}, []string{library})
+	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "setup"}}), []string{adminLibrary}, []string{library})
 )
 
 // The public packages, from internal/.
