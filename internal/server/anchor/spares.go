@@ -17,6 +17,7 @@ import (
 // A spare gets every claim, and it gets the record:
 //   - after each sufficient round, and on each new connection, so that it does not stay suspect;
 //   - when it has been sent none for spareEvery, so a quiet node writes to all, and each anchor's delay stays known;
+//   - for a moment after it has been slow, until it is clear whether the status should name it;
 //   - when the majority is late. That is a hedge.
 
 const (
@@ -91,6 +92,9 @@ func (s *Set) chooseMajority() {
 
 // due reports whether an anchor that lacks the newest record should be sent it now.
 func (s *Set) due(l *link) bool {
+	if l.spare && l.history.InDoubt(s.Runtime.Elapsed()) {
+		return true
+	}
 	return !l.spare || !l.written || l.sent < s.dueAtAll || s.Runtime.Elapsed()-l.sentAt >= spareEvery
 }
 

@@ -7,12 +7,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Anchor is how long one of a node's anchors has lately taken. It only names a slow anchor to an operator:
+// Anchor is how long one of a node's anchors has lately taken. It serves only to name a slow anchor to an operator:
 // the node passes one over by itself, from one write to the next (anchor/spares.go).
 type Anchor struct {
 	write     window
 	worst     time.Duration // This is of the current interval.
 	sampledAt time.Duration
+	// latest is the worst of the interval that has just ended. If that was slow, the anchor is in doubt until a time.
+	latest, doubtedUntil time.Duration
 	// named is the delay for which the anchor is named as slow until a time, and usual that of its set then.
 	named struct{ delay, usual, until time.Duration }
 	// slowest is the slowest answer of late, which shows the cause.
@@ -21,6 +23,9 @@ type Anchor struct {
 
 // anchorMemory is how long an idle node holds its last writes against an anchor.
 const anchorMemory = time.Minute
+
+// doubt is how long one slow interval leaves an anchor in doubt, in election time-outs.
+const doubt = 2
 
 // Answered takes the time that a write took from the node and back, and the part of it that the anchor says was its disk's.
 func (a *Anchor) Answered(now, took, sync time.Duration) {
@@ -32,8 +37,8 @@ func (a *Anchor) Answered(now, took, sync time.Duration) {
 
 // EndInterval takes how long the write that is under way has waited, or 0.
 func (a *Anchor) EndInterval(now, waiting time.Duration) {
-	if worst := max(a.worst, waiting); worst > 0 {
-		a.write.add(worst)
+	if a.latest = max(a.worst, waiting); a.latest > 0 {
+		a.write.add(a.latest)
 		a.worst, a.sampledAt = 0, now
 	}
 }
@@ -49,7 +54,16 @@ func (a *Anchor) Compare(set []*Anchor, now, election time.Duration) {
 	if Slower(delay, usual, election) {
 		a.named.delay, a.named.usual, a.named.until = delay, usual, now+probation*election
 	}
+	if now < a.named.until {
+		a.doubtedUntil = 0
+	} else if Slower(a.latest, usual, election) {
+		a.doubtedUntil = now + doubt*election
+	}
 }
+
+// InDoubt reports whether the anchor has just been slow, but not often enough to be named. It should then get every write,
+// since one that is slow only under its full load looks well as soon as it is passed over.
+func (a *Anchor) InDoubt(now time.Duration) bool { return now < a.doubtedUntil }
 
 // usualDelay is that of the quickest majority of a set.
 func usualDelay(set []*Anchor) time.Duration {

@@ -145,6 +145,37 @@ func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 	}
 }
 
+// eachSeed runs a script with so many seeds, from the given one on. It is for faults that only some runs show.
+func eachSeed(t *testing.T, count uint64, script func(*testing.T)) {
+	given := *seed
+	defer func() { *seed = given }()
+	for ; *seed < given+count; *seed++ {
+		t.Run(fmt.Sprint("seed ", *seed), script)
+	}
+}
+
+func TestAnAnchorWithFewFsyncsASecondIsAlwaysNamedWithinFourSeconds(t *testing.T) {
+	eachSeed(t, 16, func(t *testing.T) {
+		c := newRoomyCluster(t)
+		c.startTimedLoad(6, 60*time.Millisecond)
+		slowWays["40 fsyncs a second"].apply(c.anchors[0])
+		c.RunFor(4 * time.Second)
+		each(c.nodes, func(s *server) { must.Equal(t, s.status().Anchors[0].Slowness != nil, true) })
+	})
+}
+
+// The writes that test an anchor after a slow one must not get a healthy anchor named.
+func TestAnAnchorThatStallsOnceIsNotNamed(t *testing.T) {
+	c := newRoomyCluster(t)
+	c.startTimedLoad(6, 60*time.Millisecond)
+	release := c.anchors[0].disk.Stall()
+	c.RunFor(300 * time.Millisecond)
+	release()
+	for end := c.Now() + 4*time.Second; c.Now() < end; c.RunFor(moment) {
+		must.Equal(t, c.a.status().Anchors[0].Slowness, nil)
+	}
+}
+
 // Once the anchor is passed over, only writes that collide are slow.
 func TestAnAnchorWithFewFsyncsASecondStaysNamed(t *testing.T) {
 	c := newRoomyCluster(t)
@@ -152,7 +183,6 @@ func TestAnAnchorWithFewFsyncsASecondStaysNamed(t *testing.T) {
 	slowWays["40 fsyncs a second"].apply(c.anchors[0])
 	named := func() bool { return c.a.status().Anchors[0].Slowness != nil }
 	c.RunFor(4 * time.Second)
-	must.Equal(t, c.eventually(named), true)
 	for end := c.Now() + 40*time.Second; c.Now() < end; c.RunFor(moment) {
 		must.Equal(t, named(), true)
 	}

@@ -22,18 +22,6 @@ func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
 	known.Issue(t, "background-work-takes-most-commits", broken)
 }
 
-func TestAnAnchorWithFewFsyncsASecondIsAlwaysNamedWithinFourSeconds(t *testing.T) {
-	known.Issue(t, "capped-anchor-named-on-and-off", firstFailure(t, 13, func(t *testing.T) error {
-		c := newRoomyCluster(t)
-		c.startTimedLoad(6, 60*time.Millisecond)
-		slowWays["40 fsyncs a second"].apply(c.anchors[0])
-		if c.RunFor(4 * time.Second); c.a.status().Anchors[0].Slowness == nil {
-			return fmt.Errorf("with seed %d, the status does not name the anchor", *seed)
-		}
-		return nil
-	}))
-}
-
 // firstFailure runs a script with one seed after another, from one that showed the failure when the test was written.
 func firstFailure(t *testing.T, first uint64, script func(*testing.T) error) (broken error) {
 	defer func(given uint64) { *seed = given }(*seed)
