@@ -30,6 +30,9 @@ type attempt struct {
 }
 
 func (s *search) dial(address string, at time.Duration) {
+	if address == s.leaving { // If it is the nearest, it would otherwise win every search.
+		at += s.timing.stagger(s.dials)
+	}
 	a := &attempt{
 		address: address, startAt: at, timeout: s.timing.dial(s.dials),
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),

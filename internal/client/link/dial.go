@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -58,8 +59,10 @@ func (p *Pool) runSearch(wake host.Signal) {
 
 func (p *Pool) startRound(first bool) {
 	s := &p.search
-	if p.main != nil {
-		s.avoid = p.main.address
+	if s.leaving = ""; p.main != nil {
+		if s.avoid = p.main.address; p.main.direct && !errors.Is(p.main.doubt, errSilent) {
+			s.leaving = s.avoid
+		}
 	}
 	if !s.triedHome && p.homes != nil {
 		s.home = p.homes.Home(p.homeKey)

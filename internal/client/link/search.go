@@ -23,6 +23,7 @@ type search struct {
 	asked, recalling  bool     // The memory has been asked for such a list, and has yet to answer.
 	next, nextLearned int      // These count through the addresses.
 	avoid             string   // This node is the last to have failed this client.
+	leaving           string   // The client is still connected to this node, which answers but is of no use.
 	home              string   // This remembered address is dialed first. It is kept until some node greets this client.
 	triedHome         bool
 

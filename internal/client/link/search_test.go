@@ -115,3 +115,18 @@ func TestFirstDialThatHasReachedAMachineGetsMostOfASecond(t *testing.T) {
 	s.reached(0, first)
 	must.Equal(t, s.nextDial > 800*time.Millisecond && s.nextDial < 900*time.Millisecond, true)
 }
+
+func TestTheNodeThatIsBeingLeftIsDialedLast(t *testing.T) {
+	s := newScript("gone")
+	s.learned, s.moves, s.avoid, s.leaving = []string{"useless", "far"}, 1, "useless", "useless"
+	starts := map[string]time.Duration{}
+	for range 2 {
+		round := s.round()
+		for _, a := range round {
+			starts[a.address] = a.startAt
+		}
+		_, _ = s.ended(s.now, round[0], syscall.ECONNREFUSED)
+	}
+	must.Equal(t, len(starts), 3)
+	must.Equal(t, starts["useless"] >= starts["far"]+time.Second/2, true)
+}
