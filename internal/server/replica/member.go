@@ -220,6 +220,7 @@ func (m *member) step(message *raftpb.Message) {
 		}
 	}
 	_ = m.raft.Step(message) // Raft refuses only messages that no peer should send.
+	m.reviewShortage(message)
 }
 
 func (m *member) tick() {

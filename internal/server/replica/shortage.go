@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -14,6 +15,7 @@ import (
 //
 // Heartbeats and their answers carry one more bit, in a field that Raft ignores in them, as the first release does.
 // In an answer it says that the follower is short of space. In a heartbeat it says that the leader refuses new commits.
+// A short follower's acknowledgements carry it too, so that a new leader knows before it serves.
 
 const noRoomHint = 1
 
@@ -44,9 +46,14 @@ func (r *Replica) Size() int64 { return r.store.Load().Size() + int64(r.unstored
 
 // tellSpace adds the bit to a message that is about to be sent.
 func (m *member) tellSpace(message *raftpb.Message) {
-	if t := message.GetType(); t == raftpb.MsgHeartbeatResp && m.Log.Disk().Short || t == raftpb.MsgHeartbeat && m.Lacking() != 0 {
+	t := message.GetType()
+	if (t == raftpb.MsgHeartbeatResp || acknowledges(message)) && m.Log.Disk().Short || t == raftpb.MsgHeartbeat && m.Lacking() != 0 {
 		message.RejectHint = new(uint64(noRoomHint))
 	}
+}
+
+func acknowledges(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
 }
 
 // hearSpace takes the bit from a message that has arrived.
@@ -55,12 +62,37 @@ func (m *member) hearSpace(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		m.leaderRefuses = noRoom
 	case raftpb.MsgHeartbeatResp:
-		if m.short == nil {
-			m.short = map[uint64]bool{}
-		}
-		m.short[message.GetFrom()] = noRoom
+		m.noteShort(message.GetFrom(), noRoom)
 	default:
+		if noRoom && acknowledges(message) { // The earlier releases never set it here, so its absence says nothing.
+			m.noteShort(message.GetFrom(), true)
+		}
 	}
+}
+
+func (m *member) noteShort(follower uint64, short bool) {
+	if m.short == nil {
+		m.short = map[uint64]bool{}
+	}
+	m.short[follower] = short
+}
+
+// reviewShortage follows an acknowledgement that may end or begin a refusal, which should not wait for the next tick.
+func (m *member) reviewShortage(message *raftpb.Message) {
+	if acknowledges(message) && (m.short[message.GetFrom()] || m.lacking.Load() != 0) {
+		m.noteShortage()
+	}
+}
+
+// hasAnswered reports whether a follower has sent this leader anything that could say that it is short of space.
+func (m *member) hasAnswered(follower uint64) bool {
+	_, answered := m.short[follower]
+	if !answered {
+		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			answered = answered || id == follower && p.Match > 0
+		})
+	}
+	return answered
 }
 
 // noteShortage runs on each tick. A leader takes new commits while it has room, and most of the voters do.
@@ -75,7 +107,7 @@ func (m *member) noteShortage() {
 		for _, id := range m.members.Voters {
 			if m.short[id] {
 				lacking = pb.NodeOf(id)
-			} else if id == m.id || m.Runtime.Elapsed()-m.heard[id] < m.Timeout() {
+			} else if id == m.id || m.Runtime.Elapsed()-m.heard[id] < m.Timeout() && m.hasAnswered(id) {
 				roomy++
 			}
 		}

@@ -49,3 +49,16 @@ func TestAShardServesSoonAfterItsStoresAreMended(t *testing.T) {
 		})
 	}
 }
+
+// The new leader has had no answer to a heartbeat yet.
+func TestANewLeaderKnowsAtOnceThatItsFollowersAreShortOfSpace(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 3)
+	c.leave(short, c.b, c.c)
+	refused := c.newClient().put("refused")
+	for range 5 {
+		c.a.restart()
+		c.RunFor(2 * time.Second)
+	}
+	c.ends(refused, "unknown")
+}
