@@ -15,6 +15,9 @@ import (
 // That map may be old: the node may have been down, cut off or restored. So each shard has in its log the version
 // of the last revocation, and its leader turns back any request that was checked against less. Neither answer is a verdict.
 
+// OldRevocations is the detail of that answer. Every release has these words, and the node that gets them asks for a newer map.
+const OldRevocations = "this node has not heard of the latest revocation"
+
 // Revoked reports whether a map has revoked the client's certificate.
 func (c *Client) Revoked(m *pb.ClusterMap) bool {
 	who := &c.Who

@@ -26,6 +26,8 @@ type Router interface {
 	AskWithin(timeout time.Duration, request *pb.Request, done func(*pb.Reply))
 	// Learn takes a committed map, which may be old or nil.
 	Learn(*pb.ClusterMap)
+	// OldMap is notified when calls are being turned back until there is a newer one.
+	OldMap() host.Signal
 }
 
 // Local is what a node knows of itself.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -18,6 +19,8 @@ type controlGroup struct {
 }
 
 func (g *controlGroup) Learn(m *pb.ClusterMap) { g.learned = m }
+
+func (g *controlGroup) OldMap() host.Signal { return nil }
 
 func (g *controlGroup) AskWithin(_ time.Duration, _ *pb.Request, done func(*pb.Reply)) {
 	g.asked++

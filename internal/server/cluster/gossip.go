@@ -11,6 +11,7 @@ import (
 // The map spreads in two ways, and each costs the cluster a fixed amount of work a node. The control group's leader
 // keeps a connection to every node, on which it sends each new map and hears who is alive. And every node now and then
 // compares maps with one other, so that one with a restored disk needs no control group to find its members.
+// It does so at once while its clients' calls are turned back for its old map.
 
 // These are in election time-outs.
 const gossipEvery, minHeartbeatEvery, maxHeartbeatEvery = 16, 2, 12
@@ -31,7 +32,10 @@ func (c *Cluster) Gossip() {
 		if !heard && len(members) > 1 || c.Map().Version < c.local.AnchoredMap() {
 			pause = c.Election
 		}
-		if !c.Sleep(host.Jitter(pause)) {
+		if c.router.OldMap().Wait(c.Ctx, host.Jitter(pause)) {
+			c.Sleep(host.Jitter(c.Election / 4))
+		}
+		if c.Ctx.Err() != nil {
 			return
 		}
 	}

@@ -62,6 +62,9 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 		r.reroute(p, c, reply.Route.GetNode())
 		return
 	}
+	if reply.Status == pb.Reply_BUSY && reply.Detail == access.OldRevocations {
+		r.oldMap.Notify()
+	}
 	r.routed.Add(-int64(c.Weight()))
 	g.noteServed()
 	g.guess.Store(p.Id)

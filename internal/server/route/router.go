@@ -46,6 +46,7 @@ type Router struct {
 	layout   atomic.Pointer[layout]
 	learning sync.Mutex // This is held to replace the layout, and guards hooks.
 	hooks    []func(old, latest *pb.ClusterMap)
+	oldMap   host.Signal // This says that a shard has turned a call back for an old map.
 
 	parked *host.Mailbox[*frontend.Call]
 	moved  host.Signal                   // This says that a leader or the map has changed, or that a link has come up.
@@ -58,7 +59,7 @@ type Router struct {
 func New(env *nodeenv.Env, budget int, verifier *proof.Verifier, newCall func(*pb.Request, func(*pb.Reply)) *frontend.Call) *Router {
 	return &Router{
 		Env: env, verifier: verifier, budget: budget, newCall: newCall,
-		parked: host.NewMailbox[*frontend.Call](env.Runtime), moved: env.Runtime.NewSignal(),
+		parked: host.NewMailbox[*frontend.Call](env.Runtime), moved: env.Runtime.NewSignal(), oldMap: env.Runtime.NewSignal(),
 	}
 }
 
@@ -70,6 +71,9 @@ func (r *Router) Attach(first *pb.ClusterMap, replicas Replicas) {
 
 // Wake has the parked calls routed again at once, since they may find their leader now.
 func (r *Router) Wake() { r.moved.Notify() }
+
+// OldMap is notified when a shard turns back a call that has come through this node, because some node's map is old.
+func (r *Router) OldMap() host.Signal { return r.oldMap }
 
 // Ask routes a request of this node's own. Done may run in any goroutine, and must never wait.
 func (r *Router) Ask(request *pb.Request, done func(*pb.Reply)) {

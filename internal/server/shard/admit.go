@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -27,7 +28,8 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case r == nil: // It has just been deleted.
 		g.set.Router.Park(c)
 	case g.revocationsStale(c): // The map is on its way, and seldom more than a moment behind.
-		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "this node has not heard of the latest revocation", RetryAfterMs: 2})
+		g.set.Router.OldMap().Notify()
+		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: access.OldRevocations, RetryAfterMs: 2})
 	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load()):
 		c.Unavailable(cluster.EpochPending)
 	case concernsDeletion(c.Request) && g.set.admitEnv.Level() == 0:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -102,7 +103,36 @@ func TestRevocationNeedsNoControlGroupToLast(t *testing.T) {
 	c.nodes[3].kill()
 	each(c.nodes[:3], (*server).losePower)
 	c.ends(c.newClientOn(again, c.NewDisk("state")).put("v1"), "v1")
-	must.Equal(t, c.send(applianceID, c.b, readRequest()).wait().Status, pb.Reply_DENIED)
+	c.b.deniesWithin(3 * time.Second) // It may not have saved the map.
+}
+
+// deniesWithin checks that a node serves the revoked appliance nothing, and soon knows why.
+func (s *server) deniesWithin(limit time.Duration) {
+	c := s.cluster
+	c.t.Helper()
+	for end := c.Now() + limit; ; c.RunFor(moment) {
+		// As the map arrives, the node closes the connection.
+		if reply := c.send(applianceID, s, readRequest()).wait(); reply != nil && reply.Status != pb.Reply_BUSY || c.Now() > end {
+			must.Equal(c.t, reply.GetStatus(), pb.Reply_DENIED)
+			return
+		}
+	}
+}
+
+// Until it has the map, the shards turn back the calls of all its clients.
+func TestANodeThatMissedARevocationFetchesTheMapWithoutTheControlGroup(t *testing.T) {
+	for try := range 5 { // The routine comparison of maps might come in time once.
+		c := newCluster(t, withGateway)
+		e := c.nodes[4]
+		c.RunFor(time.Duration(try) * time.Second)
+		resume := e.process.Pause()
+		release := c.holdPipes(func(p *machine.Pipe) bool { return p.From.Machine == c.nodes[3].Machine && p.To == e.process })
+		must.Get(c.officer().revoke(applianceID.Name).wait())
+		c.nodes[3].kill()
+		resume()
+		e.deniesWithin(time.Second)
+		release()
+	}
 }
 
 func TestRevocationLeavesADoubtInDoubt(t *testing.T) {
