@@ -10,7 +10,7 @@ Status: fixed
 which was in a map that the restored disks lacked too. The operator counted that replica as within reach, found no excuse for shard 1, and so returned no disk at all.
 A regression in the stores was the first guess, and was wrong.
 
-**Fix.** A new replica that the status does not list is not counted as holding a promise. The seed, the limits and the product are unchanged.
+**Fix.** A new replica is not counted as holding a promise while the control group is out and no node of its shard has saved a map that has it. The seed, the limits and the product are unchanged.
 
 **Test.** `sim.TestSeeds`, seed 1562.
 

@@ -13,6 +13,7 @@ We first guessed that a follower's time-out was too short, and then that the lea
 
 **Fix.** A peer counts as a measure only once it has finished a write (`health/judge.go`).
 
-**Test.** `health.TestAPeerThatHasNotWrittenIsNoMeasure`. That case of `TestSlowNodesElectALeader` keeps its limit, and passed with seeds 1 to 300. It replaces a test that ran the same case with one seed after another until it failed.
+**Test.** `health.TestAPeerThatHasNotWrittenIsNoMeasure`. `scenario.TestTheFirstNodeToJoinItsAnchorsDoesNotTakeItselfForSlow` shows the cause on whole nodes.
+`TestStarvedNodesKeepTheirFirstLeaderAfterAPowerCut` runs the case that failed with 16 seeds and the same limit.
 
 **Cost.** None.

@@ -104,6 +104,40 @@ func TestSlowNodesElectALeader(t *testing.T) {
 	}
 }
 
+// The nodes join their anchors seconds apart, and the first to write must not take themselves for slow.
+func TestStarvedNodesKeepTheirFirstLeaderAfterAPowerCut(t *testing.T) {
+	way := allSlow["starved, and disks of 0.7 s"]
+	write := way.nodes + way.anchors + 8*way.lateness
+	eachSeed(t, 16, func(t *testing.T) {
+		c := newRoomyCluster(t)
+		l := c.startLoad(2, 100, 50*time.Millisecond)
+		c.RunFor(time.Second)
+		each(c.nodes, func(s *server) { s.disk.SyncTime, s.Lateness = way.nodes, way.lateness })
+		each(c.anchors, func(s *server) { s.disk.SyncTime = way.anchors })
+		c.RunFor(3 * write)
+		each(c.nodes, (*server).losePower)
+		c.RunFor(moment)
+		before, limit := l.commits, 5*time.Second+25*write
+		if !c.RunUntil(limit, func() bool { return l.commits > before+4 }) {
+			t.Errorf("%d commits in %v", l.commits-before, limit)
+		}
+		each(c.nodes, func(s *server) { must.Equal(t, s.status().GetSlowness(), nil) })
+	})
+}
+
+func TestTheFirstNodeToJoinItsAnchorsDoesNotTakeItselfForSlow(t *testing.T) {
+	c := newRoomyCluster(t)
+	c.startLoad(2, 100, 50*time.Millisecond)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = time.Second })
+	c.RunFor(3 * time.Second)
+	c.b.part(c.anchors...)
+	c.c.part(c.anchors...)
+	each(c.nodes, (*server).losePower)
+	c.RunFor(patience)
+	must.Equal(t, c.a.joins(), true)
+	must.Equal(t, c.a.status().GetSlowness(), nil)
+}
+
 // Two candidates stand before either has written its vote, and both must wait for the third node to write its own.
 func TestRivalCandidatesWaitForTheDecidingVote(t *testing.T) {
 	c := newRoomyCluster(t)

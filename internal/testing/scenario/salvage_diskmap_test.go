@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -36,7 +37,9 @@ func TestASalvageTakesTheMapFromTheControlGroupsReplica(t *testing.T) {
 		}
 		c.fill(2, 3)
 		c.holds(3)
+		must.Equal(t, c.eventually(func() bool { return control.Balanced(c.change(new(pb.MapChange))) }), true)
 		version := c.change(new(pb.MapChange)).Version
+		c.send(adminID, c.a, statusRequest()).wait() // A disk calls an entry committed only once it has written another.
 		c.RunFor(moment)
 		each(c.servers(), (*server).kill)
 		c.a.loseMap()

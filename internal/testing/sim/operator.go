@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -43,7 +44,7 @@ func (s *sim) recover(c *caller) bool {
 				if latest, err := c.Status(ctx); err == nil {
 					first, status = cmp.Or(first, latest), latest
 					s.recovered = status.Healthy() && s.namesWrongClocks(status) && s.reshaped() && s.caughtUp(first, status)
-					if p, good = s.diskToReturn(status); s.recovered || p != nil && s.Now()-start > 6*s.election {
+					if p, good = s.diskToReturn(c, status); s.recovered || p != nil && s.Now()-start > 6*s.election {
 						return
 					}
 				}
@@ -85,8 +86,20 @@ func replicasOf(status *admin.Status, shard uint32) []admin.ReplicaStatus {
 	return nil
 }
 
+// unknownToPeers reports whether no node of a shard has saved a map that has one of its new replicas.
+func (s *sim) unknownToPeers(c *caller, info *pb.ShardInfo, newcomer *pb.Member) bool {
+	return !slices.ContainsFunc(info.Members, func(peer *pb.Member) bool {
+		if s.nodes[peer.Node-1] == s.dead {
+			return false
+		}
+		saved, err := hosting.LoadMap(c.process.Dir(s.nodes[peer.Node-1].programs[0].data.disk.Copy()))
+		s.must(err)
+		return slices.ContainsFunc(pb.ByID(saved.GetShards(), info.Id).GetMembers(), func(m *pb.Member) bool { return m.Replica == newcomer.Replica })
+	})
+}
+
 // diskToReturn returns nil while any replica that is out has no excuse for it.
-func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
+func (s *sim) diskToReturn(c *caller, status *admin.Status) (needy *program, good *data) {
 	for _, info := range s.current.Shards {
 		var intact []*pb.Promise // of replicas that have joined since they started, and can be copied
 		var out []*program
@@ -95,16 +108,18 @@ func (s *sim) diskToReturn(status *admin.Status) (needy *program, good *data) {
 				return nil, nil // no other disk is damaged
 			}
 			p := s.nodes[member.Node-1].programs[0]
+			notJoined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && !r.Joined }
 			joined := func(r admin.ReplicaStatus) bool { return r.Node == p.Name && r.Joined }
 			switch promise := p.anchoredPromise(info.Id); {
 			case !info.Settled() && (promise.GetReplica() != member.Replica || promise.Stamp == nil): // it is new, and waits for the others
 			case info.Loss != nil && (promise == nil || promise.Stamp.GetIncarnation() == 0): // or for the admin's backup
 			case promise.GetReplica() != member.Replica:
 				return nil, nil
-			case member.Joining && !slices.ContainsFunc(replicasOf(status, info.Id), func(r admin.ReplicaStatus) bool { return r.Node == p.Name }):
-				// While the control group is out, the nodes may go by an older map, which lacks a new replica. None can ask that for its log.
+			case member.Joining && !status.Shards[0].Serving && s.unknownToPeers(c, info, member): // so none can ask it for its log
 			case !p.rotted && promise.Stamp.GetIncarnation() == p.incarnation.number:
 				intact = append(intact, promise)
+			case member.Joining && !slices.ContainsFunc(replicasOf(status, info.Id), notJoined):
+				// While the control group is out, a status may go by an older map, which lacks a new replica.
 			case !slices.ContainsFunc(replicasOf(status, info.Id), joined):
 				out = append(out, p)
 			}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,7 +17,8 @@ import (
 // A seed that once failed takes another course as soon as the code changes. So each failure is kept
 // as a story: the faults that it needs, in order, under the same workload, watchers and checker.
 func tell(t *testing.T, story func(*sim)) {
-	for seed := range uint64(1 + seedsPerProcessor/60) {
+	from, count := *first-1, cmp.Or(*seeds, 1+seedsPerProcessor/60)
+	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := newSim(t, seed, nil)
 			s.nodeCount, s.replicas, s.shards, s.think = 3, 3, 1, s.election/2
