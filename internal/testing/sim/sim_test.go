@@ -23,20 +23,8 @@ var (
 	worker = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it")
 )
 
-// destroysEveryCopy is a seed whose faults leave no copy of one version's contents: one node never got them,
-// they rot on the second, and an older clone then takes the third's place. The read must say so, and all else must hold.
-const destroysEveryCopy = 919
-
 func run(t *testing.T, seed uint64) (result Result) {
-	t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-		s := newSim(t, seed, nil)
-		if seed == destroysEveryCopy {
-			s.damaged = `version 2 of "site/1"`
-		}
-		if result = s.run(seed); s.damaged != "" && s.damagedRead == nil {
-			t.Error("this seed no longer destroys every copy: take out its exception")
-		}
-	})
+	t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { result = Run(t, seed, nil) })
 	return result
 }
 
