@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -33,4 +35,25 @@ func TestARestoreFindsTheAnchorsOfNodesThatAreOff(t *testing.T) {
 	admin.run(failed, restore...).says("still run", "stop anchor-1, anchor-2, anchor-3 for good")
 	c.each([]string{"anchor-1", "anchor-2", "anchor-3"}, c.Stop)
 	admin.run(failed, restore...).says("add --confirm")
+}
+
+func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	ports := must(topology.ReservePorts(2))
+	defer ports.Release()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backup := c.admin(), t.TempDir()
+	admin.run(ok, "backup", "create", backup)
+	check(t, c.Stop("anchor-2"))
+	c.resize(ok, "anchor", "replace", "anchor-2", "--address", ports.Addresses[0])
+	check(t, c.restart("anchor-2"))
+	c.each([]string{"node-1", "anchor-1", "anchor-3"}, c.Stop)
+	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
+	admin.run(failed, restore...).says("stop anchor-2 for good")
+
+	check(t, os.RemoveAll(c.Path("ca.register")))
+	admin.run(failed, restore...).says("add --confirm")
+	known := filepath.Join(t.TempDir(), "topology.toml")
+	check(t, os.WriteFile(known, fmt.Appendf(nil, "development = true\n[[node]]\naddress = %q\n[[anchor]]\naddress = %q\n", ports.Addresses[1], ports.Addresses[0]), 0o600))
+	admin.run(failed, append(restore, "--topology", known)...).says("stop anchor-2 for good")
 }

@@ -177,6 +177,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [abort-refused-over-quota](bugs/abort-refused-over-quota.md): A rollout that ran into its quota could be neither aborted nor reverted by its author.
 - [abort-refused-when-short-of-space](bugs/abort-refused-when-short-of-space.md): A rollout that had filled the disks could not be aborted.
 - [accept-loss-ends-serving-shard](bugs/accept-loss-ends-serving-shard.md): With one link down, `accept-loss` ended a shard that served.
+- [accept-loss-refused-by-newer-map](bugs/accept-loss-refused-by-newer-map.md): `accept-loss` failed if the map changed while it verified the backup.
 - [accept-loss-waits-on-read-only-nodes](bugs/accept-loss-waits-on-read-only-nodes.md): `accept-loss` never ended while nodes on read-only disks ran.
 - [admin-stays-on-cut-off-node](bugs/admin-stays-on-cut-off-node.md): Admin commands stayed on a node that was cut off.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
@@ -313,6 +314,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [resolve-closes-misspelt-object](bugs/resolve-closes-misspelt-object.md): The library's Resolve gave a signed "closed" for a misspelt object.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.
 - [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
+- [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
@@ -331,6 +333,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
+- [salvage-hides-doubt-of-its-map](bugs/salvage-hides-doubt-of-its-map.md): A salvage could take an epoch that was given up, and name no gap.
 - [salvage-ignores-former-replicas](bugs/salvage-ignores-former-replicas.md): A salvage neither read nor named the stores of former replicas.
 - [salvage-ignores-kept-replicas-log](bugs/salvage-ignores-kept-replicas-log.md): A salvage read a former replica's kept store, but not its log.
 - [salvage-ignores-parent-disk](bugs/salvage-ignores-parent-disk.md): A salvage could not reach a child's versions in its parent's stores.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -49,7 +50,11 @@ func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.Cluster
 		status, err := r.pool.ClusterStatus(ctx)
 		return status.GetMap(), err
 	}
-	return r.pool.ChangeMap(ctx, change)
+	m, err := r.pool.ChangeMap(ctx, change)
+	if err == nil { // A restore looks for the machines there. The change stands even if it can't be noted.
+		_ = enrolment.NoteMap(ctx, r.profile, m)
+	}
+	return m, err
 }
 
 // AddNode registers a node with its anchors and with the control group, and writes its folder in dir.

@@ -106,6 +106,8 @@ func seed(from host.Dir, part *pb.Part, home string, shard uint32) error {
 type Restore struct {
 	Backup   *pb.Backup
 	Censuses []rescue.Census // There is one for each of the backup's parts.
+	// LastSeen has the machines as the admin last saw them. They may have moved or been added since the backup.
+	LastSeen *pb.ClusterMap
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
@@ -165,6 +167,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		r.Censuses = append(r.Censuses, census)
 	}
 	if err := r.registrar.CarrySettings(r.Backup.Map); err != nil {
+		return nil, err
+	}
+	if r.LastSeen, err = r.registrar.Machines(); err != nil {
 		return nil, err
 	}
 	settings := r.Backup.Map.Settings

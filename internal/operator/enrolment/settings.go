@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,15 +16,27 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Beside its copy of the register, the first admin keeps the settings and quotas of the newest map that it has seen,
+// Beside its copy of the register, the first admin keeps the settings, quotas and addresses of the newest map that it has seen,
 // since a backup can't know of later ones.
 
 const settingsSuffix = ".settings"
 
 // settingsOf returns the part of a map that is kept.
 func settingsOf(m *pb.ClusterMap) *pb.ClusterMap {
-	return &pb.ClusterMap{Version: m.Version, Settings: m.Settings, Values: slices.Clone(m.ValuesUnder(pb.QuotaPrefix))}
+	return &pb.ClusterMap{Version: m.Version, Settings: m.Settings, Values: slices.Clone(m.ValuesUnder(pb.QuotaPrefix)), Nodes: m.Nodes, Anchors: m.Anchors}
 }
+
+// NoteMap keeps that part of a map which the cluster has shown, if the profile is the first admin's.
+func NoteMap(ctx context.Context, admin *profile.Profile, m *pb.ClusterMap) error {
+	r := &Registrar{admin: admin, known: new(pb.ClusterMap), settings: settingsOf(m)}
+	if saved, err := r.readSettings(); err == nil && !later(m, saved) {
+		return nil
+	}
+	return r.writeCopy(ctx)
+}
+
+// Machines returns a map with the nodes and anchors that were last seen, if any.
+func (r *Registrar) Machines() (*pb.ClusterMap, error) { return r.readSettings() }
 
 // later orders two maps. A restored cluster repeats the versions that followed its backup, and has a later first epoch.
 func later(a, b *pb.ClusterMap) bool {
@@ -36,7 +49,7 @@ func (r *Registrar) readSettings() (*pb.ClusterMap, error) {
 	if r.copyPath() == "" {
 		return saved, nil
 	}
-	data, err := profile.ReadFile(path, pb.MaxValues)
+	data, err := profile.ReadFile(path, 2*pb.MaxValues)
 	if errors.Is(err, fs.ErrNotExist) {
 		return saved, nil
 	} else if err != nil {

@@ -83,7 +83,7 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
 		}
 		if !part.Current {
-			part.Unread = append(part.Unread, v.unmapped()...)
+			part.Unread = append(part.Unread, v.unmapped(shard)...)
 		}
 		b.Parts = append(b.Parts, part)
 		for _, m := range shard.Members {

@@ -29,19 +29,9 @@ import (
 
 // Accept carries a plan out, and returns the new shard once that serves.
 func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
-	var refused error
-	if !p.Begun {
-		m, err := a.pool.ChangeMap(ctx, nil)
-		if err != nil {
-			return nil, err
-		}
-		if err := checkRoom(m); err != nil {
-			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
-				"Restore the cluster instead, which makes room", err)
-		}
-		if _, refused = a.pool.ChangeMap(ctx, p.change); refused != nil && !errors.Is(refused, link.ErrInvalid) {
-			return nil, refused
-		}
+	p, err := a.begin(ctx, p)
+	if err != nil {
+		return nil, err
 	}
 	for tries := (&releasing{silent: map[uint32]int{}}); ; {
 		v, err := a.look(ctx)
@@ -54,7 +44,7 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 		case !v.shard(control.Group).GetServing():
 			waitingFor = "the control group"
 		case shard == nil || shard.Loss.Shard != p.Part.LogOf().Id || shard.Loss.Index != p.Part.Log.LastIndex:
-			return nil, cmp.Or(refused, errors.New("another admin has replaced the shard meanwhile"))
+			return nil, errors.New("another admin has replaced the shard meanwhile")
 		case v.shard(shard.Id).GetServing():
 			return shard, nil
 		default:
@@ -67,6 +57,36 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 			return nil, err
 		}
 	}
+}
+
+// begin takes the first step, and returns the plan by which it was taken. A plan holds for one version of the map,
+// so it is made again if anything has changed that, as long as it loses the same.
+func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
+	for !p.Begun {
+		m, err := a.pool.ChangeMap(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkRoom(m); err != nil {
+			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
+				"Restore the cluster instead, which makes room", err)
+		}
+		if m, err = a.pool.ChangeMap(ctx, p.change); err == nil || m.GetVersion() <= p.change.GetIfVersion() {
+			return p, err
+		}
+		if successor(m, p.Shard) != nil { // An earlier copy of the request may have done it.
+			break
+		}
+		again, err := a.assess(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if again.Part != p.Part || again.Child != 0 && again.Child != p.Child {
+			return nil, fmt.Errorf("shard %d has been split or has changed its range since the plan was made, so nothing has been changed", p.Shard)
+		}
+		p = again
+	}
+	return p, nil
 }
 
 // seed sends the backup to a new replica, if none has it or is getting it.

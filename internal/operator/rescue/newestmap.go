@@ -53,9 +53,18 @@ func (a *Admin) mayBeAhead(v view, n *pb.NodeStatus) bool {
 	return mapVersionOf(n) > v.Map.Version || untold && !a.askedMap[n.Id]
 }
 
-// unmapped names the shards that a disk has, and that were made after the view's map.
-func (v view) unmapped() (unread []string) {
+// unmapped names all that says that the view's map may be too old for a shard's part: the later shards that a disk has, and the later maps
+// that anchors know of. Without the control group, any silent node may have such a map. The part names the shard's own by itself.
+func (v view) unmapped(shard *pb.ShardInfo) (unread []string) {
+	const risk = "in which this shard may have been replaced or split"
 	for _, n := range v.Nodes {
+		switch name := v.Map.Node(n.Id).GetName(); {
+		case v.shard(control.Group).GetServing() || name == "":
+		case n.MapVersion > v.Map.Version:
+			unread = append(unread, fmt.Sprintf("version %d of the map, which the anchors of %s know of, and %s. The newest that is left is %d", n.MapVersion, name, risk, v.Map.Version))
+		case n.ClockMs == 0 && shard.MemberOn(n.Id) == nil:
+			unread = append(unread, fmt.Sprintf("%s, which does not answer, and may have a newer map, %s", name, risk))
+		}
 		if n.UnmappedShard >= control.NextShard(v.Map) {
 			unread = append(unread, fmt.Sprintf("shard %d on %s, which no map that is left names. It may have replaced this shard, or been split from it",
 				n.UnmappedShard, v.Map.Node(n.Id).GetName()))

@@ -57,6 +57,12 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if err != nil {
 		return nil, err
 	}
+	return a.assess(ctx, &Plan{Shard: shard, Backup: b, dir: dir})
+}
+
+// assess makes a plan afresh, for the shard and the backup of an earlier one. The part that that has verified is not read again.
+func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
+	shard, b, dir := earlier.Shard, earlier.Backup, earlier.dir
 	v, err := a.look(ctx)
 	if err != nil {
 		return nil, err
@@ -86,7 +92,9 @@ func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, 
 	if p.Begun && (p.Part.LogOf().Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
 		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", newShard.Id, shard, newShard.Loss.Index)
 	}
-	if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
+	if p.Part == earlier.Part {
+		p.Census = earlier.Census
+	} else if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
 		return p, err
 	}
 	if !p.Census.holds(p.Part, target) {

@@ -86,16 +86,22 @@ func errOldName(name string) error {
 	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
 }
 
-// Survivors returns the names of the machines that still run, at a backup's addresses or at the admin's, which may be newer.
+// Survivors returns the names of the machines that still run, at the admin's addresses, or at those of a backup's map or of any other.
 // They must be stopped for good before it is restored, since nothing else keeps the old cluster from serving beside the new one.
 // That goes for anchors too: nodes that are off can't be found, but can't serve without those when they return.
 // An address at which a machine can't be ruled out stands in place of a name.
-func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
-	addresses := slices.Clone(a.Addresses)
-	for _, node := range b.Map.Nodes {
-		addresses = append(addresses, node.Address)
+func (a *Admin) Survivors(ctx context.Context, b *pb.Backup, others ...*pb.ClusterMap) (names []string) {
+	addresses, anchors := slices.Clone(a.Addresses), []string(nil)
+	for _, m := range append(others, b.Map) {
+		for _, node := range m.GetNodes() {
+			addresses = append(addresses, node.Address)
+		}
+		for _, anchor := range m.GetAnchors() {
+			anchors = append(anchors, anchor.Address)
+		}
 	}
 	slices.Sort(addresses)
+	slices.Sort(anchors)
 	var mu sync.Mutex
 	dials := host.NewGroup(a.Runtime)
 	probe := func(address string, role pki.Role) {
@@ -110,8 +116,8 @@ func (a *Admin) Survivors(ctx context.Context, b *pb.Backup) (names []string) {
 	for _, address := range slices.Compact(addresses) {
 		probe(address, pki.Node)
 	}
-	for _, anchor := range b.Map.Anchors {
-		probe(anchor.Address, pki.Anchor)
+	for _, address := range slices.Compact(anchors) {
+		probe(address, pki.Anchor)
 	}
 	dials.Wait()
 	slices.Sort(names)

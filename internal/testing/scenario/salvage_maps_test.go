@@ -1,11 +1,16 @@
 package scenario
 
 import (
+	"context"
 	"slices"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // loseMap deletes both copies of a stopped node's saved map.
@@ -63,6 +68,39 @@ func TestASalvageNamesAShardThatNoMapIsLeftOf(t *testing.T) {
 	c.b.start()
 	c.c.restore(old)
 	c.names(c.newDesk().backUp(true).Parts[0], "shard 2 on b, which no map")
+}
+
+// Only a has heard of the new epoch, and it has no replica of the old shard.
+func TestASalvageNamesWhatMayKnowOfALaterEpoch(t *testing.T) {
+	c, old := afterAcceptedLoss(t)
+	c.b.restore(c.empty())
+	c.c.restore(old)
+	c.names(c.newDesk().backUp(true).Parts[0], "a, which does not answer, and may have a newer map")
+
+	each(c.anchors, (*server).start)
+	c.a.restore(c.empty())
+	c.RunFor(patience)
+	b := c.newDesk().backUp(true)
+	must.Equal(t, b.Parts[0].Shard.Id, 1)
+	c.names(b.Parts[0], "version ")
+}
+
+func TestALossIsAcceptedThoughTheMapHasChangedSinceThePlan(t *testing.T) {
+	c := newCluster(t, shardOnBAndC)
+	c.fill(1, 3)
+	d := c.newDesk()
+	d.backUp(false)
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
+	c.RunFor(patience)
+	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
+		plan := must.Get(admin.Assess(ctx, 1, p.Dir(d.disk)))
+		other := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
+		defer other.Close()
+		must.Get(other.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}}))
+		_, err := admin.Accept(ctx, plan)
+		return err
+	}))
+	c.holds(3)
 }
 
 func TestAMapThatDidNotFitIsSavedOnceThereIsRoom(t *testing.T) {
