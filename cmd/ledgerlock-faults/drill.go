@@ -31,7 +31,7 @@ func drillCommand() *cobra.Command {
 	flags.Float64Var(&d.Rate, "rate", 20000, "commits a second, of the whole fleet")
 	flags.DurationVar(&d.Bound, "bound", 30*time.Second, "how long a call, or a rotation, may take with no fault")
 	flags.DurationVar(&d.Skew, "skew", 100*time.Millisecond, "the most by which two machines' clocks differ")
-	flags.DurationVar(&d.Recovery, "recovery", 5*time.Minute, "how long after the last step the cluster may take to be healthy")
+	flags.DurationVar(&d.Recovery, "recovery", 150*time.Second, "how long after the start of a replacement the cluster may take to be healthy")
 	_ = cmd.MarkPersistentFlagRequired("start") // it exists
 	cmd.AddCommand(drillServeCommand(d), drillFleetCommand(d), drillAdminCommand(d), drillReportCommand(d))
 	return cmd

@@ -22,7 +22,7 @@ type Drill struct {
 	Entries int
 	// Bound is how long a call may take with no fault, and Skew the most by which two clocks differ.
 	Bound, Skew time.Duration
-	// Recovery is how long after the last step the cluster may take to be healthy, since a replacement may start late.
+	// Recovery is how long after the start of a replacement the cluster may take to be healthy.
 	Recovery time.Duration
 }
 
@@ -56,6 +56,7 @@ const (
 	actPartitionEnds        = "partition-ends"
 	actRetain               = "retain"
 	actRestoreShard         = "restore-shard"
+	actReplace              = "replace"
 	actEnd                  = "end"
 )
 
@@ -94,7 +95,7 @@ var acts = map[string]act{
 	"slow-ends":      {about: "you end either", onMachines: true},
 	"power-cut":      {about: "you cut the machines' power, and start them again", onMachines: true},
 	"destroy":        {about: "you destroy them", onMachines: true},
-	"replace":        {about: "you start new ones from the same folders, with no data", onMachines: true, needs: "destroy"},
+	actReplace:       {about: "you start new ones from the same folders, with no data; the admin waits until the cluster is healthy", onMachines: true, needs: "destroy"},
 	actEnd:           {about: "the load stops, and the audit begins"},
 }
 

@@ -141,8 +141,8 @@ func (a *drillAdmin) expectSlow(s Step) error {
 func (a *drillAdmin) step(ctx context.Context, s Step) (err error) {
 	a.say("%v%s", s, a.costs())
 	limit := a.Bound
-	if s.Act == actEnd {
-		limit = max(limit, a.Recovery)
+	if s.Act == actReplace {
+		limit = a.Recovery
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -154,7 +154,7 @@ func (a *drillAdmin) step(ctx context.Context, s Step) (err error) {
 		}
 	case actRetain:
 		err = retain(ctx, a.admin, s.History)
-	case actEnd:
+	case actReplace, actEnd:
 		var status *admin.Status
 		for status, err = a.client.Status(ctx); err != nil || !status.Healthy(); status, err = a.client.Status(ctx) {
 			if !sleep(ctx, statusEvery) {

@@ -12,10 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -135,5 +137,35 @@ func TestASlowMachineMustBeNamed(t *testing.T) {
 	}
 	if err := a.expectSlow(steps[2]); err != nil {
 		t.Errorf("the step after that says: %v", err)
+	}
+}
+
+func TestTheTimeToRecoverCountsFromTheReplacement(t *testing.T) {
+	ports, err := topology.ReservePorts(6)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ports.Release()
+	dir := t.TempDir()
+	if _, err = deploy.Init(dir, topology.Loopback(ports.Addresses, 3)); err != nil {
+		t.Fatal(err)
+	}
+	p, err := profile.Load(filepath.Join(dir, profile.AdminFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	library, err := ledgerlock.New(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer library.Close()
+	record, err := check.Create(filepath.Join(dir, "admin"+recordSuffix))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer record.Close()
+	a := &drillAdmin{Drill: &Drill{Bound: time.Hour, Recovery: time.Millisecond}, client: newWitness(record, p).Client(auditorNumber, library), out: io.Discard}
+	if a.step(t.Context(), Step{Act: actReplace}) == nil {
+		t.Error("a replacement passes although no machine runs")
 	}
 }

@@ -36,9 +36,6 @@ func TestScenarios(t *testing.T) {
 			continue
 		}
 		t.Run(s.Name, func(t *testing.T) {
-			if local.Race && (s.Name == "identity" || s.Name == "disaster") {
-				t.Skip("it takes over a minute with the race detector, under which package e2e runs the same commands")
-			}
 			if t.Parallel(); s.traced {
 				needTracer(t)
 			}
