@@ -43,3 +43,26 @@ func TestAnExitCodeAgreesWithWhatTheNextLineWillRead(t *testing.T) {
 	d.commit(ok, "c")
 	d.isAt("c", 1)
 }
+
+// Without its mark, the intent would pass a later change with the same contents off as a repeat.
+func TestACommandThatCannotMarkAnIntentAsShownAsksToBeRepeated(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	readOnly := d
+	readOnly.shell = d.unshared(mountReadOnly, d.state)
+	id := d.doubt(true, "a")
+	readOnly.run(unknown, "lookup", "a", id).says("cannot record", "run the same line again")
+	d.run(ok, "lookup", "a", id)
+	readOnly.run(ok, "lookup", "a", id)
+
+	catch := d.trap.LoseReply()
+	line := d.with(d.contents).spawn("commit", "b", "-", "--timeout", patience.String())
+	await(t, "the reply is lost", catch.Answered)
+	check(t, line.Signal(unix.SIGSTOP))
+	d.trap.Heal()
+	full := d
+	full.wrapper = []string{"prlimit", "--fsize=0"}
+	full.run(unknown, "reconcile", "b").says("run the same line again")
+	check(t, line.Signal(unix.SIGCONT))
+	line.exits(ok)
+}

@@ -388,6 +388,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 - [unverified-evidence-after-ca-rotate](bugs/unverified-evidence-after-ca-rotate.md): Unverified evidence got a signed loss after the CA was replaced.
 - [unwritable-state-swallows-later-change](bugs/unwritable-state-swallows-later-change.md): With a read-only state directory, a later change was reported and never made.
+- [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.

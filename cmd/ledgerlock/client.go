@@ -70,7 +70,7 @@ type invocation struct {
 	ctx       context.Context // This ends with the time-out, or a signal.
 	timer     *time.Timer
 	directory *intent.Directory
-	told      []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop.
+	told      []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop or mark.
 }
 
 // withClient runs talk with a client, within the time-out.
@@ -119,8 +119,8 @@ func (f *clientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock
 	return client, directory, err
 }
 
-// wouldBeToldAgain reports whether the next line with the same contents will be given a receipt that this one has told.
-// That line must then be a repeat, and not a later change. A write that has failed may be readable all the same, so it reads the directory afresh.
+// wouldBeToldAgain reports whether the next change with the same contents will be given a receipt that this command has told.
+// That must then be a repeat, and not a later change. A write that has failed may be readable all the same, so it reads the directory afresh.
 func (c *invocation) wouldBeToldAgain(profile *ledgerlock.Profile) bool {
 	client, directory, err := c.newClient(profile)
 	if err != nil {
@@ -128,8 +128,8 @@ func (c *invocation) wouldBeToldAgain(profile *ledgerlock.Profile) bool {
 	}
 	defer client.Close()
 	return slices.ContainsFunc(c.told, func(v ledgerlock.Verdict) bool {
-		doubts, err := directory.Doubts(context.WithoutCancel(c.ctx), v.Object)
-		return err != nil || slices.Contains(doubts, intent.Doubt{ID: v.ID})
+		untold, err := directory.SeemsUntold(context.WithoutCancel(c.ctx), v.Object, v.ID)
+		return err != nil || untold
 	})
 }
 

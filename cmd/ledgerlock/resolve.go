@@ -95,6 +95,7 @@ So an ID without a verdict is unknown, and may still commit.`,
 			case v.Outcome == ledgerlock.Unknown:
 				defer advise(cmd, v, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
 			}
+			c.noteTold(v)
 			return f.conclude(cmd, v)
 		})
 	}

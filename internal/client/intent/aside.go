@@ -161,7 +161,7 @@ func (d *Directory) setAside() error {
 func (d *Directory) setAsideInNames(changes []change) error {
 	return d.unlocked(func() error {
 		for _, c := range changes {
-			if !c.owed() || c.record != nil || c.left && !c.shown { // The last is only a hint.
+			if !c.owed() || c.record != nil || c.isHint() {
 				continue
 			}
 			f, err := d.log.dir.Create(c.spell())
@@ -182,3 +182,6 @@ func (d *Directory) setAsideInNames(changes []change) error {
 
 // owed reports whether the change is a drop, or the like, that nothing on the disk has.
 func (c change) owed() bool { return c.request == nil && !c.aside }
+
+// isHint reports whether no caller can get a wrong answer if the change is lost.
+func (c change) isHint() bool { return c.left && !c.shown }

@@ -20,7 +20,7 @@ import (
 //   - While a call may still tell the verdict, its process holds the lock that the intent names as its sender.
 //     It lets go of that only once the drop is durable. Nobody else is given such an intent, and no listing drops it.
 //   - If it is not known whether the sender has been told, the intent stays, and is marked as shown.
-//   - A drop is never given up. If the log can't take it, it is set aside (aside.go), or Close fails.
+//   - A drop or a mark is never given up. If the log can't take it, it is set aside (aside.go), or Close fails.
 
 // ErrShown is why a change is not taken for the repeat of an intent that is marked as shown.
 var ErrShown = errors.New("its verdict may have been told already: resolve its ID to make this a new change")
@@ -177,6 +177,15 @@ func (d *Directory) NoteListed(object string, id proof.ID) {
 	if k := (key{object, id}); !d.isAnothers(d.state.intents[k].label) {
 		d.show(k)
 	}
+}
+
+// SeemsUntold reports whether there is an intent that its owner would find by its contents, and take for one that ended untold.
+func (d *Directory) SeemsUntold(ctx context.Context, object string, id proof.ID) (bool, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.refresh(ctx)
+	v, found := d.state.intents[key{object, id}]
+	return found && v.owner != Other && !v.shown, err
 }
 
 func (d *Directory) show(k key) {

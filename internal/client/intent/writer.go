@@ -62,9 +62,9 @@ func (d *Directory) unwritten() bool {
 	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged) && d.loaded.Load()
 }
 
-// owes reports whether the queue has a drop that nothing on the disk has.
+// owes reports whether the queue has a drop, or a mark as shown, that nothing on the disk has.
 func (d *Directory) owes() bool {
-	return slices.ContainsFunc(d.queue, func(c change) bool { return c.owed() && !c.left })
+	return slices.ContainsFunc(d.queue, func(c change) bool { return c.owed() && !c.isHint() })
 }
 
 // unlocked runs f, which may wait, without the mutex.
