@@ -19,3 +19,14 @@ func TestADamagedStoreIsAProblemThoughItsReplicaHasJoined(t *testing.T) {
 	must.Equal(t, strings.Join(status.Problems(), "; "), "shard 1 on node-1: its store is damaged, and waits to be rebuilt: a bad block")
 	must.Equal(t, shard.Replicas[0].DamagedVersions, 2)
 }
+
+func TestDamagedContentsAreAProblemOnlyUntilEveryNodeHasBeenAsked(t *testing.T) {
+	for seeking, problems := range map[bool]int{true: 1, false: 0} {
+		status := Status{Shards: []ShardStatus{shardStatus(&pb.ClusterStatus{
+			Map:    &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1, Name: "node-1"}}},
+			Shards: []*pb.ShardStatus{{Id: 1, Serving: true}},
+			Nodes:  []*pb.NodeStatus{{Id: 1, Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true, Store: &pb.StoreStatus{Unmended: 2, Seeking: seeking}}}}},
+		}, &pb.ShardInfo{Id: 1, Members: []*pb.Member{{Node: 1}}})}}
+		must.Equal(t, len(status.Problems()), problems)
+	}
+}

@@ -96,6 +96,8 @@ type ReplicaStatus struct {
 	Damage string `json:"damage,omitempty"`
 	// DamagedVersions counts the versions whose contents it can't read, and that no peer could supply.
 	DamagedVersions uint64 `json:"damaged_versions,omitempty"`
+	// Seeking is set while it has damaged contents, and some node that may have the last copy has yet to be asked.
+	Seeking bool `json:"seeking,omitempty"`
 }
 
 // Healthy reports whether every shard serves and every replica has joined.
@@ -124,6 +126,7 @@ func (s *Status) Problems() (problems []string) {
 		for _, r := range shard.Replicas {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
 			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
+			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
 		}
 	}
 	return problems
@@ -222,7 +225,7 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 				replica = ReplicaStatus{
 					Node: replica.Node, Joined: r.Joined, Problem: link.Printable(r.Problem),
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(), CopiedBytes: r.CopiedBytes,
-					Damage: link.Printable(r.Store.GetDamage()), DamagedVersions: r.Store.GetUnmended(),
+					Damage: link.Printable(r.Store.GetDamage()), DamagedVersions: r.Store.GetUnmended(), Seeking: r.Store.GetSeeking(),
 				}
 				if r.Figures.GetNoRoom() && s.Problem == "" {
 					s.Problem = "it takes no new commits: too many of its nodes are short of disk space"

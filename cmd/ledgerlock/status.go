@@ -103,7 +103,7 @@ func describeExpiries(nodes []admin.NodeStatus) (text string) {
 	return text
 }
 
-// describeDamagedVersions is no problem for --strict, since stopping a machine makes it no worse.
+// describeDamagedVersions is no problem for --strict, once every node has been asked, since losing a machine then makes it no worse.
 func describeDamagedVersions(shards []admin.ShardStatus) (text string) {
 	for _, shard := range shards {
 		for _, r := range shard.Replicas {

@@ -10,7 +10,7 @@ The versions that had stayed in the parent were mended from it. Those that had g
 **Cause.** A split ends without a replica that is down, and takes placeholders for what the others can't read. The returning node's replica of the child copied those from its peers.
 Its store of the parent still had the contents, but a replica asked only its own shard's stores for them.
 
-**Fix.** If no peer has some contents, a replica asks the members of every shard that once held its range (`replica/ancestors.go`).
+**Fix.** If no peer has some contents, a replica asks the members of every shard that once held its range (`replica/elsewhere.go`).
 It takes a row only if that has the binding of its own receipt, since the two shards use the same positions for different requests after the split.
 
 **Test.** `scenario.TestASplitStrandsNoLastCopy` and `store.TestAnAncestorsRowMustBeTheRequestOfItsReceipt`.

@@ -13,7 +13,7 @@ func (h *Host) Scrub() {
 					read, turn = true, at+1
 				}
 				r.Mend(h.Ctx)
-				r.MendFromAncestors(h.Ctx, h.Map())
+				r.MendFromElsewhere(h.Ctx, h.Map())
 			}
 		}
 	}

@@ -3,8 +3,11 @@ package hosting
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -35,6 +38,9 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	if request.Aside >= replica.FirstKept && conn.Peer().Role == pki.Admin {
 		return h.serveKept(conn, request, r)
 	}
+	if request.Aside >= replica.FirstKept && request.Chunk != 0 {
+		return h.serveKeptContents(conn, request, r)
+	}
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.
 	}
@@ -42,4 +48,30 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 		return r.ServeRemains(h.Ctx, conn, request)
 	}
 	return r.Serve(h.Ctx, conn, request)
+}
+
+// serveKeptContents lets a replica search the stores that this node has of its shard, but for that of its own replica, which may be nil.
+// Those are all known only once the node has the replica, or none, that the asker's map gives it.
+func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferRequest, own *replica.Replica) error {
+	g, inUse := h.Shards.Get(request.Promise.Shard), storeName(request.Promise)
+	settled := own == nil && request.Promise.Replica == 0 || own != nil && request.Promise.Replica != 0 && inUse == h.StoreFS.PathBase(own.Store.Dir)
+	names, err := h.StoreFS.List(h.StoreDir)
+	if !h.joined.Load() || g == nil || !settled || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return replica.ServeKeptContents(conn, request, nil, false)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		stem, unreadable := store.UnreadableStem(name)
+		if !unreadable {
+			stem = store.Stem(name)
+		}
+		shard, isStore := shardOfStore(stem)
+		return !isStore || shard != g.Id || own != nil && stem == inUse
+	})
+	var kept *store.Config
+	if i := int(request.Aside - replica.FirstKept); i < len(names) {
+		slices.Sort(names)
+		kept = new(h.replicaConfig(g, request.Promise).Store)
+		kept.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])
+	}
+	return replica.ServeKeptContents(conn, request, kept, true)
 }

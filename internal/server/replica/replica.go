@@ -111,8 +111,8 @@ type Replica struct {
 	copied      int                           // The last transfer copied this many bytes.
 	places      map[uint64]wal.Place          // These say where the node's log holds the entries that are not applied yet.
 	initialized atomic.Bool
-	// ancestorsAskedAt is when MendFromAncestors last had work. It belongs to the goroutine that mends.
-	ancestorsAskedAt time.Duration
+	// searchedAt is when MendFromElsewhere last had work. It belongs to the goroutine that mends.
+	searchedAt time.Duration
 
 	inbox       *host.Mailbox[event]
 	calls       *host.Mailbox[Call] // These calls are to be proposed. Nobody waits on this mailbox.

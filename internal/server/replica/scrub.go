@@ -50,6 +50,7 @@ type unmended struct {
 	imported bool          // The chunk arrived as a placeholder.
 	askedAt  time.Duration // The last attempt to mend it ended then. This is 0 before the first.
 	unheard  bool          // Some peer could not say then whether it has the contents.
+	search
 }
 
 func (r *Replica) elections(n int) time.Duration {
@@ -70,7 +71,7 @@ func (r *Replica) toMend(u unmended) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
 	if i := slices.IndexFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
-		u.count, u.askedAt, u.unheard = r.unmended[i].count, r.unmended[i].askedAt, r.unmended[i].unheard
+		u.count, u.askedAt, u.unheard, u.search = r.unmended[i].count, r.unmended[i].askedAt, r.unmended[i].unheard, r.unmended[i].search
 		r.unmended = slices.Delete(r.unmended, i, i+1)
 	}
 	r.unmended = slices.Insert(r.unmended[:min(len(r.unmended), maxUnmended-1)], 0, u)
@@ -80,6 +81,11 @@ func (r *Replica) toMend(u unmended) {
 func (r *Replica) suspect(s *store.Store) {
 	damaged, err := s.Suspect()
 	r.note(s, err, false)
+	noted, err := s.NotedDamage()
+	r.note(s, err, false)
+	damaged = append(noted, damaged...)
+	slices.Sort(damaged)
+	damaged = slices.Compact(damaged)
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
 	r.unmended = nil
@@ -151,6 +157,9 @@ func (r *Replica) Scrub() bool {
 	defer r.scrubbing.Unlock()
 	if step.Finished {
 		r.counts.scrubs, r.nextScrub = r.counts.scrubs+1, r.elections(scrubAgainAfter)
+		for i := range r.unmended {
+			r.unmended[i].begun = false
+		}
 		if r.found != nil { // The damaged store may be put back, and must then be scrubbed again.
 			r.nextScrub = r.elections(damageTimeout)
 		}
@@ -179,11 +188,15 @@ func (r *Replica) Mend(ctx context.Context) {
 	all := len(peers)
 	var allMended, newlyLeft int
 	for _, u := range due[:min(len(due), mendStep)] {
-		mended, left, heard, err := r.mendChunk(ctx, s, u.chunk, &peers)
-		u.askedAt, u.unheard = r.Runtime.Elapsed(), heard < all || err != nil
+		mended, left, answers, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		u.askedAt, u.unheard = r.Runtime.Elapsed(), answers.complete < all || err != nil
 		if r.note(s, err, false); err != nil { // What was known still holds.
 			left = u.count
 		}
+		if left > u.count {
+			u.search = search{}
+		}
+		u.peersAnswered = answers.sure == all && err == nil
 		allMended, newlyLeft = allMended+mended, newlyLeft+max(left-u.count, 0)
 		r.scrubbing.Lock()
 		r.counts.mended += uint64(mended)
@@ -198,6 +211,9 @@ func (r *Replica) Mend(ctx context.Context) {
 	if allMended > 0 {
 		r.syncMended(s)
 	}
+	if len(due) > 0 {
+		r.saveUnmended(s)
+	}
 	if allMended > 0 || newlyLeft > 0 {
 		r.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
 	}
@@ -206,6 +222,19 @@ func (r *Replica) Mend(ctx context.Context) {
 func (r *Replica) syncMended(s *store.Store) {
 	if !r.Log.Disk().Short { // A short disk's room is kept for the next checkpoint.
 		r.note(s, s.SyncMended(), false)
+	}
+}
+
+// saveUnmended lets the next start know of the damage at once. A scrub may take hours to find it again.
+func (r *Replica) saveUnmended(s *store.Store) {
+	var chunks []store.Chunk
+	r.scrubbing.Lock()
+	for _, u := range r.unmended {
+		chunks = append(chunks, u.chunk)
+	}
+	r.scrubbing.Unlock()
+	if !r.Log.Disk().Short {
+		r.note(s, s.NoteDamage(chunks), false)
 	}
 }
 
@@ -239,9 +268,13 @@ func (r *Replica) Unmendable(err error) (asked, everywhere bool) {
 	return false, false
 }
 
-// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list,
-// and counts those that have sent all that they have.
-func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left, heard int, err error) {
+// answers counts the peers that have sent all that they have of a chunk. One of an earlier release never says so, but is sure.
+type answers struct{ complete, sure int }
+
+// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
+// Contents that none has, and that a retention has dropped from one, are dropped here too.
+func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, heard answers, err error) {
+	var dropped store.Positions
 	mended, left, err = s.Mend(chunk, nil)
 	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
 		frame, failure := r.fetchContents(ctx, (*peers)[i].Node, chunk)
@@ -249,12 +282,18 @@ func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chu
 			*peers, i = slices.Delete(*peers, i, i+1), i-1
 			continue
 		}
-		if frame.End {
-			heard++
+		if dropped |= store.Positions(frame.Dropped); frame.End {
+			heard.complete++
+		}
+		if !frame.Unsure {
+			heard.sure++
 		}
 		var more int
 		more, left, err = s.Mend(chunk, frame.Rows)
 		mended += more
+	}
+	if left > 0 && err == nil && dropped != 0 {
+		left, err = s.Forget(chunk, dropped)
 	}
 	return mended, left, heard, err
 }
@@ -279,13 +318,19 @@ func (r *Replica) serveContents(ctx context.Context, conn *transport.Conn, chunk
 
 // sendContents marks its frame as the end if the store has been searched, and no other copy on this disk may have more.
 func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store.Chunk) error {
-	held := s.Holds(chunk) && r.Status().Joined
+	status, holds := r.Status(), s.Holds(chunk)
 	rows, err := s.Contents(chunk)
 	r.note(s, err, false)
+	frame := &pb.Transfer{Rows: rows}
+	frame.Unsure = !status.Joined || !holds && chunk.Index() <= status.Last || failedToRead(err) || errors.Is(err, store.ErrClosed)
+	if frame.End = holds && !frame.Unsure; frame.End && err == nil {
+		dropped, _ := s.Dropped(chunk) // After an error there are none, and the peer asks again.
+		frame.Dropped = uint32(dropped)
+	}
 	r.scrubbing.Lock()
 	r.neededUntil = r.elections(2 * mendAgainAfter)
 	r.scrubbing.Unlock()
-	return sendLast(conn, &pb.Transfer{Rows: rows, End: held && !failedToRead(err) && !errors.Is(err, store.ErrClosed)})
+	return sendLast(conn, frame)
 }
 
 // DescribeStore adds the scrub's metrics.
@@ -298,5 +343,6 @@ func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	}
 	for _, u := range r.unmended {
 		status.Unmended += uint64(u.count)
+		status.Seeking = status.Seeking || !u.peersAnswered || !u.othersAnswered
 	}
 }

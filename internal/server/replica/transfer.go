@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -127,6 +128,8 @@ type answer struct {
 	close func()
 }
 
+var errHungUp = errors.New("it has nothing to send")
+
 // ask sends a peer a request, and reads the first frame of the answer.
 func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequest) (answer, error) {
 	conn, release, err := r.Dial(node)
@@ -141,7 +144,9 @@ func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequ
 	}}
 	conn.Send(request)
 	if _, err = conn.ReceiveHello(); err == nil {
-		err = conn.Receive(s.first, transport.MaxFrame)
+		if err = conn.Receive(s.first, transport.MaxFrame); errors.Is(err, io.EOF) {
+			err = errHungUp
+		}
 	}
 	if err != nil {
 		s.close()

@@ -19,6 +19,7 @@
 //	collect.go, sweep.go                 dropping records, and contents
 //	snapshot.go, split.go, import.go     sending rows to another store, and taking them
 //	scrub.go, mend.go, lost.go           finding damage, mending contents, and going on without them
+//	dropped.go, noted.go                 damaged contents that peers have dropped, and those to look for after a start
 //	aside.go, readonly.go                damaged stores, and reading them
 //	patch.go, forward.go                 filling their gaps from a peer's
 //	check.go                             verifying a backup's rows

@@ -14,7 +14,7 @@ import (
 // a read-only disk. It also reads as little as it can, so it opens many a store that Open finds damaged.
 func OpenReadOnly(c Config) (*Store, error) {
 	tune := c.Tune
-	c.FS, c.Tune = lockIfAble{mendedFS{c.FS}}, func(o *pebble.Options) {
+	c.FS, c.Tune = locklessFS{mendedFS{c.FS}}, func(o *pebble.Options) {
 		if tune != nil {
 			tune(o)
 		}
@@ -73,12 +73,8 @@ func checkSequenceReadOnly(p *pebble.DB) error {
 	return nil
 }
 
-// lockIfAble lets Pebble do without its lock file, which it must write to. The node has locked the whole data directory.
-type lockIfAble struct{ vfs.FS }
+// locklessFS lets Pebble do without its lock file. The node has locked the whole data directory,
+// and a reader that made that file could keep a store from being deleted.
+type locklessFS struct{ vfs.FS }
 
-func (fs lockIfAble) Lock(name string) (io.Closer, error) {
-	if lock, err := fs.FS.Lock(name); err == nil {
-		return lock, nil
-	}
-	return io.NopCloser(nil), nil
-}
+func (locklessFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -89,4 +90,69 @@ func TestAnImportEndsNoEarlierThanItsRows(t *testing.T) {
 	r.holds(0)
 	must.Do(from(late, 1000))
 	r.holds(12)
+}
+
+// The peer is ahead, so it has dropped contents that are still a head's here.
+func TestAStoreForgetsOnlyDamagedContentsThatAPeerHasDroppedAndThatAreReplaced(t *testing.T) {
+	r, peer := newRig(t, retention), newRig(t, retention)
+	r.apply(4)
+	r.checkpoint()
+	forget := func() {
+		for _, chunk := range r.scrub() {
+			must.Get(r.Forget(chunk, must.Get(peer.Dropped(chunk))))
+			_, _, err := r.Mend(chunk, nil)
+			must.Do(err)
+		}
+	}
+	for _, name := range must.Get(r.logDir.List()) {
+		must.Do(r.logDir.Remove(name))
+	}
+	damaged := len(r.scrub())
+	peer.apply(12)
+	peer.checkpoint()
+	forget()
+	must.Equal(t, len(r.scrub()), damaged)
+
+	peer.clock += 10 * retention
+	must.Do(peer.Collect())
+	forget()
+	dropped := 0
+	for n := range objects {
+		name := fmt.Sprint("object-", n)
+		head := must.Get(r.Object(name)).Head.Version
+		for _, receipt := range must.Get(r.Receipts(name, 1, head)) {
+			request, err := r.Request(&receipt)
+			gone := request == nil && err == nil
+			if gone {
+				dropped++
+			}
+			must.Equal(t, gone && receipt.Head.Version == head, false)
+		}
+	}
+	must.Equal(t, dropped > 0, true)
+}
+
+func TestNotedDamageOutlastsACrash(t *testing.T) {
+	r := newRig(t, 0)
+	r.apply(12)
+	r.checkpoint()
+	must.Do(r.logDir.Remove(must.Get(r.logDir.List())[1]))
+	for _, damaged := range [][]store.Chunk{r.scrub(), nil} {
+		must.Do(r.NoteDamage(damaged))
+		r.restart()
+		must.Equal(t, fmt.Sprint(must.Get(r.NotedDamage())), fmt.Sprint(damaged))
+	}
+}
+
+// A peer may ask for a store that is aside while that is being deleted. A new file would make the deletion fail.
+func TestAReaderMakesNoFileInAStore(t *testing.T) {
+	r := newRig(t, 0)
+	r.apply(3)
+	r.checkpoint()
+	r.crash()
+	r.config.FS = r.fs
+	_ = r.fs.Remove("shard/LOCK")
+	before := len(must.Get(r.fs.List("shard")))
+	must.Do(must.Get(store.OpenReadOnly(r.config)).Close())
+	must.Equal(t, len(must.Get(r.fs.List("shard"))), before)
 }

@@ -684,16 +684,19 @@ func (x *Offer) GetUnreadable() string {
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
 // then the entries after those, then the end.
 type Transfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offer         *Offer                 `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	Rows          []*Transfer_Row        `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	Entries       []*Transfer_Entry      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	End           bool                   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	Progress      *Progress              `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // with rows
-	Damaged       bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
-	Pieces        []*Transfer_Entry      `protobuf:"bytes,110,rep,name=pieces,proto3" json:"pieces,omitempty"`    // entries of any log that the source has had, in no order
-	Urgency       Transfer_Urgency       `protobuf:"varint,120,opt,name=urgency,proto3,enum=ledgerlock.Transfer_Urgency" json:"urgency,omitempty"`
-	Remains       *Remains               `protobuf:"bytes,130,opt,name=remains,proto3" json:"remains,omitempty"` // with the offer, if an admin has asked for pieces
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Offer    *Offer                 `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	Rows     []*Transfer_Row        `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	Entries  []*Transfer_Entry      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	End      bool                   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Progress *Progress              `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"` // with rows
+	Damaged  bool                   `protobuf:"varint,61,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the source can't read on, and this is the last frame
+	Pieces   []*Transfer_Entry      `protobuf:"bytes,110,rep,name=pieces,proto3" json:"pieces,omitempty"`    // entries of any log that the source has had, in no order
+	Urgency  Transfer_Urgency       `protobuf:"varint,120,opt,name=urgency,proto3,enum=ledgerlock.Transfer_Urgency" json:"urgency,omitempty"`
+	Remains  *Remains               `protobuf:"bytes,130,opt,name=remains,proto3" json:"remains,omitempty"` // with the offer, if an admin has asked for pieces
+	// These answer a request for a chunk.
+	Dropped       uint32 `protobuf:"fixed32,170,opt,name=dropped,proto3" json:"dropped,omitempty"` // a bit for each of its positions at which a retention has left no contents
+	Unsure        bool   `protobuf:"varint,171,opt,name=unsure,proto3" json:"unsure,omitempty"`    // the source may have more than it can send just now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +792,20 @@ func (x *Transfer) GetRemains() *Remains {
 		return x.Remains
 	}
 	return nil
+}
+
+func (x *Transfer) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Transfer) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // Remains tells a salvage which logs a replica has had, so that it can judge the pieces.
@@ -1054,7 +1071,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05aside\x18n \x01(\rR\x05aside\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18o \x01(\tR\n" +
-	"unreadable\"\xee\x04\n" +
+	"unreadable\"\xa2\x05\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
@@ -1064,7 +1081,9 @@ const file_replica_proto_rawDesc = "" +
 	"\adamaged\x18= \x01(\bR\adamaged\x122\n" +
 	"\x06pieces\x18n \x03(\v2\x1a.ledgerlock.Transfer.EntryR\x06pieces\x126\n" +
 	"\aurgency\x18x \x01(\x0e2\x1c.ledgerlock.Transfer.UrgencyR\aurgency\x12.\n" +
-	"\aremains\x18\x82\x01 \x01(\v2\x13.ledgerlock.RemainsR\aremains\x1a-\n" +
+	"\aremains\x18\x82\x01 \x01(\v2\x13.ledgerlock.RemainsR\aremains\x12\x19\n" +
+	"\adropped\x18\xaa\x01 \x01(\aR\adropped\x12\x17\n" +
+	"\x06unsure\x18\xab\x01 \x01(\bR\x06unsure\x1a-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x1a~\n" +

@@ -251,6 +251,8 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.Damaged = m.Damaged
 	r.Urgency = m.Urgency
 	r.Remains = m.Remains.CloneVT()
+	r.Dropped = m.Dropped
+	r.Unsure = m.Unsure
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Transfer_Row, len(rhs))
 		for k, v := range rhs {
@@ -719,6 +721,12 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 		return false
 	}
 	if !this.Remains.EqualVT(that.Remains) {
+		return false
+	}
+	if this.Dropped != that.Dropped {
+		return false
+	}
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1530,6 +1538,26 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsure {
+		i--
+		if m.Unsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Dropped != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Dropped))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd5
+	}
 	if m.Remains != nil {
 		size, err := m.Remains.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2030,6 +2058,12 @@ func (m *Transfer) SizeVT() (n int) {
 	if m.Remains != nil {
 		l = m.Remains.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Dropped != 0 {
+		n += 6
+	}
+	if m.Unsure {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4147,6 +4181,36 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			m.Dropped = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Dropped = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6448,6 +6512,36 @@ func (m *Transfer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			m.Dropped = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Dropped = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

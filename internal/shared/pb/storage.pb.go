@@ -129,6 +129,7 @@ type StoreStatus struct {
 	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"` // versions whose contents are damaged now, and that no peer could supply
 	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`    // what has been found that only a new store can repair
 	Mending       bool                   `protobuf:"varint,141,opt,name=mending,proto3" json:"mending,omitempty"` // some contents are damaged, though the replica may not have counted them yet
+	Seeking       bool                   `protobuf:"varint,142,opt,name=seeking,proto3" json:"seeking,omitempty"` // and some node that may have a copy of them has yet to answer
 	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`      // why the shard has halted; it names an object, so it is for admins only
 	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`        // for admins only too
 	unknownFields protoimpl.UnknownFields
@@ -217,6 +218,13 @@ func (x *StoreStatus) GetDamage() string {
 func (x *StoreStatus) GetMending() bool {
 	if x != nil {
 		return x.Mending
+	}
+	return false
+}
+
+func (x *StoreStatus) GetSeeking() bool {
+	if x != nil {
+		return x.Seeking
 	}
 	return false
 }
@@ -806,7 +814,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xb1\x02\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xcc\x02\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
@@ -815,7 +823,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
 	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x17\n" +
 	"\x06damage\x18\x8c\x01 \x01(\tR\x06damage\x12\x19\n" +
-	"\amending\x18\x8d\x01 \x01(\bR\amending\x12\x15\n" +
+	"\amending\x18\x8d\x01 \x01(\bR\amending\x12\x19\n" +
+	"\aseeking\x18\x8e\x01 \x01(\bR\aseeking\x12\x15\n" +
 	"\x05alarm\x18\xa0\x01 \x01(\tR\x05alarm\x12%\n" +
 	"\x04halt\x18\xa1\x01 \x01(\v2\x10.ledgerlock.HaltR\x04halt\"\x89\x01\n" +
 	"\x04Halt\x12\x14\n" +

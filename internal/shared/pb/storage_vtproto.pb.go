@@ -82,6 +82,7 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r.Unmended = m.Unmended
 	r.Damage = m.Damage
 	r.Mending = m.Mending
+	r.Seeking = m.Seeking
 	r.Alarm = m.Alarm
 	r.Halt = m.Halt.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -366,6 +367,9 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		return false
 	}
 	if this.Mending != that.Mending {
+		return false
+	}
+	if this.Seeking != that.Seeking {
 		return false
 	}
 	if this.Alarm != that.Alarm {
@@ -778,6 +782,18 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Seeking {
+		i--
+		if m.Seeking {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Mending {
 		i--
@@ -1352,6 +1368,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Mending {
+		n += 3
+	}
+	if m.Seeking {
 		n += 3
 	}
 	l = len(m.Alarm)
@@ -2063,6 +2082,26 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mending = bool(v != 0)
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seeking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seeking = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alarm", wireType)
@@ -3845,6 +3884,26 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Mending = bool(v != 0)
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seeking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seeking = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alarm", wireType)

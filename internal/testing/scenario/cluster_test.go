@@ -171,9 +171,6 @@ func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (fs watchedFS) Lock(name string) (io.Closer, error) {
-	if onOpen := fs.server.onOpen; onOpen != nil {
-		onOpen()
-	}
 	if err := fs.server.openErr.Load(); err != nil && strings.Contains(name, "shard-1") {
 		return nil, *err
 	}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // Open makes a store's reads take the time that its node's disk asks for.
 func (fs watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if onOpen := fs.server.onOpen; onOpen != nil && strings.Contains(name, "MANIFEST-") {
+		onOpen()
+	}
 	f, err := fs.FS.Open(name, options...)
 	if err != nil {
 		return nil, err

@@ -35,13 +35,15 @@ func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
 	must.Equal(t, c.unreadable(12), 0)
 }
 
-// Node c has the last intact copy of a version, and is down while its object moves to a new shard.
+// undoRot undoes rotInLog.
+func (s *server) undoRot(piece []byte) { s.rotInLog(append([]byte{piece[0] ^ 1}, piece[1:]...)) }
+
+// The last copy of a version is in the parent on node c, and can be read only once every replica of the child has been made.
 func TestASplitStrandsNoLastCopy(t *testing.T) {
 	c := newCluster(t)
 	pieces := c.sealedVersions(12, 14<<10)
 	c.c.kill()
-	c.a.rotInLog(pieces[3])
-	c.b.rotInLog(pieces[3])
+	each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
 	must.Equal(t, proof.Locate(object) >= 1<<63, true)
 	c.beginSplit()
 	c.RunFor(30 * time.Second)
@@ -49,6 +51,8 @@ func TestASplitStrandsNoLastCopy(t *testing.T) {
 	must.Equal(t, c.unreadable(12), 1)
 
 	c.c.start()
+	c.RunFor(30 * time.Second)
+	c.c.undoRot(pieces[3])
 	c.RunFor(30 * time.Second)
 	must.Equal(t, c.unreadable(12), 0)
 }

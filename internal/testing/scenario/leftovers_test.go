@@ -45,13 +45,13 @@ func TestAReplicaThatHasSeenItsSuccessorDeletesItsStore(t *testing.T) {
 	must.Equal(t, c.c.storesNamed("shard-"), "")
 }
 
-// The node stays in the cluster, so it can ask. The others have lost a version that its store still has.
+// The node stays in the cluster, so it can ask. The others have lost a version, which is damaged in its store too.
 func TestAStoreThatWasMovedOutOfReachStaysUntilItsShardIsWhole(t *testing.T) {
 	for _, lost := range []bool{true, false} {
 		c := newChangingCluster(t)
 		pieces := c.sealedVersions(12, 14<<10)
 		if c.c.kill(); lost {
-			each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+			each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
 		}
 		c.moveFromCToD()
 		c.c.start()
@@ -96,18 +96,20 @@ func TestAStoreThatWasMovedOutOfReachStaysUntilWhatWasSplitOffIsWhole(t *testing
 	}
 }
 
-// Only c has a version's contents. If it starts without its anchors, it has not even deleted its replica.
+// Only c has a version's contents, and they can't be read while the members search for them.
+// If it starts without its anchors, it has not even deleted its replica.
 func TestASalvageReadsTheStoreOfAFormerReplica(t *testing.T) {
 	for _, anchored := range []bool{true, false} {
 		c := newChangingCluster(t)
 		pieces := c.sealedVersions(12, 14<<10)
 		c.c.kill()
-		each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+		each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
 		if c.moveFromCToD(); !anchored {
 			each(c.anchors, (*server).kill)
 		}
 		c.c.start()
 		c.RunFor(patience)
+		c.c.undoRot(pieces[3])
 		d := c.newDesk()
 		census := d.census(d.backUp(true))
 		must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, 0})

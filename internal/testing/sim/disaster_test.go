@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 // disasters runs seeds with an admin of their own. It takes -seeds, -first and -seed as TestSeeds and TestReplay do.
@@ -25,17 +23,12 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := newSim(t, seed, out)
-			if strings.HasPrefix(t.Name(), "TestRetentionsChangeInAStorm/") && seed == 26 {
-				s.damaged = `version 1 of "site/3"` // Version 2 has replaced it.
-			}
 			shape(s)
 			s.begin()
 			s.startFaults()
 			start(s)
 			s.RunFor(s.storm)
-			if add(total, s.finish().Counts); s.damaged != "" {
-				known.Issue(t, "dropped-contents-called-damaged", s.damagedRead)
-			}
+			add(total, s.finish().Counts)
 		})
 	}
 	for _, name := range slices.Sorted(maps.Keys(total)) {

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A store may have missed a retention that its peers have followed, and that has been lengthened since. If its copy of
+// such contents is damaged, no peer can mend it. They are then gone because of the retention, and the store must say that.
+
+// Positions has a bit for each position of a chunk.
+type Positions uint32
+
+func bitOf(at position) Positions { return 1 << (at % chunkRecords) }
+
+// Dropped returns the positions of a chunk that a sweep has passed, and that have neither contents nor a trace of damaged ones.
+func (s *Store) Dropped(chunk Chunk) (dropped Positions, err error) {
+	first := position(chunk).chunk()
+	err = s.db.use(func(p *pebble.DB) error {
+		swept, err := getPosition(p, sweptRow)
+		if err != nil || swept <= first { // A sweep ends between chunks.
+			return err
+		}
+		c, err := s.contentsOf(p, first)
+		if err != nil {
+			return err
+		}
+		dropped = math.MaxUint32
+		for _, row := range c.intact.rows {
+			dropped &^= bitOf(positionIn(row.Key))
+		}
+		for _, bad := range c.damaged {
+			dropped &^= bitOf(bad.position)
+		}
+		return nil
+	})
+	return dropped, err
+}
+
+// Forget drops those of a chunk's damaged contents that a peer has Dropped, and counts the rest. It never drops a head's, since
+// the peer may be ahead. It need not be durable: damage that a crash brings back is found again.
+func (s *Store) Forget(chunk Chunk, dropped Positions) (left int, err error) {
+	s.dropMu.Lock()
+	defer s.dropMu.Unlock()
+	first := position(chunk)
+	err = s.db.use(func(p *pebble.DB) error {
+		c, err := s.contentsOf(p, first)
+		if err != nil {
+			return err
+		}
+		replaced, err := replacedIn(p, first)
+		if err != nil {
+			return err
+		}
+		b := p.NewBatch()
+		defer b.Close()
+		pointed := len(c.list)
+		for _, bad := range c.damaged {
+			if dropped&replaced&bitOf(bad.position) == 0 {
+				left++
+				continue
+			}
+			c.list = slices.DeleteFunc(c.list, func(p pointer) bool { return p.position == bad.position })
+			_ = b.Delete(bad.key(contentsRow), nil)
+		}
+		if len(c.list) < pointed {
+			_ = b.Set(first.key(pointersRow), c.appendTo(nil), nil)
+		}
+		return b.Commit(pebble.NoSync)
+	})
+	return left, err
+}
+
+// replacedIn returns the receipts of a chunk that a later one has replaced, or whose objects have been split off for good.
+func replacedIn(p *pebble.DB, chunk position) (replaced Positions, err error) {
+	_, lastOwned, err := spentBefore(p, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
+	key := chunk.key(recordsRow)
+	records, err := get(p, key)
+	if records == nil {
+		return 0, err
+	}
+	var failure error
+	err = eachRecord(key, records, func(r *Found) {
+		if r.Kind != proof.Receipt || failure != nil {
+			return
+		}
+		var row []byte
+		if row, failure = get(p, namedKey(objectRow, r.Object)); row == nil {
+			return
+		}
+		var o Object
+		if o, failure = parseObject(r.Object, namedValue(row)); o.headAt > r.position || o.locator > lastOwned {
+			replaced |= bitOf(r.position)
+		}
+	})
+	return replaced, errors.Join(err, failure)
+}

@@ -1,0 +1,93 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// awaitStrictStatus returns as soon as status --strict would pass.
+func (c *cluster) awaitStrictStatus() {
+	c.t.Helper()
+	operator := c.newClientOn(adminID, c.NewDisk("state"))
+	defer operator.process.Kill()
+	var problems []string
+	if !c.eventually(func() bool {
+		problems = get(operator, func(ctx context.Context) (*admin.Status, error) { return operator.Admin().Status(ctx) }).Problems()
+		return len(problems) == 0
+	}) {
+		c.t.Fatal(problems)
+	}
+}
+
+// Node c has the last copy of a version. It returns, and is wiped as soon as the status allows.
+func TestAStrictStatusWaitsUntilANodeThatReturnsHasBeenAskedForItsLastCopies(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"nothing else happens": func(*cluster) {},
+		"the others restart":   func(c *cluster) { each([]*server{c.a, c.b}, (*server).restart) },
+		"the shard is split":   func(c *cluster) { c.beginSplit(); c.RunFor(30 * time.Second) },
+		"its replica moves":    (*cluster).moveFromCToD,
+		"both": func(c *cluster) {
+			c.moveFromCToD()
+			c.beginSplit()
+			c.RunFor(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, inUpperHalf, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
+			pieces := c.sealedVersions(12, 14<<10)
+			c.c.kill()
+			each([]*server{c.a, c.b}, func(s *server) { s.rotInLog(pieces[3]) })
+			each([]*server{c.a, c.b}, (*server).restart) // A scrub starts soon after.
+			c.RunFor(patience)
+			meanwhile(c)
+			c.c.start()
+			c.awaitStrictStatus()
+			c.c.restore(c.empty())
+			c.RunFor(patience)
+			must.Equal(t, c.unreadable(12), 0)
+		})
+	}
+}
+
+func TestContentsThatNoNodeHasDoNotFailAStrictStatus(t *testing.T) {
+	c := newCluster(t, inUpperHalf, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
+	c.moveFromCToD()
+	c.beginSplit()
+	c.RunFor(time.Minute)
+	c.c.start()
+	c.awaitStrictStatus()
+	must.Equal(t, c.unreadable(12), 1)
+	must.Equal(t, strings.Fields(c.c.storesNamed("shard-1"))[0], "shard-1")
+}
+
+// Node a is down for as long as a retention is in force, and its copy of a version that its peers have dropped is damaged.
+func TestContentsThatARetentionDroppedAreNotCalledDamaged(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.a.kill()
+	c.awaitLeader(c.b, c.c)
+	c.retainContents(time.Second)
+	c.RunFor(time.Minute)
+	c.retainContents(0)
+	c.a.rotInLog(pieces[3])
+	c.a.start()
+	c.awaitLeader(c.a)
+	k := c.newClient()
+	_, err := begin(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.GetVersion(ctx, object, 4) }).wait()
+	if !errors.Is(err, ledgerlock.ErrDropped) {
+		t.Error(err)
+	}
+	must.Equal(t, c.a.replica().Store.Mending, false)
+	must.Equal(t, c.unreadable(3), 0) // The node has dropped nothing else.
+}
