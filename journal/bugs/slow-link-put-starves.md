@@ -27,4 +27,4 @@ A turn that lasted for the upload would let one trickling client hold an object.
 
 ## Cost
 
-A connection holds up to 1 MiB of its byte budget for up to 10 s after such a refusal. The protocol has two new fields.
+A connection holds the ciphertext against its byte budget for about 10 s after such a refusal. The protocol has two new fields.

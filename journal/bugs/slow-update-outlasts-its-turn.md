@@ -27,6 +27,4 @@ Keeping the ciphertext, which mends a `Put`, does not help, since the next attem
 
 None.
 
-Independent testing showed that concurrent `Put`s starve too: of three of 150 kB over 50 kB/s, none or two committed in 60 s. A connection keeps only one refused ciphertext. That case has no test of its own.
-
-Known issue: An `Update`, or a loop of `Commit`, whose download and upload take over 5 s never commits while another writer changes the object during each attempt. So can several such `Put`s that one client makes at once, but not a single one. Give it a deadline, and keep such contents small or in an object of their own.
+Known issue: An `Update`, or a loop of `Commit`, whose download and upload take over 5 s never commits while another writer changes the object during each attempt. Give it a deadline, and keep such contents small or in an object of their own.

@@ -90,7 +90,7 @@ func (w *Call) message() transport.Outgoing {
 		return w.request
 	}
 	var commit []byte
-	commit, w.request.CiphertextOf = w.conn.kept.shorten(w.commit)
+	commit, w.request.CiphertextOf = w.conn.shorten(w)
 	return pb.WithCommit{Request: w.request, Transaction: commit}
 }
 

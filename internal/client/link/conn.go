@@ -32,7 +32,7 @@ type conn struct {
 	ended     []endedCall
 	arrival   arrival
 	upload    upload
-	kept      kept
+	retries   retries
 	greeted   bool          // The node's Hello has arrived.
 	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
 	fastest   time.Duration // This is the shortest round trip seen.
@@ -216,8 +216,8 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		return nil
 	}
 	delete(c.pending, reply.Tag)
-	if w.reply, c.pongs = reply, 0; reply.CiphertextKept {
-		c.kept.note(reply.Tag, w.commit)
+	if w.reply, c.pongs = reply, 0; reply.CiphertextKept && w.request != nil {
+		c.noteKept(w, now)
 	}
 	if w.request != nil { // The call is not a watch.
 		w.copies--

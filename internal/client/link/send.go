@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -18,11 +19,13 @@ const (
 	maxAhead = 64 << 10
 	// A frame that begins this long after a request does not put off its next copy, since the request may have been lost.
 	maxPutOff = time.Minute
+	// The queue is looked at this often while it has only calls that wait for a retry (kept.go).
+	heldPoll = 10 * time.Millisecond
 )
 
 // send hands a request to the wire, or else queues its call.
 func (p *Pool) send(c *conn, w *Call, now time.Duration) {
-	if !c.feeding && c.wire.Backlog() <= maxAhead {
+	if held := c.awaitsRetry(now) && w.size > large; !held && !c.feeding && c.wire.Backlog() <= maxAhead || c.findKept(w) >= 0 {
 		p.write(c, w, now)
 		return
 	}
@@ -37,15 +40,34 @@ func (p *Pool) send(c *conn, w *Call, now time.Duration) {
 func (p *Pool) feed(c *conn) {
 	for more := true; more && c.wire.Drain(context.Background(), maxAhead) == nil; {
 		p.mu.Lock()
-		for ; len(c.unsent) > 0 && c.wire.Backlog() <= maxAhead; c.unsent = c.unsent[1:] {
-			if w := c.pending[c.unsent[0]]; w != nil {
-				p.write(c, w, p.rt.Elapsed())
-			}
-		}
+		allHeld := p.sendQueued(c)
 		more = len(c.unsent) > 0
 		c.feeding = more
 		p.mu.Unlock()
+		if allHeld {
+			host.Sleep(context.Background(), p.rt, heldPoll)
+		}
 	}
+}
+
+// sendQueued sends calls until the wire is full, and reports whether it has stopped because the rest must wait for a retry.
+func (p *Pool) sendQueued(c *conn) (allHeld bool) {
+	var held []uint64
+	now := p.rt.Elapsed()
+	for hold := c.awaitsRetry(now); len(c.unsent) > 0 && c.wire.Backlog() <= maxAhead; c.unsent = c.unsent[1:] {
+		switch w := c.pending[c.unsent[0]]; {
+		case w == nil:
+		case hold && w.size > large:
+			held = append(held, c.unsent[0])
+		default:
+			p.write(c, w, now)
+		}
+	}
+	if len(held) == 0 {
+		return false
+	}
+	allHeld, c.unsent = len(c.unsent) == 0, append(held, c.unsent...)
+	return allHeld
 }
 
 func (p *Pool) write(c *conn, w *Call, now time.Duration) {

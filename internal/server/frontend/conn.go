@@ -35,8 +35,8 @@ type Conn struct {
 	replyGuess   int    // This is the expected size of a reply that brings history.
 	withinRecord bool   // The last read ended within a TLS record.
 	upload       upload
-	kept         kept
-	broken       bool // It has broken the protocol, and is never read again.
+	kept         []kept // The oldest is first.
+	broken       bool   // It has broken the protocol, and is never read again.
 
 	firstReply, lastReply *Call   // These calls are to be written in this round.
 	queue                 []chunk // These bytes wait for the socket, oldest first.

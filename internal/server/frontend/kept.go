@@ -13,25 +13,35 @@ import (
 const (
 	// slowUpload is how long an attempt must have taken to arrive for its ciphertext to be kept.
 	slowUpload = 500 * time.Millisecond
-	// keepFor outlasts the turn that the refusal has brought.
+	// A smaller attempt may be as late, if it waits behind the client's other requests. That shows only in its lost turns.
+	lateAttempt, minKept = 3, 1 << 10
+	// keepFor outlasts the turn that the refusal has brought. It counts from the end of a slow upload, which may hold the next attempt up.
 	keepFor = 2 * pb.MaxTurn
 )
 
-// kept is the one ciphertext that a connection keeps, and is charged for.
+// kept is a ciphertext that a connection keeps, and is charged for.
 type kept struct {
-	tag        uint64 // This is the tag of the request that it came with. It is 0 if nothing is kept.
+	tag        uint64 // This is the tag of the request that it came with.
 	ciphertext []byte
 	until      time.Duration
 }
 
-// keepCiphertext sees a call whose reply is about to be written. Only a caller that wants to hear of slow requests would refer to it.
+// keepCiphertext sees a call whose reply is about to be written. Only a caller that wants to hear of slow requests would refer to it,
+// and an Update's next attempt has other contents. Older ones make way, so that the connection has the credit to read on.
 func (l *loop) keepCiphertext(c *Conn, call *Call) {
-	if t := call.Request.GetCommit(); call.slow && c.WantsProgress && call.Reply.Turn && t != nil {
-		c.dropKept()
-		c.kept = kept{call.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor}
-		c.held += len(t.Ciphertext)
-		call.Reply.CiphertextKept = true
+	t := call.Request.GetCommit()
+	if t == nil || !c.WantsProgress || !call.Reply.Turn || call.Request.TurnToken != 0 {
+		return
 	}
+	if !call.slow && (t.Attempt < lateAttempt || len(t.Ciphertext) < minKept) {
+		return
+	}
+	for len(c.kept) >= pb.MaxKept || len(c.kept) > 0 && c.credit()+c.inputCharge()-len(t.Ciphertext) < l.budget.Conn/4+l.budget.Floor {
+		c.dropOldestKept()
+	}
+	c.kept = append(c.kept, kept{call.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor})
+	c.held += len(t.Ciphertext)
+	call.Reply.CiphertextKept = true
 }
 
 // restoreCiphertext completes a call that refers to a kept ciphertext, and passes the charge for that on to it.
@@ -41,16 +51,30 @@ func (c *Conn) restoreCiphertext(call *Call) bool {
 	if call.Request.CiphertextOf = 0; tag == 0 || t == nil {
 		return true
 	}
-	if tag != c.kept.tag {
+	at := slices.IndexFunc(c.kept, func(k kept) bool { return k.tag == tag })
+	if at < 0 {
 		call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "the node has not kept the contents"})
 		return false
 	}
-	t.Ciphertext, c.kept = c.kept.ciphertext, kept{}
+	t.Ciphertext = c.kept[at].ciphertext
+	c.kept = slices.Delete(c.kept, at, at+1)
 	call.Size, call.charge, call.slow = call.Size+len(t.Ciphertext), call.charge+len(t.Ciphertext), true
 	return true
 }
 
-func (c *Conn) dropKept() {
-	c.held -= len(c.kept.ciphertext)
-	c.kept = kept{}
+// expireKept drops the ciphertexts whose next attempts are overdue.
+func (c *Conn) expireKept(now time.Duration) {
+	if c.upload.underWay && now-c.upload.began >= slowUpload && c.needs == 0 {
+		for i := range c.kept {
+			c.kept[i].until = now + keepFor
+		}
+	}
+	for len(c.kept) > 0 && now > c.kept[0].until {
+		c.dropOldestKept()
+	}
+}
+
+func (c *Conn) dropOldestKept() {
+	c.held -= len(c.kept[0].ciphertext)
+	c.kept = slices.Delete(c.kept, 0, 1)
 }

@@ -193,7 +193,9 @@ func (l *loop) adopt(c *Conn) {
 func (l *loop) close(c *Conn) {
 	c.socket.Close()
 	c.held -= c.inputCharge() + c.unsent
-	c.dropKept()
+	for len(c.kept) > 0 {
+		c.dropOldestKept()
+	}
 	for len(c.queue) > 0 {
 		c.consume(len(c.queue[0].bytes))
 	}
@@ -215,8 +217,8 @@ func (l *loop) sweep() {
 	}
 	l.nextSweep = l.now + l.sweepEvery()
 	for _, c := range l.conns {
-		if c != nil && c.kept.tag != 0 && l.now > c.kept.until {
-			c.dropKept()
+		if c != nil && len(c.kept) > 0 {
+			c.expireKept(l.now)
 			c.settle()
 		}
 		if c != nil && c.unsent > 0 {

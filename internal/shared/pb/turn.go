@@ -10,3 +10,6 @@ const BriefTurn = 50 * time.Millisecond
 
 // NoTurnMs is the TurnMs of a commit whose caller has no use for a brief turn.
 const NoTurnMs = 1
+
+// MaxKept is the most ciphertexts of refused attempts that a node keeps for one connection.
+const MaxKept = 64

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -96,4 +98,43 @@ func TestAttemptIsSentWholeIfItsCiphertextIsNoLongerKept(t *testing.T) {
 	c.After(time.Second, func() { k.disk.SyncTime, k.disk.Steady = 12*time.Second, true }) // The second attempt is saved late.
 	must.Equal(t, k.writesWithin(30*time.Second, putOfSize(size)), nil)
 	must.Equal(t, *sent/size, 2)
+}
+
+// A near writer changes each of the objects every second, and the link takes 14 s or more for all the contents.
+func TestSeveralPutsOnASlowLinkGetTheirTurns(t *testing.T) {
+	for _, test := range []struct{ puts, size, rate, uploads int }{
+		{3, 128 << 10, 18 << 10, 1},
+		{5, proof.MaxContents, 80 << 10, 1},
+		{20, 8 << 10, 10 << 10, 3}, // These may be too quick to count as slow until they have lost their turns.
+	} {
+		t.Run(fmt.Sprint(test.puts, " of ", test.size), func(t *testing.T) {
+			c := newCluster(t)
+			writer := func(name string) *client {
+				return c.newClientOf([]string{"a"}, pki.Identity{Role: pki.Client, Name: name, Write: []string{"slow/"}}, c.NewDisk("state"))
+			}
+			k, near := writer("slow"), writer("near")
+			k.Delay = 100 * time.Millisecond
+			k.limitRate(test.rate)
+			get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, "slow/0") })
+			sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+			done := 0
+			for i := range test.puts {
+				name := fmt.Sprint("slow/", i)
+				near.process.Go(func() {
+					for ctx := near.process.Context(); host.Sleep(ctx, near.process, time.Second); {
+						_, _ = near.Put(ctx, name, nil)
+					}
+				})
+				k.process.Go(func() {
+					if committed(k.Put(k.process.Context(), name, make([]byte, test.size))) == nil {
+						done++
+					}
+				})
+			}
+			most := test.puts * (test.uploads*test.size + 8<<10)
+			c.RunUntil(time.Duration(most/test.rate+10)*time.Second, func() bool { return done == test.puts })
+			must.Equal(t, done, test.puts)
+			must.Equal(t, *sent <= most, true)
+		})
+	}
 }
