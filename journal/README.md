@@ -313,6 +313,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [removed-signer-survives-second-ca](bugs/removed-signer-survives-second-ca.md): A leaked node's signer survived a second replacement of the CA.
 - [removed-state-directory-stops-writes](bugs/removed-state-directory-stops-writes.md): A client whose state directory was removed never wrote again.
 - [removed-state-revives-told-intent](bugs/removed-state-revives-told-intent.md): A running program wrote a settled intent back into a removed state directory.
+- [repair-deletes-contents-that-its-log-has](bugs/repair-deletes-contents-that-its-log-has.md): A repair deleted the log that had the last copy of some contents.
 - [repair-livelocks-on-shared-link](bugs/repair-livelocks-on-shared-link.md): A wiped node made no headway with its repair over a slow link.
 - [resolve-closes-misspelt-object](bugs/resolve-closes-misspelt-object.md): The library's Resolve gave a signed "closed" for a misspelt object.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.

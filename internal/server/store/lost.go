@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // Contents that can't be read must not hold up a sweep, a repair or a salvage of all the rest. So their row can hold
-// a placeholder: a zero byte, with which no request starts, and then their size and CRC-32C, if those are known.
+// a placeholder: a zero byte, with which no request starts, and then their size and CRC-32C. If those are not known,
+// a size of 0 and the binding of their receipt follow.
 // Reading it is an error, like reading the damage itself, and Mend replaces it when a copy turns up.
 
 var errLost = errors.New("no intact copy has been found")
@@ -22,6 +24,15 @@ var errLost = errors.New("no intact copy has been found")
 // placeholder stands for the contents that a pointer should lead to. A pointer of size 0 knows only their position.
 func (p pointer) placeholder() []byte {
 	return binary.BigEndian.AppendUint32(binary.AppendUvarint([]byte{0}, uint64(p.size)), p.checksum)
+}
+
+// placeholderOf stands for the contents of a receipt, of which nothing else is known.
+func placeholderOf(receipt *Found) []byte { return append([]byte{0, 0}, receipt.Binding[:]...) }
+
+// isBoundBy reports whether a request is the one that a receipt with this binding is for.
+func isBoundBy(request, binding []byte) bool {
+	decoded, err := new(pb.RequestDecoder).Decode(request)
+	return err == nil && len(binding) == len(proof.Hash{}) && bytes.Equal(decoded.GetCommit().GetBinding(), binding)
 }
 
 func isPlaceholder(contents []byte) bool { return len(contents) > 0 && contents[0] == 0 }
@@ -49,6 +60,11 @@ func Lost(row *pb.Transfer_Row) (Chunk, bool) {
 // Replace gives a placeholder's row its contents, if they are among another store's Contents, and reports whether they were.
 func Replace(lost *pb.Transfer_Row, rows []*pb.Transfer_Row) bool {
 	contents := parsePlaceholder(lost.Key, lost.Value).among(rows)
+	if binding, sizeless := bytes.CutPrefix(lost.Value, []byte{0, 0}); sizeless && contents == nil {
+		if i := slices.IndexFunc(rows, func(row *pb.Transfer_Row) bool { return isBoundBy(row.Value, binding) }); i >= 0 {
+			contents = rows[i].Value
+		}
+	}
 	if contents != nil {
 		lost.Value = contents
 	}
@@ -105,7 +121,7 @@ func readChunkOrLost(r pebble.Reader, log logReader, key, records []byte, visit 
 		}
 		contents, err := contentsAt(r, log, found.position, readPointedOrLost)
 		if IsDamage(err) {
-			contents, err = pointer{}.placeholder(), nil
+			contents, err = placeholderOf(found), nil
 		}
 		if failure = err; contents != nil {
 			visit(found.position, contents)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -127,11 +126,9 @@ func (s *Store) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended i
 		}
 		return eachRecord(key, records, func(r *Found) { bindings[string(r.position.key(contentsRow))] = r.Binding })
 	})
-	var decoder pb.RequestDecoder
 	rows = slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool {
-		request, err := decoder.Decode(row.Value)
 		binding, known := bindings[string(row.Key)]
-		return err != nil || !known || !bytes.Equal(request.GetCommit().GetBinding(), binding[:])
+		return !known || !isBoundBy(row.Value, binding[:])
 	})
 	if err == nil && len(rows) > 0 {
 		mended, _, err = s.Mend(chunk, rows)

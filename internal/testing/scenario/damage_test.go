@@ -168,6 +168,27 @@ func TestContentsAreRecoveredFromSegmentsThatNoStorePointsTo(t *testing.T) {
 	must.Equal(t, c.unreadable(12), 0)
 }
 
+// One store has taken a version in a checkpoint, and can't tell even its checksum. The others have it in the logs that they give up.
+func TestContentsThatAreDamagedInATableAreRecoveredFromTheLog(t *testing.T) {
+	c := newCluster(t)
+	c.sizes.Segment, c.sizes.Checkpoint, c.sizes.Keep = 4<<20, 4<<20, 2<<10
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	pieces := c.commitSealed(9, 1500)
+	each(c.nodes[1:], (*server).kill)
+	c.RunFor(30 * time.Second)
+	c.a.kill()
+	c.a.rotInStore(pieces[8])
+	c.a.strike(pieces[8], flipContents)
+	for i, s := range c.nodes[1:] {
+		s.strike(pieces[i], flipContents)
+	}
+	each(c.nodes, (*server).start)
+	each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })
+	c.RunFor(time.Minute)
+	must.Equal(t, c.unreadable(9), 0)
+}
+
 // The only copy of a version is in the store that is given up.
 func TestContentsAreRecoveredFromAStoreThatIsAside(t *testing.T) {
 	c := newCluster(t)
