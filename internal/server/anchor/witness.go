@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -50,9 +51,15 @@ func (w witness) identities(witnessName string) (all []string, _ error) {
 // It also reports whether the witness was made by a release that keeps no counter.
 func (w witness) isCopy() (copied, inherited bool, _ error) {
 	data, err := host.ReadFile(w.dir, witnessFile)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, syscall.EIO) {
+		data, err = host.ReadFile(w.dir, witnessFile)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return w.disk.state.Witnessed, false, nil
-	} else if err != nil {
+	case errors.Is(err, syscall.EIO): // A bad sector is damage like any other, and a damaged witness vouches for nothing.
+		return true, false, nil
+	case err != nil:
 		return false, false, err
 	}
 	found, err := w.identities(witnessFile)

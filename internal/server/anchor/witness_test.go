@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -189,4 +191,33 @@ func TestAFullDiskDoesNotStopAnAnchor(t *testing.T) {
 	r.RunFor(patience)
 	r.restart(s, s.disk)
 	r.life(1, 2)
+}
+
+// badSector fails some reads of the witness file.
+type badSector struct {
+	host.Dir
+	left *int
+}
+
+func (d badSector) Open(name string) (host.File, error) {
+	if name == "witness" && *d.left > 0 {
+		*d.left--
+		return nil, syscall.EIO
+	}
+	return d.Dir.Open(name)
+}
+
+func TestAnUnreadableWitnessCountsAsACopy(t *testing.T) {
+	r := newWitnessedRig(t, 3)
+	restart := func(badReads int, anchors ...*server) {
+		for _, s := range anchors {
+			s.badReads = badReads
+			r.restart(s, s.disk)
+			must.Equal(t, s.err, nil)
+		}
+	}
+	restart(1, r.anchors...) // An error that passes leaves no mark.
+	r.life(1, 2)
+	restart(100, r.anchors[:2]...)
+	r.waits("anchor-0, anchor-1 run on copies")
 }
