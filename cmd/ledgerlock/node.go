@@ -129,6 +129,9 @@ Once it has begun, the cluster finishes the job even if this command is interrup
 		if err := r.resizer.Forget(r.ctx, node.GetAddress()); err != nil {
 			note(r.cmd, "its address is still in the profile: %v", err)
 		}
+		if err := deploy.RemoveAbandoned(r.dir); err != nil {
+			note(r.cmd, "cannot clear away the keys that an interrupted node add may have left: %v", err)
+		}
 		return r.print(r.cmd, map[string]any{"removed": name}, name+" is removed. Switch it off, and destroy its folder, which holds the root keys.")
 	})
 }

@@ -165,20 +165,3 @@ func MustBeFree(path string) error {
 	}
 	return nil
 }
-
-// install writes a machine's folder, which appears whole or not at all.
-func (c newCluster) install(dir string, role pki.Role, m *topology.Machine) error {
-	top, err := host.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	scratch, err := os.MkdirTemp(dir, ".new-")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(scratch) }()
-	if err := c.writeMachine(filepath.Join(scratch, m.Name), role, m); err != nil {
-		return err
-	}
-	return cmp.Or(os.Rename(filepath.Join(scratch, m.Name), filepath.Join(dir, m.Name)), top.SyncDir())
-}

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -32,4 +35,23 @@ func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 	must.Equal(t, fmt.Sprint(folder.List(killed)), "[node-1] [anchor-1] <nil>")
 	must.Equal(t, len(must.Get(os.ReadDir(killed))), 5)
 	must.Do(MustBeFree(filepath.Join(killed, "node-1", "leftover")))
+}
+
+func TestANewMachineClearsAwayWhatAKilledCommandLeft(t *testing.T) {
+	dir := t.TempDir()
+	const killed, running, unrelated = ".new-1", ".new-2", ".new-notes"
+	for _, name := range []string{killed, running, unrelated} {
+		must.Do(os.MkdirAll(filepath.Join(dir, name, "node-4"), 0o700))
+	}
+	lock := must.Get(must.Get(host.OpenDir(filepath.Join(dir, running))).Lock())
+	defer lock.Close()
+	layout := topology.Loopback([]string{"127.0.0.1:1", "127.0.0.1:2"}, 1)
+	must.Do(layout.Complete())
+	c := newCluster{issuer: must.Get(pki.NewIssuer(time.Now())), clusterMap: layout.ClusterMap()}
+	must.Do(c.install(dir, pki.Anchor, &layout.Anchors[0]))
+	var names []string
+	for _, entry := range must.Get(os.ReadDir(dir)) {
+		names = append(names, entry.Name())
+	}
+	must.Equal(t, fmt.Sprint(names), "[.new-2 .new-notes anchor-1]")
 }
