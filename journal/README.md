@@ -191,6 +191,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [agent-report-stays-lost](bugs/agent-report-stays-lost.md): A running agent never repeated a report that a loss took.
 - [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
+- [anchor-exits-on-unreadable-witness](bugs/anchor-exits-on-unreadable-witness.md): An anchor with a bad sector in its witness file never started.
 - [any-abort-stops-other-regions](bugs/any-abort-stops-other-regions.md): Any writer could stop other regions' runs with the mark of an abort.
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.
 - [audit-calls-unchecked-sound](bugs/audit-calls-unchecked-sound.md): An audit called sound what it had not checked.
@@ -256,6 +257,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [interrupted-root-use-leaves-no-note](bugs/interrupted-root-use-leaves-no-note.md): After an interrupted `keys root use`, a restore went back to the old root key.
 - [kept-store-deleted-too-soon](bugs/kept-store-deleted-too-soon.md): A former replica's store was deleted while it could be the last copy.
 - [kept-store-never-mends](bugs/kept-store-never-mends.md): Damaged contents were never mended from a store that was kept after a move.
+- [killed-node-add-leaves-keys](bugs/killed-node-add-leaves-keys.md): A killed `node add` left a hidden copy of the keys.
 - [large-commit-stops-shard-on-slow-links](bugs/large-commit-stops-shard-on-slow-links.md): A large commit kept its shard in elections on slow links.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
@@ -399,6 +401,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
 - [watcher-stops-saving-proofs](bugs/watcher-stops-saving-proofs.md): After one write met another's lock, a watcher never saved its proofs again.
 - [watches-escape-the-byte-budget](bugs/watches-escape-the-byte-budget.md): One client's watches took gigabytes, and stalled other clients' watches.
+- [waves-pass-agent-on-lost-version](bugs/waves-pass-agent-on-lost-version.md): Waves did not wait for a second agent whose report named a lost version.
 - [waves-pass-agent-without-first-report](bugs/waves-pass-agent-without-first-report.md): Waves passed a failing agent that had yet to make its first report.
 - [waves-pass-failing-second-agent](bugs/waves-pass-failing-second-agent.md): A wave passed a failing appliance that shared its object with another.
 - [waves-pass-silent-canaries-after-hotfix](bugs/waves-pass-silent-canaries-after-hotfix.md): A stopped rollout went on past silent canaries once they had a hotfix.

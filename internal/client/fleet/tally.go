@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -25,7 +26,7 @@ type reading struct {
 	// other is set if it does not mention that version, but proves that its agent has dealt with this one.
 	other  proof.Version
 	shared bool // The source was shared when it was read.
-	// awaited is set if it is the marker of an agent that follows the object, and has yet to make its first report.
+	// awaited is set if a marker shows that an agent follows the object, and no report of it has a version in the history.
 	awaited bool
 }
 
@@ -118,20 +119,12 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
-	contents, err := t.Client.Read(ctx, s.report, s.version)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
-		err = nil
+	if report, _, isMarker := cutMarker(s.report); isMarker {
+		return t.readMarker(ctx, s, report, s.version, sweep)
 	}
+	contents, err := t.contents(ctx, s.report, s.version, sweep)
 	if err != nil {
 		return reading{}, fatal(err)
-	}
-	sweep.holds(contents)
-	if report, _, isMarker := cutMarker(s.report); isMarker {
-		if !s.shared { // The object is silent anyway.
-			return reading{version: s.version}, nil
-		}
-		genuine, err := t.Client.MarkerContents(ctx, report, s.object)
-		return reading{version: s.version, awaited: err == nil && bytes.Equal(contents, genuine)}, fatal(err)
 	}
 	outcomes := ParseReport(contents, s.object)
 	for _, o := range outcomes {
@@ -144,13 +137,42 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 	if len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.Version && !s.shared {
 		return reading{version: s.version}, nil
 	}
-	switch genuine, err := t.isGenuine(ctx, s, outcomes[0]); {
-	case err != nil:
-		return reading{}, fatal(err)
-	case genuine:
-		return reading{version: s.version, other: outcomes[0].Version}, nil
+	if !s.shared {
+		outcomes = outcomes[:1]
 	}
-	return reading{version: s.version}, nil
+	// The newest may be of versions that a loss or a retention has taken. Their agent is still to be waited for.
+	for _, o := range slices.DeleteFunc(outcomes, func(o Outcome) bool { return o.Version == 0 }) {
+		switch genuine, err := t.isGenuine(ctx, s, o); {
+		case err != nil:
+			return reading{}, fatal(err)
+		case genuine:
+			return reading{version: s.version, other: o.Version}, nil
+		}
+	}
+	return t.readMarker(ctx, s, s.report, 1, sweep) // An agent makes no later version of it.
+}
+
+// readMarker finds out whether a report's marker was made by a reader of the object.
+func (t *tally) readMarker(ctx context.Context, s source, report string, version proof.Version, sweep *sweep) (reading, error) {
+	if !s.shared { // The object is silent anyway.
+		return reading{version: s.version}, nil
+	}
+	contents, err := t.contents(ctx, ReportMarker(report, s.object), version, sweep)
+	if err != nil {
+		return reading{}, fatal(err)
+	}
+	genuine, err := t.Client.MarkerContents(ctx, report, s.object)
+	return reading{version: s.version, awaited: err == nil && bytes.Equal(contents, genuine)}, fatal(err)
+}
+
+// contents returns nil for a version that has none.
+func (t *tally) contents(ctx context.Context, object string, version proof.Version, sweep *sweep) ([]byte, error) {
+	contents, err := t.Client.Read(ctx, object, version)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
+		err = nil
+	}
+	sweep.holds(contents)
+	return contents, err
 }
 
 // isGenuine reports whether an outcome has its version's hash, which only a reader of the object can know.
