@@ -204,6 +204,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ca-retire-misses-old-clients](bugs/ca-retire-misses-old-clients.md): `keys ca retire` shut out connected appliances without `--force`.
 - [ca-rotate-breaks-old-anchors](bugs/ca-rotate-breaks-old-anchors.md): `keys ca rotate` went ahead with anchors of the first release.
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
+- [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
 - [clients-shows-live-name-as-revoked](bugs/clients-shows-live-name-as-revoked.md): `clients` showed a name as revoked while it committed.
 - [close-hangs-on-shared-state](bugs/close-hangs-on-shared-state.md): Close hung while another process had the state directory.

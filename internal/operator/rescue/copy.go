@@ -107,7 +107,9 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if err != nil {
 		return nil, err
 	}
-	if s := ledger.StateIn(values); s != nil && s.Last < part.Shard.Last {
+	if s := ledger.StateIn(values); s != nil && part.Shard.Parent != 0 && s.First < part.Shard.First {
+		return nil, failed(errors.New("its store is from before the split"))
+	} else if s != nil && s.Last < part.Shard.Last {
 		if s.Heir == 0 {
 			return nil, errReshaped
 		}

@@ -245,6 +245,12 @@ func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, aft
 			unread = append(unread, link.Printable(fmt.Sprintf("the end of the log of %s: %v", o, err)))
 		}
 	}
+	// A member may have its log, though it has no store to offer. It is named as silent either way.
+	for _, m := range c.start.Map.Shard(shard).GetMembers() {
+		if c.start.answers(m.Node) && !slices.ContainsFunc(copies, func(o offer) bool { return o.node.Id == m.Node && o.Aside == 0 }) {
+			_ = fetch(offer{c.start.Map.Node(m.Node), new(pb.Offer)})
+		}
+	}
 	return unread
 }
 

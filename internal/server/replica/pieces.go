@@ -154,9 +154,9 @@ func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, in
 	return source.first.Offer.GetStoreIndex(), true
 }
 
-// servePieces answers fetchPieces.
+// servePieces answers fetchPieces. A replica that is uninitialized since it has lost its store still has its log.
 func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	if r.uninitialized() {
+	if _, last := r.tail.end(); r.uninitialized() && last.Index == 0 && len(r.fragments()) == 0 {
 		return errUninitialized
 	}
 	stored := r.store.Load().Stored()

@@ -31,11 +31,13 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (
 		}
 	}
 	r.store.Store(s)
-	if err := r.noteInitialized(); err != nil {
+	r.loadLog(disk)
+	if err := r.noteInitialized(); r.hidesMembers(err) {
+		r.initialized.Store(true)
+	} else if err != nil && !store.IsDamage(err) {
 		r.Close()
 		return nil, err
 	}
-	r.loadLog(disk)
 	if state, entries, ok := r.pieceTogether(s.Stored()); ok { // No anchor has said whether the disk is fresh.
 		r.tail.reset(state, s.Stored(), entries)
 	}
@@ -108,8 +110,41 @@ func (r *Replica) openAside(c store.Config) (*store.Store, error) {
 	if err != nil || r.Shard().Parent == 0 {
 		return s, err
 	}
-	if members, err := s.Value(membersName); members == nil {
+	if members, err := s.Value(membersName); members == nil && !r.hidesMembers(err) {
 		return nil, errors.Join(fmt.Errorf("it lacks the shard's members: %w", errUninitialized), err, s.Close())
 	}
 	return s, nil
+}
+
+func wholeCut(s *store.Store, since uint64) (*store.Cut, error) {
+	snapshot, err := s.Snapshot(since)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Whole(), nil
+}
+
+// narrowByPeers reports whether the peers have the values that say which ranges a whole cut has to leave out.
+func (r *Replica) narrowByPeers(ctx context.Context, s *store.Store, cut *store.Cut) bool {
+	own, err := s.Snapshot(0)
+	if err != nil {
+		return false
+	}
+	defer own.Close()
+	values := map[string][]byte{}
+	for own.SkipToValues(); !own.Done(); {
+		rows, err := own.Next(transferFrame)
+		if err != nil {
+			patch, err := r.patchNamed(ctx, own, err)
+			if err != nil {
+				return false
+			}
+			rows = append(rows, patch...)
+		}
+		for _, row := range rows {
+			store.NoteValue(values, row)
+		}
+	}
+	cut.NarrowBy(values)
+	return own.Index == cut.Index
 }

@@ -36,6 +36,13 @@ func (r *Replica) noteInitialized() error {
 	return err
 }
 
+// hidesMembers reports whether a failure to read a store's members is no sign that it is uninitialized. Its other rows are then as good as any:
+// even an uninitialized store is a committed prefix. Only before the split is known to have happened must it not pass for the shard's.
+func (r *Replica) hidesMembers(failure error) bool {
+	_, last := r.tail.end()
+	return store.IsDamage(failure) && (!r.Shard().Unborn || last.Index > 0)
+}
+
 // inherit copies the replica's range from the parent's replica on a node: while the parent still serves it,
 // until little is left, and then the rest, once the parent has given it up.
 func (r *Replica) inherit(ctx context.Context, node uint32) error {

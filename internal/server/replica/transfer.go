@@ -63,7 +63,12 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 	}
 	leading := r.Leader() == pb.NodeOf(r.id) && request.Aside == 0
 	snapshot, err := s.Cut(request.Applied, request.Heir)
-	if r.note(s, err, false); err != nil {
+	r.note(s, err, false)
+	lacksValues := store.IsDamage(err) && request.Heir == nil && conn.Peer().Role == pki.Admin // A salvage has no other way to get the rest.
+	if lacksValues {
+		snapshot, err = wholeCut(s, request.Applied)
+	}
+	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
@@ -79,6 +84,9 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 	}
 	err = send(&pb.Transfer{Offer: log, Progress: snapshot.Progress()})
 	if keeps(log, request.Promise) {
+		if lacksValues && err == nil && (!request.PastDamage || !r.narrowByPeers(ctx, s, snapshot)) {
+			return sendLast(conn, &pb.Transfer{Damaged: true})
+		}
 		for err == nil && !snapshot.Done() {
 			rows, failure := snapshot.Next(transferFrame)
 			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress()}

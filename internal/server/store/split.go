@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -114,6 +115,18 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 		c.Point = Point{c.Bequest.Index, c.Bequest.Term}
 	}
 	return c, nil
+}
+
+// Whole returns a cut of all of a snapshot's rows, for a store whose split snapshots can't be read. NarrowBy then has to be called.
+func (s *Snapshot) Whole() *Cut { return &Cut{Snapshot: s, last: math.MaxUint64} }
+
+// NarrowBy leaves out the ranges that the store's values say it has given up.
+func (c *Cut) NarrowBy(values map[string][]byte) { c.last = LastKept(values, nil) }
+
+// SkipToValues leaves out all other rows.
+func (s *Snapshot) SkipToValues() {
+	s.SkipToNamed()
+	s.spans = slices.DeleteFunc(s.spans, func(left span) bool { return left.from[0] != valueRow })
 }
 
 // Next is Snapshot.Next, for the range.
