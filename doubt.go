@@ -26,8 +26,8 @@ const doubtPoll = 10 * time.Millisecond
 // It asks the cluster only if the object has intents of that size, whose digests can't be compared without the object's keys.
 // If that fails, or the wait does, the error matches [ErrUnknown]. It is a [*VerdictError] with no ID.
 //
-// So is the error for an intent whose receipt Lookup has returned, once the object has changed again. The contents may then
-// be a repeat or a new change. Resolve that ID to make them a new one.
+// So is the error for an intent whose receipt Lookup has returned: at once for that of a Commit, and for that of a Put
+// once the object has changed again. The contents may then be a repeat or a new change. Resolve that ID to make them a new one.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
 	return c.inDoubt(ctx, object, func(k *call, r *Request) (bool, error) {
 		if r.contents.digest == proof.DeletionDigest || len(r.parse().Ciphertext) != len(contents)+seal.Overhead {
@@ -63,7 +63,7 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 			}
 			matches, err := wanted(&k, r)
 			if err == nil && matches && d.Shown && !d.UnderWay {
-				err = k.checkStillHead(ctx, d.ID)
+				err = k.checkStillHead(ctx, r)
 			}
 			if err != nil {
 				return nil, cannotTell(object, d.ID, err)
@@ -87,14 +87,17 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 	}
 }
 
-// checkStillHead is for an ID whose sender may have been told that it committed. While its version is the head,
-// its receipt is a true answer to a repeat and to a new change alike. After that, any answer would be a guess.
-func (k *call) checkStillHead(ctx context.Context, id ID) error {
-	f, err := k.lookup(ctx, id)
+// checkStillHead is for a request whose sender may have been told that it committed. While its version is the head, the receipt
+// of a Put is a true answer to a repeat and to a new change alike. Any other answer would be a guess.
+func (k *call) checkStillHead(ctx context.Context, r *Request) error {
+	f, err := k.lookup(ctx, r.ID())
 	if errors.Is(err, ErrTooOld) || err == nil && (f == nil || f.Kind != proof.Receipt) {
 		return nil // A repeat would not be told that it committed.
 	} else if err != nil {
 		return err
+	}
+	if _, required := r.Expected(); required || r.contents.digest == proof.DeletionDigest {
+		return fmt.Errorf("that made version %d, and %w", f.Head.Version, intent.ErrShown)
 	}
 	p, err := k.read(ctx, &pb.Read{})
 	if err == nil && p.head.Version > f.Head.Version {

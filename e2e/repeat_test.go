@@ -186,6 +186,27 @@ func TestALineNeverGuessesAboutAVerdictThatMayHaveBeenTold(t *testing.T) {
 	}
 }
 
+// A repeat and a new change get different answers even while the version is the head.
+func TestALineWithAConditionNeverTakesAVerdictThatMayHaveBeenTold(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	deaf := d
+	deaf.shell = d.redirected(`>"$0"`, "/dev/full")
+	deaf.commit(ok, "rival", "--expect", "0")
+	d.commit(unknown, "rival", "--expect", "0").says("may have been told")
+	d.run(ok, "reconcile", "rival")
+	d.commit(closed, "rival", "--expect", "0")
+
+	d.run(ok, "lookup", "next", d.doubt(true, "next"))
+	d.commit(unknown, "next", "--expect", "1").says("may have been told")
+	d.run(ok, "reconcile", "next")
+	d.commit(ok, "next", "--expect", "1")
+	d.isAt("next", 2)
+
+	deaf.run(ok, "delete", "next")
+	d.run(unknown, "delete", "next").says("may have been told")
+}
+
 func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

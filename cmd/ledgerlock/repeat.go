@@ -75,7 +75,27 @@ func (c *invocation) inDoubt(ch change) ([]*ledgerlock.Request, error) {
 	if ch.deletion {
 		return c.DeletionsInDoubt(c.ctx, ch.object)
 	}
-	return c.InDoubt(c.ctx, ch.object, ch.contents)
+	earlier, err := c.InDoubt(c.ctx, ch.object, ch.contents)
+	for i := 0; i < len(earlier) && err == nil && ch.expect != nil; i++ {
+		err = c.checkUntold(ch.object, earlier[i].ID())
+	}
+	return earlier, err
+}
+
+// checkUntold is for a line with a condition. Unless it is a repeat, no earlier request's receipt is an answer to it.
+func (c *invocation) checkUntold(object string, id ledgerlock.ID) error {
+	untold, err := c.directory.SeemsUntold(c.ctx, object, id)
+	if untold || err != nil {
+		return err
+	}
+	v, err := c.Lookup(c.ctx, object, id)
+	if v.Outcome == ledgerlock.Committed {
+		err = fmt.Errorf("that made version %d, and %w", v.Receipt.Version, intent.ErrShown)
+	}
+	if err == nil || errors.Is(err, ledgerlock.ErrTooOld) {
+		return nil
+	}
+	return ledgerlock.Verdict{Object: object, Cause: fmt.Errorf("cannot tell whether this repeats the change %s: %w", id, err)}.Err()
 }
 
 func (ch change) kind() string {
