@@ -34,6 +34,37 @@ func (k *call) accuse(ctx context.Context) error {
 	return err
 }
 
+// hasDisplaced reports whether the state directory has a proof that no request has named. See intent/displaced.go.
+func (k *call) hasDisplaced() bool {
+	_, found := k.known.heads.Displaced()
+	return found
+}
+
+// checkDisplaced asks the shard about those proofs, once it has answered a request that decides nothing.
+// If it lacks one, that becomes the proven head, and the error is errDiverged.
+func (k *call) checkDisplaced(ctx context.Context) error {
+	for head, found := k.known.heads.Displaced(); found; head, found = k.known.heads.Displaced() {
+		// The present epoch has a higher head of the same client, so one that a retention has dropped is taken on trust.
+		reply, err := k.pool.Call(ctx, &pb.Request{
+			Object: k.object, Seen: head.Message(), SeenEpoch: k.view.fence.Epoch, KeyGeneration: uint64(k.view.keys.Active),
+			Call: &pb.Request_Read{Read: &pb.Read{Nonce: newNonce()}},
+		})
+		if err != nil {
+			return err
+		}
+		if reply.Status == pb.Reply_DIVERGED {
+			k.known.heads.Reinstate(head)
+			k.seen = head
+			return errDiverged
+		}
+		if err := link.StatusError(reply); err != nil {
+			return err
+		}
+		k.known.heads.Clear(head)
+	}
+	return nil
+}
+
 // isAcknowledged looks whether another process has acknowledged a loss in the state directory.
 // A program is told of it once all the same, since it may have acted on the lost versions.
 func (k *call) isAcknowledged(ctx context.Context, loss *LossError) bool {

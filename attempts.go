@@ -192,6 +192,7 @@ func (w *write) computed(r result) action {
 }
 
 func (w *write) freshenKeys() action {
+	w.stale = w.stale || w.hasDisplaced() // Those are checked after a Prepare.
 	switch w.provisional.under = 0; {
 	case w.deletion && !w.takesDeletions.Load():
 		w.stale = false

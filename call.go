@@ -110,6 +110,9 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 		if reply, err = k.pool.CallWith(ctx, k.complete(request), commit); err == nil {
 			facts, err = k.take(reply)
 		}
+		if err == nil && (request.GetRead() != nil || request.GetPrepare() != nil) {
+			err = k.checkDisplaced(ctx)
+		}
 		if !mustAskAgain(err) {
 			return reply, facts, err
 		}

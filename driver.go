@@ -214,10 +214,16 @@ func (d *driver) exchange() (result, time.Duration) {
 		return result{err: err}, wait
 	}
 	facts, refused := d.take(reply)
-	if !mustAskAgain(refused) {
+	checks := refused == nil && d.action.do != doSend && d.hasDisplaced()
+	if !checks && !mustAskAgain(refused) {
 		return result{reply: reply, facts: facts, err: refused}, 0
 	}
 	return d.block(func() (r result) {
+		if checks {
+			if refused = d.checkDisplaced(d.ctx); !mustAskAgain(refused) {
+				return result{reply: reply, facts: facts, err: refused}
+			}
+		}
 		request, commit := d.link.Request()
 		r.reply, r.facts, r.err = d.askAfter(d.ctx, refused, request, commit)
 		return r

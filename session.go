@@ -54,7 +54,7 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 
 // takeFence returns the state that names a new writer generation as the fence.
 func (k *call) takeFence(ctx context.Context) (*fact, error) {
-	if k.view.keys.Active == 0 {
+	if k.view.keys.Active == 0 || k.hasDisplaced() {
 		if err := k.prepare(ctx); err != nil {
 			return nil, err
 		}

@@ -18,7 +18,7 @@ The gateway had not read the command's proof, so its request did not name that h
 
 When two processes' heads meet, the one of the earlier epoch stays, unless the process that got the later one had named it to the shard. The next call names it, and the shard says whether it came through. The call that had not read it is still served.
 
-Reading the log before every call was rejected, since every read would then wait for the disk. Within one epoch the higher head still wins, because keeping the lower would give up the newest proof in everyday sharing. So a rollback of every node and anchor, which no admin has accepted, can still pass a process that had not read the other's proof.
+Reading the log before every call was rejected, since every read would then wait for the disk. Within one epoch the higher head still wins, because keeping the lower would give up the newest proof in everyday sharing. The lower is [kept beside it](shared-state-hides-rollback.md).
 
 ## Test
 

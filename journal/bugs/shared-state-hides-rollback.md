@@ -1,6 +1,6 @@
 # A process that shares the state directory can erase the proof of an unnoticed rollback
 
-Status: open
+Status: fixed
 
 **Found by:** A review of the [fix for accepted losses](shared-state-hides-loss.md), and then a unit test.
 
@@ -10,8 +10,10 @@ The gateway reads the object. Its higher head replaces the command's proof, whic
 **Cause.** The directory keeps one proof for each object, and within an epoch the higher wins. The gateway had not read the other, so its request did not name it.
 
 **What was tried.** We let the lower head stay unless it had been named, as between epochs. That drops the newest proof in everyday sharing, so an accepted loss of that version goes unreported, which is the commoner fault.
-A fix has to keep both proofs until the shard has judged the lower. That takes a new kind of record, and a second request whenever two processes' heads meet. It has not been built.
 
-**Test.** `intent.TestAHigherHeadReplacesNoProofThatItsProcessHadNotRead`, which is expected to fail.
+**Fix.** When two processes' heads meet, the higher is named as before, and the lower is kept in a record of its own, as displaced. The next call on the object asks the shard about it, and then drops it.
+If the shard lacks it, it becomes the evidence, and the shard halts or states a loss. The call that had not read the proof is still served, since reading the log first would make every read wait for the disk.
 
-Known issue: If the nodes and too many anchors were put back from block snapshots, and others have committed past a lost version, a running process can replace another's proof of that version in a state directory that they share. That proof then exposes nothing. Give each long-running program a state directory of its own.
+**Test.** `scenario.TestProofInASharedDirectoryExposesARestoreOfEveryMachine`, `scenario.TestSharedDirectoryWithoutARollbackCostsOneReadWhenHeadsMeet` and `intent.TestAHigherHeadReplacesNoProofThatItsProcessHadNotRead`.
+
+**Cost.** After two heads have met, the next read takes one more round trip, and the next write two, unless one head links to the other. An object keeps at most 16 displaced proofs. The log has a new kind of record, which earlier releases pass over, and drop when they rewrite it.

@@ -25,15 +25,18 @@ type Heads struct {
 	stored    atomic.Bool // This is set if size is not 0.
 	used      atomic.Bool // The heads have been used since trim last looked at them.
 
-	mu       sync.Mutex
-	attached any
-	proven   proof.Head    // This is the newest head that has a proof.
-	proof    []byte        // This is a pb.Proof of that head, without the certificate.
-	epoch    uint32        // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
-	carried  proof.Version // A shard has found this version in its chain, so no earlier epoch's proof up to it is in question.
-	cursors  cursors
-	dirty    bool   // The heads differ from the log.
-	losses   uint32 // This counts how often the heads have been set back.
+	mu        sync.Mutex
+	attached  any
+	proven    proof.Head    // This is the newest head that has a proof.
+	proof     []byte        // This is a pb.Proof of that head, without the certificate.
+	epoch     uint32        // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
+	carried   proof.Version // A shard has found this version in its chain, so no earlier epoch's proof up to it is in question.
+	inLog     uint64        // This is the short hash of the last head that was read from the log, or written to it.
+	foreign   bool          // The proven head is from the log, and no reply has borne it out since.
+	displaced []displaced
+	cursors   cursors
+	dirty     bool   // The heads differ from the log.
+	losses    uint32 // This counts how often the heads have been set back.
 }
 
 // Attached returns the one value that the directory's user keeps beside an object's heads. It is never stored.
@@ -73,7 +76,7 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 			return false
 		}
 		if s.Head == h.proven {
-			h.epoch, h.carried = max(h.epoch, s.Epoch), s.Head.Version
+			h.epoch, h.carried, h.foreign = max(h.epoch, s.Epoch), s.Head.Version, false
 		}
 		if s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
 			return false
@@ -81,7 +84,11 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 		if s.Epoch > h.epoch {
 			h.carried = h.proven.Version
 		}
+		if h.foreign && h.proven != seen {
+			h.displace(h.proven, h.proof, s)
+		}
 		size := p.SizeVT()
+		h.foreign = false
 		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
 		_, _ = p.MarshalToSizedBufferVT(h.proof) // The buffer has room, so this can't fail.
 		return true
@@ -106,7 +113,7 @@ func (h *Heads) Forget(lost proof.Head) {
 			return false
 		}
 		h.proven, h.epoch, h.carried, h.proof, h.cursors = proof.Head{}, 0, 0, nil, cursors{}
-		h.losses++
+		h.losses, h.displaced, h.foreign = h.losses+1, nil, false
 		record = appendRecord(nil, kindHeads, h.object, binary.BigEndian.AppendUint32(make([]byte, 2*headSize), h.losses))
 		return true
 	})
@@ -172,9 +179,9 @@ func (h *Heads) appendTo(b []byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var both [headsSize]byte
-	h.dirty = false
+	h.dirty, h.inLog = false, shortHash(h.proven)
 	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursors.stored), h.proven), h.losses), h.proof)
-	return h.appendCommandCursor(b)
+	return h.appendDisplaced(h.appendCommandCursor(b))
 }
 
 // apply takes in a record's fields. Within an epoch heads only rise, so records of them may come in any order.
@@ -184,12 +191,13 @@ func (h *Heads) apply(fields []byte) {
 	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
 		return
 	} else if losses > h.losses {
-		h.proven, h.carried, h.proof, h.cursors, h.losses = proof.Head{}, 0, nil, cursors{}, losses
+		h.proven, h.carried, h.proof, h.cursors, h.displaced, h.losses = proof.Head{}, 0, nil, cursors{}, nil, losses
 	}
 	cursor := parseHead(fields)
 	h.cursors.program, h.cursors.stored = later(h.cursors.program, cursor), later(h.cursors.stored, cursor)
-	if proven := parseHead(fields[headSize:]); h.yieldsTo(proven, fields[headsSize:]) {
-		h.proven, h.epoch, h.proof = proven, 0, append(h.proof[:0], fields[headsSize:]...)
+	logged, itsProof := parseHead(fields[headSize:]), fields[headsSize:]
+	if h.meet(logged, itsProof); h.yieldsTo(logged, itsProof) {
+		h.proven, h.epoch, h.proof, h.foreign = logged, 0, append(h.proof[:0], itsProof...), true
 	}
 }
 
@@ -203,12 +211,7 @@ func (h *Heads) yieldsTo(logged proof.Head, itsProof []byte) bool {
 }
 
 // epochOf returns the epoch in which a stored proof was made.
-func (h *Heads) epochOf(stored []byte) uint32 {
-	var p pb.Proof
-	_ = p.UnmarshalVTUnsafe(stored) // One that can't be read counts as the oldest.
-	s, _ := proof.Parse(p.Statement, h.directory.cluster)
-	return s.Epoch
-}
+func (h *Heads) epochOf(stored []byte) uint32 { return h.statementOf(stored).Epoch }
 
 func appendHead(b []byte, h proof.Head) []byte {
 	return append(binary.BigEndian.AppendUint64(b, uint64(h.Version)), h.Hash[:]...)

@@ -39,6 +39,7 @@ const (
 	kindHome                          // the address to dial first, if any; its key stands in the object's place
 	kindOwner                         // ID, label: owner (1), listed (1), sender (8); it comes just before its intent
 	kindLeft                          // ID, label of a sender that has left the intent behind
+	kindDisplaced                     // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

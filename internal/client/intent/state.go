@@ -109,6 +109,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		s.count(h, recordOverhead+len(object)+len(fields))
 	case k == kindCommandCursor && len(fields) == headSize+4:
 		d.Heads(object).applyCommandCursor(fields)
+	case k == kindDisplaced && len(fields) >= headSize+4:
+		d.Heads(object).applyDisplaced(fields)
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	case k == kindNodes:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -269,4 +270,55 @@ func TestOriginalStopsWhenItsCloneStarts(t *testing.T) {
 	c.fill(4, 6)
 	must.Equal(t, c.eventually(func() bool { return errors.Is(c.a.err, anchor.ErrSuperseded) }), true)
 	c.leadsWith(clone, 6)
+}
+
+// The gateway has never read the command's proof, and gets a higher head from the history that has replaced it.
+func TestProofInASharedDirectoryExposesARestoreOfEveryMachine(t *testing.T) {
+	head := func(ctx context.Context, k *client) error {
+		_, err := k.Head(ctx, object)
+		return err
+	}
+	for name, next := range map[string]wayOfWriting{"Head": head, "Put": byPut, "Update": byUpdate, "Open": byOpen} {
+		for _, anew := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", in a new process: ", anew), func(t *testing.T) {
+				c := newCluster(t)
+				c.fill(1, 1)
+				c.RunFor(moment)
+				restore := saveAll(c.servers())
+				disk := c.NewDisk("state")
+				k := c.newClientOn(applianceID, disk)
+				must.Equal(t, k.writesWithin(time.Second, head), nil)
+				c.RunFor(time.Second)
+				c.ends(c.newClientOn(applianceID, disk).put("lost"), "v2")
+				c.RunFor(time.Second)
+				restore()
+				c.fill(2, 4)
+				must.Equal(t, k.writesWithin(10*time.Second, head), nil)
+				if c.RunFor(time.Second); anew {
+					k = c.newClientOn(applianceID, disk)
+				}
+				must.Equal(t, errors.Is(k.writesWithin(10*time.Second, next), ledgerlock.ErrRolledBack), true)
+				c.refuses()
+			})
+		}
+	}
+}
+
+func TestSharedDirectoryWithoutARollbackCostsOneReadWhenHeadsMeet(t *testing.T) {
+	c := newCluster(t)
+	disk := c.NewDisk("state")
+	gateway := c.newClientOn(applianceID, disk)
+	gateway.Delay = 100 * time.Millisecond
+	roundTrips := func() int {
+		began := c.Now()
+		get(gateway, func(ctx context.Context) (ledgerlock.Head, error) { return gateway.Head(ctx, object) })
+		defer c.RunFor(time.Second)
+		return int((c.Now() - began) / gateway.Delay)
+	}
+	c.fill(1, 1)
+	roundTrips()
+	c.ends(c.newClientOn(applianceID, disk).put("v2"), "v2")
+	c.fill(3, 4)
+	c.RunFor(time.Second)
+	must.Equal(t, fmt.Sprint(roundTrips(), roundTrips(), roundTrips()), "1 2 1")
 }
