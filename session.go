@@ -67,6 +67,7 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}
 		_, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})
 		if err != nil {
+			k.abandon(ctx, ID{})
 			return nil, err
 		}
 		if state, err := k.current(ctx, facts, open.Nonce); err != nil || state.Fence == writer {

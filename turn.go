@@ -61,15 +61,26 @@ func (w *write) giveUpTurn(ctx context.Context) {
 	}
 }
 
-// abandonTurn tells the leader of a write that was cancelled, and may have a turn or a place in line. It does not wait.
-// If the deadline has passed, the leader knows already.
+// abandonTurn gives up the turn of a write that has no verdict.
 func (w *write) abandonTurn(ctx context.Context) {
-	if w.turn.millis == 0 || w.verdict.Outcome != Unknown || ctx.Err() == nil {
+	switch {
+	case w.verdict.Outcome != Unknown:
+	case w.turn.persists:
+		w.abandon(ctx, ID{})
+	case w.kind != kindCommit && w.kind != kindSession:
+		w.abandon(ctx, w.id)
+	}
+}
+
+// abandon tells the leader of a call that was cancelled, and may have a turn or a place in line. It does not wait.
+// If the deadline has passed, the leader knows already. Opens and single commits stand in line under the zero ID.
+func (k *call) abandon(ctx context.Context, id ID) {
+	if k.turn.millis == 0 || ctx.Err() == nil {
 		return
 	}
-	if deadline, ok := ctx.Deadline(); !ok || w.rt.Now().Before(deadline) {
-		request := w.complete(newPrepare())
-		request.Abandoned = w.id[:]
-		w.pool.Tell(request)
+	if deadline, ok := ctx.Deadline(); !ok || k.rt.Now().Before(deadline) {
+		request := k.complete(newPrepare())
+		request.Abandoned = id[:]
+		k.pool.Tell(request)
 	}
 }

@@ -107,6 +107,27 @@ func TestCancelledWriteGivesUpItsTurn(t *testing.T) {
 	}
 }
 
+// Its Open has lost a race, so the leader waits for another.
+func TestCancelledOpenGivesUpItsTurn(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	for _, node := range []string{"a", "b"} {
+		c := newCluster(t)
+		k := c.newClientOf([]string{node}, applianceID, c.NewDisk("state"))
+		k.Delay, k.DialTime = roundTrip, roundTrip
+		c.ends(k.put("v1"), "v1")
+		rival := c.newClient()
+		c.ends(rival.put("v2"), "v2")
+		_, err := begin(k, func(context.Context) (any, error) { return nil, k.within(roundTrip*3/4, false, byOpen) }).wait()
+		must.Equal(t, err != nil, true)
+		c.RunFor(roundTrip / 2)
+		must.Equal(t, c.a.figures().Turns, 1)
+		start := c.Now()
+		if c.ends(rival.put("v3"), "v3"); c.Now()-start > roundTrip {
+			t.Errorf("the next write took %v", c.Now()-start)
+		}
+	}
+}
+
 func TestImpatientClientLeavesANodeThatCannotReachTheLeader(t *testing.T) {
 	c := newCluster(t)
 	k := c.newClientAt(c.b)
