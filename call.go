@@ -147,6 +147,9 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
 			return nil, errLate
 		}
+		if epoch := reply.Fence.GetEpoch(); first.Kind == proof.Receipt && epoch > max(first.Epoch, k.seenEpoch) {
+			k.known.heads.Vouch(first.Head, epoch) // A later epoch has answered with this receipt.
+		}
 		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
 			k.view.head, k.view.fence = first.Head, first.Fence
 		}

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -75,10 +76,12 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 		if late = h.epoch > max(s.Epoch, seenEpoch); late {
 			return false
 		}
+		// Once a retention has dropped the version, only the later epoch's proof shows that it came through the loss.
+		renews := s.Head == h.proven && s.Epoch > h.epoch && s.Epoch > h.epochOf(h.proof)
 		if s.Head == h.proven {
 			h.epoch, h.carried, h.foreign = max(h.epoch, s.Epoch), s.Head.Version, false
 		}
-		if s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
+		if !renews && s.Head.Version <= h.proven.Version || s.Epoch > h.epoch && h.proven != seen && h.proven.Version > 0 {
 			return false
 		}
 		if s.Epoch > h.epoch {
@@ -206,6 +209,9 @@ func (h *Heads) apply(fields []byte) {
 func (h *Heads) yieldsTo(logged proof.Head, itsProof []byte) bool {
 	if logged.Version > h.proven.Version {
 		return !h.dirty || h.proven.Version == 0 || h.epochOf(itsProof) <= h.epochOf(h.proof)
+	}
+	if logged == h.proven && logged.Version > 0 {
+		return !bytes.Equal(itsProof, h.proof) && h.epochOf(itsProof) > h.epochOf(h.proof)
 	}
 	return logged != h.proven && logged.Version > h.carried && h.epochOf(itsProof) < h.epochOf(h.proof)
 }
