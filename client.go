@@ -86,7 +86,7 @@ func (c *Client) stateOpener(s *setup.Client) func() (host.Dir, error) {
 	case dir != nil:
 		return func() (host.Dir, error) { return dir, nil }
 	case path != "":
-		return func() (host.Dir, error) { return host.OpenDir(c.verifier.CA().StateDir(path)) }
+		return func() (host.Dir, error) { return host.OpenUsersDir(c.verifier.CA().StateDir(path)) }
 	case s.Intents != nil:
 		return nil
 	}
@@ -98,7 +98,7 @@ func (c *Client) openDefaultState() (host.Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return host.OpenDir(path)
+	return host.OpenUsersDir(path)
 }
 
 // DefaultStateDir is the state directory that the client uses if none is named.

@@ -108,7 +108,7 @@ func (l *Listener) listenOnLoopback(c Config) error {
 		name := fmt.Sprintf("gateway-%s-%d.token", strings.ReplaceAll(bound.IP.String(), ":", "_"), bound.Port)
 		l.TokenFile = filepath.Join(c.StateDir, name)
 		var dir host.Dir
-		if dir, err = host.OpenDir(c.StateDir); err == nil {
+		if dir, err = host.OpenUsersDir(c.StateDir); err == nil {
 			l.token, err = newToken(dir, name)
 		}
 	}

@@ -1,6 +1,10 @@
 package host
 
-import "os"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
 
 // LeaveToOwner gives a file that root has just made to the user whose directory it is in, who could not open it otherwise.
 // If the directory is root's own, the file gets the owner of the one that is named like. For any other user it does nothing.
@@ -17,4 +21,42 @@ func LeaveToOwner(dir Dir, f File, like string) {
 			return
 		}
 	}
+}
+
+// OpenUsersDir is OpenDir for a directory that root may be the first to use. Each directory that root makes in one of another user
+// goes to that user, who could not enter it otherwise.
+func OpenUsersDir(path string) (Dir, error) {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); os.Geteuid() == 0 && errors.Is(err, os.ErrNotExist) {
+		parent, err := OpenUsersDir(filepath.Dir(path))
+		if err != nil {
+			return nil, err
+		}
+		if makeForOwner(filepath.Dir(path), filepath.Base(path)) {
+			return osDir(path), parent.SyncDir()
+		}
+	}
+	return OpenDir(path)
+}
+
+// makeForOwner reports whether it has made a directory for the owner of its parent. It works through open directories,
+// since that user can replace any name meanwhile.
+func makeForOwner(parent, name string) (made bool) {
+	root, err := os.OpenRoot(parent)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	owner, err := root.Stat(".")
+	if err != nil || OwnerOf(owner) == 0 || root.Mkdir(name, 0o700) != nil {
+		return false
+	}
+	if f, err := root.Open(name); err == nil {
+		defer f.Close()
+		opened, _ := f.Stat()
+		if named, err := root.Lstat(name); err == nil && named.IsDir() && os.SameFile(opened, named) {
+			_ = osFile{f}.chownLike(owner) // Where root may not give it away, root keeps it.
+		}
+	}
+	return true
 }
