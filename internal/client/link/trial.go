@@ -35,6 +35,11 @@ func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
 		p.search.succeeded()
 		p.checkHome(c)
 	case wanted:
+		// A node that refuses this client has answered too, and the calls on the silent connection must hear why.
+		if silent := p.main; refused != nil && silent != nil && errors.Is(silent.doubt, errSilent) {
+			silent.failAll(refused, true)
+			p.drop(silent, errSilent)
+		}
 		p.afterFailure(refused)
 		fallthrough
 	default:
