@@ -164,7 +164,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
-- [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets can be late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
@@ -203,6 +202,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
 - [ca-retire-misses-old-clients](bugs/ca-retire-misses-old-clients.md): `keys ca retire` shut out connected appliances without `--force`.
 - [ca-rotate-breaks-old-anchors](bugs/ca-rotate-breaks-old-anchors.md): `keys ca rotate` went ahead with anchors of the first release.
+- [cancelled-open-keeps-its-turn](bugs/cancelled-open-keeps-its-turn.md): A cancelled Open holds its object for a turn.
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
 - [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
@@ -333,6 +333,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [rollout-id-takes-two-contents](bugs/rollout-id-takes-two-contents.md): A rollout committed an edited file in its next region.
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
+- [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
 - [rotation-ends-bench-set-up](bugs/rotation-ends-bench-set-up.md): A key rotation ended `bench` before it measured.
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.
@@ -360,8 +361,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [second-restore-gives-up-root-key](bugs/second-restore-gives-up-root-key.md): A second restore went back to a root key that had been given up.
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
+- [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
 - [shown-intent-makes-two-expects-win](bugs/shown-intent-makes-two-expects-win.md): Two lines with one --expect both succeeded, if the first was told by lookup.
+- [shown-version-is-doubted](bugs/shown-version-is-doubted.md): A version that the new epoch had shown was later reported as possibly lost.
+- [silent-connection-hides-expired-certificate](bugs/silent-connection-hides-expired-certificate.md): A silent connection hid that the client's certificate had expired.
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
@@ -385,6 +389,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [two-losses-overwrite-hotfix](bugs/two-losses-overwrite-hotfix.md): After two losses in a row, a rollout overwrote a hotfix.
 - [typescript-dead-calls-clog-the-uplink](bugs/typescript-dead-calls-clog-the-uplink.md): The TypeScript client uploaded every commit that had timed out.
+- [typescript-lacks-link-fixes](bugs/typescript-lacks-link-fixes.md): The TypeScript client lacked four of the Go client's rules.
 - [typescript-never-rereads-profile](bugs/typescript-never-rereads-profile.md): A running TypeScript client never took up a new profile.
 - [typescript-rehearsal-verdicts-differ](bugs/typescript-rehearsal-verdicts-differ.md): TypeScript's verdicts from a rehearsal did not say so.
 - [typescript-removed-state-stops-writes](bugs/typescript-removed-state-stops-writes.md): The TypeScript client never wrote again once its state directory was removed.

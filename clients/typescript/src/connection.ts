@@ -7,7 +7,8 @@ import type { Bytes } from "./bytes.js";
 import { VerificationError, check, messageOf } from "./errors.js";
 import { frame, messages } from "./frames.js";
 import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, RequestSchema } from "./gen/client_pb.js";
-import type { Patience } from "./patience.js";
+import { Kept } from "./kept.js";
+import { LARGE_BYTES, type Patience } from "./patience.js";
 import { type Profile, parseAddress } from "./profile.js";
 import { proxyFor, tunnel } from "./proxy.js";
 import type { Deadline } from "./time.js";
@@ -15,6 +16,8 @@ import { certificateId } from "./trust.js";
 
 /** Nothing that is written can be taken back, so a request waits while so many bytes may still be on their way. */
 const MOST_BACKLOG = 256 * 1024;
+/** A large request that waits for another's next attempt looks again this often. */
+const HELD_POLL_MS = 10;
 
 export type RequestInit = MessageInitShape<typeof RequestSchema>;
 
@@ -42,6 +45,8 @@ export class Connection {
   /** This is called for notices too. */
   readonly #onReply: (reply: Reply) => void;
   readonly #patience: Patience;
+  readonly #kept = new Kept();
+  #reportsProgress = false;
   #lastTag = 0n;
   /** The bytes that were sent, and how many of those the node is known to have read. */
   #sent = 0;
@@ -77,10 +82,14 @@ export class Connection {
    * Returns the reply, with its proofs in exported form but not yet verified. It returns nothing
    * if the connection ends, or if the node is alive and has not replied within twice `waitMs`.
    */
-  async ask(request: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
+  async ask(init: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
     if (!(await deadline.wait(this.#greeted)) || this.failure) return undefined;
-    while (this.#sent - this.#arrived >= MOST_BACKLOG) {
-      await deadline.wait(this.#probe());
+    const request = create(RequestSchema, init);
+    const large = request.call.case === "commit" && request.call.value.ciphertext.length > LARGE_BYTES;
+    while (!this.#kept.has(request)) {
+      if (this.#sent - this.#arrived >= MOST_BACKLOG) await deadline.wait(this.#probe());
+      else if (large && this.#kept.awaitsAttempt) await deadline.wait(sleep(HELD_POLL_MS));
+      else break;
       if (deadline.passed || this.#closed.signal.aborted) return undefined;
     }
     const tag = ++this.#lastTag;
@@ -123,7 +132,7 @@ export class Connection {
     try {
       for (;;) {
         const [heard, backlog] = [this.#bytesRead, this.#sent - this.#arrived];
-        const result = await Promise.race([settled, sleep(this.#patience.msBehind(backlog), undefined, { signal: timer.signal })]);
+        const result = await Promise.race([settled, sleep(this.#patience.msBehind(backlog, this.#reportsProgress), undefined, { signal: timer.signal })]);
         if (result) return result.value;
         if (this.#bytesRead > heard) continue;
         this.#patience.ranOut(backlog);
@@ -135,14 +144,18 @@ export class Connection {
     }
   }
 
-  #send(tag: bigint, request: RequestInit): Promise<Reply | undefined> {
+  #send(tag: bigint, init: RequestInit): Promise<Reply | undefined> {
     if (this.failure) return Promise.resolve(undefined);
-    const bytes = frame(RequestSchema, { ...create(RequestSchema, request), tag });
+    const whole = { ...create(RequestSchema, init), tag };
+    const request = this.#kept.shorten(whole);
+    const bytes = frame(RequestSchema, request);
     this.#socket?.write(bytes);
     const [end, started] = [(this.#sent += bytes.length), performance.now()];
     const backlog = end - this.#arrived;
     return new Promise((resolve) => this.#awaited.set(tag, (reply) => {
       if (reply) {
+        this.#kept.answered(request);
+        if (reply.ciphertextKept) this.#kept.note(whole);
         this.#arrived = Math.max(this.#arrived, end);
         this.#patience.answered(bytes.length, backlog, performance.now() - started);
       }
@@ -168,7 +181,7 @@ export class Connection {
     const certificate = this.#socket.getPeerX509Certificate();
     check(certificate, "the node has no certificate");
     profile.trust.checkCertificate(certificate, "node");
-    this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1 }));
+    this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1, reportsProgress: true }));
 
     let hello: Hello | undefined;
     for await (const message of messages(this.#socket)) {
@@ -179,6 +192,7 @@ export class Connection {
       hello = fromBinary(HelloSchema, message);
       check(hello.refusal === "", `the node refuses this client: ${JSON.stringify(hello.refusal)}`);
       check(hello.wireFormat === 1, `the node speaks format ${hello.wireFormat}, not 1`);
+      this.#reportsProgress = hello.reportsProgress;
       onHello(hello);
     }
     throw new Error("the node closed the connection");
@@ -191,6 +205,7 @@ export class Connection {
       proof.certificate = this.#certificates.get(proof.signer) ?? proof.certificate;
       proof.format = 1;
     }
+    if (reply.receiving) this.#kept.delayed();
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
     // This node can't reach the shard. That holds even if the call has given up meanwhile.

@@ -1,7 +1,7 @@
 // Sends a request to one node after another, until one has an answer.
 import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
 import { StatusError } from "./errors.js";
-import { type Hello, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
+import { type Hello, type NodeList, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
 import { FIRST_PATIENCE_MS, MOST_PATIENCE_MS, Patience } from "./patience.js";
 import { type Profile, parseAddress, reread } from "./profile.js";
 import { AuthorityClock, type Deadline } from "./time.js";
@@ -72,19 +72,19 @@ export class Nodes {
     const views = (this.#views = new Views());
     const onHello = (hello: Hello): void => {
       views.announcesTwice = hello.level > 0;
-      this.#learn(hello, address);
+      this.clock.observe(hello.timeMs, hello.earliestMs);
+      this.#learn(hello.nodes, address);
     };
     const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
     this.#connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
+      this.#learn(reply.nodes, address);
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
     return this.#connection;
   }
 
-  #learn(hello: Hello, from: string): void {
-    this.clock.observe(hello.timeMs, hello.earliestMs);
-    const { nodes } = hello;
+  #learn(nodes: NodeList | undefined, from: string): void {
     if (!nodes || nodes.edition < this.#edition) return;
     nodes.addresses.forEach(parseAddress);
     this.#edition = nodes.edition;

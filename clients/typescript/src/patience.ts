@@ -6,15 +6,17 @@ export const MOST_PATIENCE_MS = 16_000;
 /** An upload is taken to run at 64 kB/s at first, and at no less than 1 kB/s. */
 const FIRST_MS_PER_BYTE = 1 / 64;
 const MOST_MS_PER_BYTE = 1;
-const LARGE_BYTES = 16_384;
+export const LARGE_BYTES = 16_384;
+/** This leaves TCP time to resend several times, since a new connection starts an upload afresh. */
+const MOST_STALL_MS = 8000;
 
 export class Patience {
   #ms = FIRST_PATIENCE_MS;
   #msPerByte = FIRST_MS_PER_BYTE;
 
-  /** A node says nothing while a request is arriving, so the bytes ahead of a Ping add to the wait for its answer. */
-  msBehind(backlog: number): number {
-    return this.#ms + backlog * this.#msPerByte;
+  /** The bytes ahead of a Ping add to the wait for its answer, but less so if the node reports their arrival. */
+  msBehind(backlog: number, reported: boolean): number {
+    return this.#ms + Math.min(backlog * this.#msPerByte, reported ? MOST_STALL_MS : Infinity);
   }
 
   /** The link may only be slow, so the next connection gets longer. */

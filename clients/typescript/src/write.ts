@@ -6,10 +6,13 @@ import type { Answer, Calls } from "./calls.js";
 import { check } from "./errors.js";
 import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
 import type { Intents } from "./intents.js";
-import { type Contents, digestOf, provisionalWraps, rewrap, seal } from "./seal.js";
+import { type Contents, digestOf, isProvisional, provisionalWraps, rewrap, seal } from "./seal.js";
 import { type Digests, concerns } from "./statement.js";
 import { type ProvenVerdict, judge } from "./verdict.js";
 import type { HeldView, Hints } from "./views.js";
+
+/** A leader takes no attempt after this one. */
+const LAST_ATTEMPT = 4096;
 
 export interface Change {
   readonly id: Bytes;
@@ -21,7 +24,7 @@ export interface Change {
 export async function commit(calls: Calls, intents: Intents, change: Change, view?: HeldView): Promise<ProvenVerdict> {
   const { id, contents, expect } = change;
   const subject = { object: calls.object, id };
-  const intend = async (attempt: number, { head, fence }: Hints, provisional = false): Promise<Transaction> => {
+  const intend = async (attempt: number, { head, fence }: Hints, provisional = false, kept?: Transaction): Promise<Transaction> => {
     const { epoch = 0, number = 0n, nonce = 0n } = fence ?? {};
     const transaction = create(TransactionSchema, {
       id,
@@ -29,7 +32,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
       expected: expect === undefined ? { version: head?.version, hash: head?.hash } : { version: expect },
       replaces: { epoch, number, nonce },
       writer: { epoch, number: number + 1n, nonce: randomBytes(8).readBigUInt64BE() },
-      ...seal(calls.keys, subject, contents),
+      ...(kept ? { digest: kept.digest, ciphertext: kept.ciphertext, wraps: kept.wraps } : seal(calls.keys, subject, contents)),
     });
     if (provisional) transaction.wraps = provisionalWraps(calls.keys, transaction.wraps);
     await intents.save({ object: calls.object, transaction });
@@ -53,9 +56,12 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
     check(statement.attempt >= transaction.attempt, "the refusal is of an earlier attempt");
     // The ID was first used without an expected version, and another attempt could not honour this one.
     if (expect !== undefined) return settle(intents, await calls.resolve(id), ours);
+    if (statement.attempt >= LAST_ATTEMPT) return settle(intents, await calls.resolve(id), ours);
     // During a turn the other writers wait for this one.
     if (!reply.turn && refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
-    transaction = await intend(statement.attempt + 1, { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence });
+    const hints = { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence };
+    const reusable: boolean = reply.ciphertextKept && !isProvisional(transaction) && transaction.wraps[0]?.generation === calls.keys.active;
+    transaction = await intend(statement.attempt + 1, hints, false, reusable ? transaction : undefined);
   }
 }
 

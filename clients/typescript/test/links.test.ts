@@ -1,11 +1,14 @@
 // Links that are thin or silent, and a client's files changing under it.
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
 import { type Client, stringify, verify } from "../src/index.js";
-import { Reply_Status as Status } from "../src/gen/client_pb.js";
+import { HeadSchema, NodeListSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
 import { Relay } from "./relay.js";
 
@@ -14,6 +17,7 @@ before(() => cluster.start("--nodes", "1", "--anchors", "1"));
 after(() => cluster.stop());
 
 const ONE = Buffer.from("one");
+const NO_SUCH_HEAD = create(HeadSchema, { version: 99n });
 const NEVER = new Promise(() => undefined);
 
 async function commitsAtLast(client: Client, object: string, timeoutMs: number): Promise<void> {
@@ -143,4 +147,44 @@ test("a rehearsal's verdicts say so, as the Go command's do", async (t) => {
   await rehearsal.run(["verify", newFile(stringify(ours)), "--ca", ca]);
   const theirs = await rehearsal.run(["commit", "app/rehearsed", newFile(ONE), "--json"]);
   assert.equal(verify(theirs.toString(), readFileSync(ca, "utf8")).rehearsal, ours.rehearsal);
+});
+
+test("an ID whose last attempt is refused is closed", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  relay.onRequest = ({ call }) => call.case === "commit" && call.value.attempt === 1 && Object.assign(call.value, { attempt: 4096, expected: NO_SUCH_HEAD });
+  assert.equal((await client.commit("app/attempts", ONE)).outcome, "closed");
+});
+
+test("contents that the node has kept are not sent again", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  const contents = randomBytes(20_000);
+  const whole: number[] = [];
+  relay.onRequest = ({ call }) => {
+    if (call.case !== "commit") return;
+    if (call.value.ciphertext.length > 0) whole.push(call.value.attempt);
+    if (call.value.attempt < 5) call.value.expected = NO_SUCH_HEAD;
+  };
+  assert.equal((await client.commit("app/kept", contents)).outcome, "committed");
+  // The node keeps those of the third attempt, or of an earlier one that was slow.
+  assert.ok(whole.length > 0 && whole.every((attempt) => attempt <= 3), whole.join());
+  const head = await client.get("app/kept");
+  assert.deepEqual(head.status === "found" && head.contents, contents);
+});
+
+test("an upload adds at most 8 s to the wait for a node that would report its progress", () => {
+  const patience = new Patience();
+  patience.answered(1 << 20, 1 << 20, 100_000);
+  assert.equal(patience.msBehind(1 << 20, true), FIRST_PATIENCE_MS + 8000);
+  assert.ok(patience.msBehind(1 << 20, false) > 100_000);
+});
+
+test("a connected client takes up a new list of nodes", async (t) => {
+  const [old, next] = [await Relay.start(t, cluster), await Relay.start(t, cluster)];
+  const client = await openClient(t, old.profile);
+  old.onReply = (reply) => (reply.nodes = create(NodeListSchema, { edition: 1000n, addresses: [next.address] }));
+  await client.get("app/moved");
+  old.onReply = (reply) => Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [], nodes: undefined });
+  assert.equal((await client.get("app/moved", { timeoutMs: 10_000 })).status, "absent");
 });
