@@ -41,7 +41,7 @@ func (d *Directory) read() error {
 	if l.edition == 0 {
 		apply = d.recovering
 	}
-	intact := scan(tail, apply)
+	intact := d.scanPastDamage(tail, apply)
 	d.trim()
 	d.addSpelled()
 	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
