@@ -87,17 +87,19 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 	}
 }
 
-// checkStillHead is for a request whose sender may have been told that it committed. While its version is the head, the receipt
+// checkStillHead is for a request whose sender may be told, or have been told, that it committed. While its version is the head, the receipt
 // of a Put is a true answer to a repeat and to a new change alike. Any other answer would be a guess.
 func (k *call) checkStillHead(ctx context.Context, r *Request) error {
 	f, err := k.lookup(ctx, r.ID())
-	if errors.Is(err, ErrTooOld) || err == nil && (f == nil || f.Kind != proof.Receipt) {
+	switch _, required := r.Expected(); {
+	case errors.Is(err, ErrTooOld) || err == nil && f != nil && f.Kind != proof.Receipt:
 		return nil // A repeat would not be told that it committed.
-	} else if err != nil {
+	case err != nil:
 		return err
-	}
-	if _, required := r.Expected(); required || r.contents.digest == proof.DeletionDigest {
-		return fmt.Errorf("that made version %d, and %w", f.Head.Version, intent.ErrShown)
+	case required || r.contents.digest == proof.DeletionDigest:
+		return intent.ErrShown
+	case f == nil:
+		return nil
 	}
 	p, err := k.read(ctx, &pb.Read{})
 	if err == nil && p.head.Version > f.Head.Version {

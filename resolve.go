@@ -44,7 +44,12 @@ func (k *call) checkSpelling(ctx context.Context, id ID) error {
 	if proven, _ := k.known.heads.Get(); proven.Version > 0 {
 		return nil
 	}
-	others, err := k.state.ObjectsOf(ctx, id)
+	if k.state.HasManyHeads() {
+		if p, err := k.read(ctx, &pb.Read{}); err == nil && p.head.Version > 0 {
+			return nil
+		}
+	}
+	others, err := k.state.ObjectsOf(context.WithoutCancel(ctx), id) // If the read has used up the time, the verdict is unknown.
 	if err != nil || len(others) == 0 || slices.Contains(others, k.object) {
 		return err
 	}

@@ -207,6 +207,21 @@ func TestALineWithAConditionNeverTakesAVerdictThatMayHaveBeenTold(t *testing.T) 
 	d.run(unknown, "delete", "next").says("may have been told")
 }
 
+// A caller with an ID can learn its verdict anywhere, at any time.
+func TestALineNeverGuessesAboutTheIntentOfALineWithAnID(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	for name, arrives := range map[string]bool{"arrived": true, "held": false} {
+		id := d.doubt(arrives, name, "--expect", "0", "--id", d.newID())
+		d.commit(unknown, name, "--expect", "0").says(id)
+		d.commit(ok, name, "--expect", "0", "--id", id).commits(id, 1)
+		d.commit(closed, name, "--expect", "0")
+	}
+	d.doubt(true, "replaced", "--id", d.newID())
+	d.put("replaced", "later")
+	d.commit(unknown, "replaced").says("may have been told")
+}
+
 func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

@@ -79,6 +79,7 @@ func (c *invocation) change(ch change) error {
 	defer cancel()
 	c.directory.Hold()
 	if ch.id != (ledgerlock.ID{}) {
+		c.directory.NoteNamed()
 		return c.commit(ch)
 	}
 	return c.commitOnce(ch)

@@ -89,8 +89,8 @@ func (c *invocation) checkUntold(object string, id ledgerlock.ID) error {
 		return err
 	}
 	v, err := c.Lookup(c.ctx, object, id)
-	if v.Outcome == ledgerlock.Committed {
-		err = fmt.Errorf("that made version %d, and %w", v.Receipt.Version, intent.ErrShown)
+	if err == nil && v.Outcome != ledgerlock.Closed {
+		err = intent.ErrShown
 	}
 	if err == nil || errors.Is(err, ledgerlock.ErrTooOld) {
 		return nil

@@ -25,6 +25,13 @@ func (d *Directory) Hold() {
 	d.holding = true
 }
 
+// NoteNamed says that the command's caller has chosen its ID, and so may learn the verdict anywhere. A new intent is then shown from the start.
+func (d *Directory) NoteNamed() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.named = true
+}
+
 // Release drops the intents that have been settled since Hold.
 func (d *Directory) Release() {
 	d.mu.Lock()
@@ -81,7 +88,6 @@ func (d *Directory) Claim(ctx context.Context, object string) error {
 // ObjectsOf returns, in order, the objects on which the ID has an intent, or made the newest proven head.
 func (d *Directory) ObjectsOf(ctx context.Context, id proof.ID) (objects []string, err error) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	if d.open != nil {
 		err = d.refresh(ctx)
 	}
@@ -90,13 +96,23 @@ func (d *Directory) ObjectsOf(ctx context.Context, id proof.ID) (objects []strin
 			objects = append(objects, k.object)
 		}
 	}
-	for _, h := range d.state.all {
+	heads := slices.Clone(d.state.all)
+	d.mu.Unlock()
+	for _, h := range heads {
 		if h.isProvenBy(id) {
 			objects = append(objects, h.object)
 		}
 	}
 	slices.Sort(objects)
 	return slices.Compact(objects), err
+}
+
+// HasManyHeads reports whether ObjectsOf takes longer than a round trip to a node may.
+func (d *Directory) HasManyHeads() bool {
+	const many = 1024
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.state.all) > many
 }
 
 // isProvenBy need not parse the proof: a receipt holds its ID as it is, and 16 bytes don't match by chance.

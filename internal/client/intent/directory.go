@@ -79,6 +79,7 @@ type Directory struct {
 
 	calls   calls
 	holding bool      // While this is set, Settle and End leave their work to Release.
+	named   bool      // The command's caller has chosen its ID.
 	held    []change  // Settle has been asked to make these meanwhile.
 	ended   []key     // These calls have ended meanwhile.
 	claim   io.Closer // This is the lock that Claim has taken.
@@ -328,7 +329,7 @@ func (d *Directory) CloseWith(refusal error) error {
 		d.retry.Notify()
 	}
 	defer func() {
-		if d.unlockSender(); d.claim != nil {
+		if d.unlockSender(); d.claim != nil && !d.keepsLocks() {
 			_ = d.claim.Close() // The file is empty.
 			d.claim = nil
 		}

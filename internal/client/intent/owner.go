@@ -75,11 +75,11 @@ func (d *Directory) isAnothers(l label) bool {
 	return (l.owner == Program || l.owner == Command) && l.owner != d.caller()
 }
 
-// labelFor returns the label of an intent that this process saves. One that is sent again keeps its owner.
+// labelFor returns the label of an intent that this process saves. One that is sent again keeps its owner and its mark.
 func (d *Directory) labelFor(k key, other bool) label {
-	l := label{owner: d.caller()}
+	l := label{owner: d.caller(), shown: d.named}
 	if old, found := d.state.intents[k]; found {
-		l.owner = old.owner
+		l.owner, l.shown = old.owner, old.shown
 	} else if other {
 		l.owner = Other
 	}
@@ -219,9 +219,13 @@ func (c *calls) closeLocks() {
 	c.lock, c.lineLock = nil, nil
 }
 
+// keepsLocks reports whether a closed directory's locks stay until the process ends. A command that has failed to drop
+// an intent picks its exit code by what the log has, so no other may take that intent up first.
+func (d *Directory) keepsLocks() bool { return d.command && d.owes() }
+
 // unlockSender lets go of the lock, if no call is under way and all their drops are durable.
 func (d *Directory) unlockSender() {
-	if c := &d.calls; d.closed || len(c.open) == 0 && !d.owes() {
+	if c := &d.calls; d.closed && !d.keepsLocks() || len(c.open) == 0 && !d.owes() {
 		c.closeLocks()
 		c.sender = 0
 	}
