@@ -46,7 +46,7 @@ func (m *member) balance() {
 	successor := m.fitSuccessor()
 	if successor == 0 {
 		m.keptUp = min(m.keptUp+1, 0)
-	} else if m.keptUp++; m.keptUp >= settleTicks || m.mustGo() || m.Log.Disk().Short {
+	} else if m.keptUp++; m.keptUp >= settleTicks && !m.neededToCatchUp() || m.mustGo() || m.Log.Disk().Short {
 		m.successor, m.ticksLeft = successor, 2*electionTicks
 	}
 }
@@ -54,13 +54,15 @@ func (m *member) balance() {
 // preferred is the replica that the map would have lead.
 func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
 
+// neededToCatchUp reports whether a follower can catch up only from this leader's log, since the others keep less.
+func (m *member) neededToCatchUp() bool { return m.tooFarBehind(m.slowestExpected()) }
+
 // mustGo reports whether any successor will do.
 func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }
 
 func (m *member) fitSuccessor() (successor uint64) {
 	preferred, short := m.preferred(), m.Log.Disk().Short
-	// A follower that is far behind can catch up only from this leader's log, since the others keep less.
-	if !m.mustGo() && !short && (preferred == m.id || m.tooFarBehind(m.slowestExpected())) {
+	if !m.mustGo() && !short && preferred == m.id {
 		return 0
 	}
 	for _, id := range m.members.Voters {

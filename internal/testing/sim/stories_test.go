@@ -169,3 +169,18 @@ func TestCatchingUpWithoutTheLeader(t *testing.T) {
 		}
 	})
 }
+
+// The stories keep no log in memory, so a follower that lacks a single entry counts as far behind.
+func TestThePreferredLeaderGetsItsGroupBackUnderLoad(t *testing.T) {
+	tell(t, func(s *sim) {
+		preferred := s.nodes[0].programs[0]
+		resume := preferred.process.Pause()
+		s.RunUntil(progressBound, func() bool { return s.leaderOf(1) != preferred })
+		resume()
+		s.think = s.election / 20
+		if !s.RunUntil(100*s.election, func() bool { return s.leaderOf(1) == preferred }) {
+			s.failf("node-1 does not get the lead back")
+		}
+		s.think = s.election / 2
+	})
+}
