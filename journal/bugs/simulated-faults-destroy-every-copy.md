@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The answer was true, and the test's expectation was wrong. One node's log had never reached the entry. The contents rotted on the second. A clone of the third, from an older disk, then copied the second's store, and the original was removed.
 
-**Fix.** That seed must now give that error for that one version, and pass every other check. Excusing the error wherever something has rotted was rejected, since it would hide a node that deletes a last copy. So another seed can still meet this, and must then be traced in the same way.
+**Fix.** That seed was required to give that error for that one version, and to pass every other check. Later changes have given it another course, so no seed has an exception now. Excusing the error wherever something has rotted was rejected, since it would hide a node that deletes a last copy. So another seed can still meet this, and must then be traced in the same way.
 
-**Test.** `sim.TestSeeds/seed-919`.
+**Test.** `sim.TestSeeds`.
 
 **Cost.** None.

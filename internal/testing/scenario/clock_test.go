@@ -87,6 +87,7 @@ func TestWrongClockIsOutvotedWhenItsNodeStartsBeforeAllElse(t *testing.T) {
 
 	each(append(c.anchors[:3:3], c.b, c.c), (*server).start)
 	c.isNow("the ID of a client that came early", must.Get(minting.wait()).Time())
+	c.RunFor(4 * moment) // The client may have learned the time from another node, before the next survey of this one.
 	c.tellsTimeThrough(c.a)
 }
 

@@ -115,6 +115,8 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 
 func TestNodeStopsInAClusterOfALaterLevel(t *testing.T) {
 	c := newCluster(t)
+	// Only the control group's leader is sure to hear of the change, since each node that does stops.
+	must.Equal(t, c.eventually(func() bool { return c.a.status().Replicas[0].Leader }), true)
 	later := &pb.MapChange{Values: []*pb.Value{{Name: "level/in-use", Data: []byte{pb.Level + 1}}}}
 	c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: later}})
 	c.RunFor(patience)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -166,9 +165,7 @@ func (s *sim) settle(c *caller) bool {
 				failure = c.Audit(ctx, object, 3)
 				s.checkFinalChain(ctx, c, object)
 			}
-			if errors.Is(failure, ledgerlock.ErrDamaged) && s.damaged != "" && strings.Contains(failure.Error(), s.damaged) {
-				s.damagedRead = failure
-			} else if failure != nil {
+			if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 			}
 		})

@@ -34,9 +34,6 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
-	// If damaged names a version, such as `version 2 of "a"`, a final read may find that no replica has its contents. damagedRead is then its error.
-	damaged     string
-	damagedRead error
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer
@@ -61,9 +58,8 @@ type sim struct {
 }
 
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
-func Run(t *testing.T, seed uint64, out io.Writer) Result { return newSim(t, seed, out).run(seed) }
-
-func (s *sim) run(seed uint64) Result {
+func Run(t *testing.T, seed uint64, out io.Writer) Result {
+	s := newSim(t, seed, out)
 	s.collectEagerly()
 	s.begin()
 	s.startFaults()
