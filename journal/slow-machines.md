@@ -49,7 +49,7 @@ Three nodes and three anchors on 8 cores of a shared machine, one run each. `str
 | Anchor: 170 ms | 20,000 | 6 to 7 | 6 | 0 | 5 to 6 |
 
 These cores saturated at 108,000/s. No node was called slow at that rate, nor under a fleet of 20,000 clients, nor with one shard at over three times its capacity.
-Delay and loss that reach the clients too were measured only in the simulator, where no commit takes over 50 ms from 3 s on. With 10% loss at 100 commits/s, two schedules of 36 need longer, and under 5 s. Without the clients' leaving, 200 ms of delay and starvation fail that.
+Delay and loss that reach the clients too were measured only in the simulator, where no commit takes over 50 ms from 3 s on. With 10% loss at 100 commits/s, [a few in a thousand](bugs/slow-node-keeps-its-shards.md) need longer. Without the clients' leaving, 200 ms of delay and starvation fail that.
 
 ## What went wrong on the way
 

@@ -1,6 +1,6 @@
-# A node that loses packets can be late to give up its shards
+# A node that loses packets was late to give up its shards
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,14 +22,23 @@ We guessed that the loss was noticed too late. In three traced runs the node jud
 
 The margin now ends at four times the peers' delay, and 15 ms more. The nodes that gave way in turn, for which it was widened, were two to three times as slow as their peers. Nothing changes beside peers that take up to 20 ms.
 
-None was tried for the late handover, which still showed with 3 of 60 seeds. Followers could campaign as soon as their leader reports that it is slow, which needs no further message from it. That changes elections, and needs more testing than we could give it.
+A node whose round trips alone are far longer than its peers' gives way once it is twice as slow, however busy they are (`health/judge.go`). With 100 ms more delay, one had kept its shards beside peers that took 110 ms.
+
+The late handover showed with 5 of 100 seeds. It needs an acknowledgement and then an order to cross the lossy links, and it was given up and begun again when those took over 0.6 s.
+Now the healthy followers of a leader that reports itself slow elect one of themselves, if it still leads half a time-out later (`replica/takeover.go`). That needs no further message from it.
+
+In one more run, the lossy node deposed its healthy successor. Raft had counted a late answer to an earlier pre-vote for the next term. Such answers are now dropped (`replica/rivals.go`).
 
 ## Test
 
-`health.TestSlowNodeGivesWayToBusyPeers` shows the fix. `scenario.TestANodeThatLosesPacketsAlwaysHandsOverWithinThreeSeconds` searches the seeds, and is expected to fail.
+`health.TestSlowNodeGivesWayToBusyPeers`, and in `scenario`: `TestANodeWith100msMoreDelayGivesWayToBusyPeers`, `TestFollowersReplaceASlowLeaderWhoseHandoverIsLost`, `TestAFollowerAloneDoesNotUnseatASlowLeader`,
+`TestALatePreVoteStartsNoElection` and `TestANodeThatLosesPacketsAlwaysHandsOverWithinThreeSeconds`.
+
+With the takeover, the scenario of 10% loss passed with 698 of 700 seeds. One was the late pre-vote. In the other the shards had moved after 0.6 s, but the node's samples showed the loss only after 3.0 s,
+and a client that was still there waited 168 ms. Random losses can always spare the samples for a while.
 
 ## Cost
 
-None was measured.
+While the majority needs a slow leader, a follower's fruitless try holds that node's calls until the leader's next message. The tries become rarer, down to one in 64 time-outs.
 
-Known issue: A node that loses packets can delay commits for a few seconds before it has handed its shards over. No answer is wrong. Stop such a node to move its shards at once.
+A node that is less than twice as slow as its peers keeps its shards by design. One with 40 fsyncs a second did so beside peers that took 32 ms, and the slowest commit took 69 ms in place of 40.

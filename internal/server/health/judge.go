@@ -101,7 +101,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
 		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
 	}
-	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, heard))
+	j.decide(now, j.compare(j.write.trusted+trustedTrip, trustedTrip, s, heard))
 	j.own.Slow = j.slowness != nil
 }
 
@@ -119,7 +119,7 @@ func (j *Judge) quorumTrip(others []uint32, now time.Duration) time.Duration {
 }
 
 // compare returns why the node is slower than most of its peers, or nil if it isn't.
-func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slowness {
+func (j *Judge) compare(delay, trip time.Duration, s Sample, peers []Peer) *pb.Slowness {
 	// A peer that has finished no write since its start would look quick, however slow it is.
 	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.LastWriteUs == 0 })
 	// A peer that is slow itself is no measure, unless all are.
@@ -137,11 +137,12 @@ func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slownes
 	if j.slowness != nil {
 		judged += delay / 5 // A node on the border would otherwise come and go.
 	}
-	if !Slower(judged, delayOf(middle), j.election) {
-		return nil
-	}
 	quickWithSameAnchors := slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors })
 	cause := causeOf(j.own, middle, quickWithSameAnchors)
+	far := cause == pb.Slowness_NETWORK && (!shortHanded || j.slowness != nil) && j.farther(judged, trip, middle)
+	if !Slower(judged, delayOf(middle), j.election) && !far {
+		return nil
+	}
 	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores/2 && s.Cores > middle.Cores*3/4 {
 		return nil // It is only busy, and its work would make a peer just as late.
 	}
@@ -149,6 +150,13 @@ func (j *Judge) compare(delay time.Duration, s Sample, peers []Peer) *pb.Slownes
 		return nil // It is late from the work of those who have given way, and passing that on would fell the next.
 	}
 	return &pb.Slowness{Cause: cause, DelayUs: delay.Microseconds(), PeerDelayUs: delayOf(middle).Microseconds()}
+}
+
+// farther reports whether the node is twice as slow as a peer, and its round trips alone show much of that.
+// The wider margin beside busy peers is for delays that would move with the work, and this one would not.
+func (j *Judge) farther(delay, trip time.Duration, peer *pb.HealthReport) bool {
+	other, otherTrip := delayOf(peer), micros(peer.RoundTripUs)
+	return delay > 2*other+j.election/20 && Slower(trip, otherTrip, j.election) && trip-otherTrip > (delay-other)/4
 }
 
 // causeOf finds the part of a node's delay that accounts for its excess over a peer's.

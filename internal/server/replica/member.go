@@ -64,6 +64,8 @@ type member struct {
 	applier
 	checkpointer
 	handover
+	takeover
+	rivalry
 	membership
 	peerSpace
 	throttle
@@ -197,6 +199,10 @@ func (m *member) step(message *raftpb.Message) {
 	m.probing = m.probing || message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()
 	m.hearSpace(message)
 	m.hearLag(message)
+	m.allowTakeover(message)
+	if m.noteRival(message); m.voidGrant(message) {
+		return
+	}
 	if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && (m.swamped() || m.declines(message)) {
 		return // The leader will send the entries again.
 	}
@@ -229,6 +235,7 @@ func (m *member) tick() {
 	if m.stalled = m.Log.Overdue(stallAfter * m.Timeout()); !m.stalled {
 		m.reconcile()
 		m.campaignEarly()
+		m.takeOver()
 		m.probe()
 	}
 	m.Sizes = m.Share()
@@ -365,4 +372,12 @@ func (m *member) setLeader(node uint32) {
 		m.Logger.Debug("leader changed", "leader_node", node)
 		m.Changed()
 	}
+}
+
+// Leaderless is how long ago the replica lost its leader, or 0 if it has one or never had.
+func (r *Replica) Leaderless() time.Duration {
+	if r.Leader() != 0 || r.ledAt.Load() == 0 {
+		return 0
+	}
+	return r.Tenure()
 }

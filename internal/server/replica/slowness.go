@@ -118,7 +118,7 @@ func (m *member) tickRaft() {
 	case status.RaftState == raft.StateLeader:
 		m.excuseBacklogged()
 		m.raft.Tick()
-	case m.heartbeatsHeldUp(status.Lead):
+	case m.heartbeatsHeldUp(status.Lead), m.yields() && status.Lead == raft.None:
 	case m.voteAnchored() && quiet >= writesPerElection*m.electionWrite(status.Lead):
 		m.raft.Tick()
 	case status.Lead != raft.None && quiet > m.Timeout():

@@ -58,7 +58,9 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 		if c.Request.Object != "" { // Otherwise the call named the shard, initialized or not.
 			r.noteBorn(reply.Route.GetShard())
 		}
-		g.named.Store(reply.Route.GetNode())
+		if g.named.Store(reply.Route.GetNode()); reply.RetryAfterMs != 0 {
+			g.noteLongLeaderless()
+		}
 		r.reroute(p, c, reply.Route.GetNode())
 		return
 	}

@@ -13,6 +13,8 @@ import (
 type Local interface {
 	// Leader is the leader according to this node's replica, or 0.
 	Leader() uint32
+	// Leaderless is how long ago that replica lost its leader, or 0 if it has one or never had.
+	Leaderless() time.Duration
 	// SplitChild is the shard that the replica's log has given a part of its range to, or 0.
 	SplitChild() uint32
 }
@@ -83,7 +85,13 @@ func (g *Group) crowdsOthers(c *frontend.Call) bool {
 	g.parkedSince.CompareAndSwap(0, int64(now))
 	crowded := c.NoteParked()
 	since := time.Duration(g.parkedSince.Load())
-	return crowded && since != 0 && now-since > g.router.Election
+	// A client that comes from another node brings all its calls at once, and they may be the first that this one sees.
+	return crowded && (since != 0 && now-since > g.router.Election || g.local.Leaderless() > g.router.Election)
+}
+
+// noteLongLeaderless takes a member's word that the group has had no leader for an election time-out.
+func (g *Group) noteLongLeaderless() {
+	g.parkedSince.Store(int64(max(g.router.Runtime.Elapsed()-g.router.Election-1, 1)))
 }
 
 func (g *Group) noteServed() {

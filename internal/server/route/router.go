@@ -149,7 +149,11 @@ func (r *Router) Park(c *frontend.Call) {
 	g := r.groupOf(c)
 	switch {
 	case c.Deadline == 0:
-		c.Answer(&pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.local.Leader(), Shard: g.Id}})
+		reply := &pb.Reply{Status: pb.Reply_NOT_LEADER, Route: &pb.Route{Node: g.local.Leader(), Shard: g.Id}}
+		if g.local.Leaderless() > r.Election { // This is no ordinary change of leader, and the asker may have no replica to tell it so.
+			reply.RetryAfterMs = uint32(reroutePause.Milliseconds())
+		}
+		c.Answer(reply)
 	case r.Runtime.Elapsed() > c.Deadline, r.outlastedElection(c) && r.CutOff(), g.crowdsOthers(c):
 		if g.leaderless(r.RouteTimeout()) && !r.CutOff() {
 			c.Unavailable("shard %d has no leader", g.Id)

@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
@@ -14,11 +15,12 @@ import (
 // replicas stands for all of a node's own. They answer each call at once, with the shard that it reached.
 type replicas struct{ leader uint32 }
 
-func (r *replicas) NewLocal(*Group) Local { return r }
-func (r *replicas) NewBatch() Batch       { return r }
-func (r *replicas) Leader() uint32        { return r.leader }
-func (*replicas) SplitChild() uint32      { return 0 }
-func (*replicas) Flush()                  {}
+func (r *replicas) NewLocal(*Group) Local     { return r }
+func (r *replicas) NewBatch() Batch           { return r }
+func (r *replicas) Leaderless() time.Duration { return 0 }
+func (r *replicas) Leader() uint32            { return r.leader }
+func (*replicas) SplitChild() uint32          { return 0 }
+func (*replicas) Flush()                      {}
 
 func (*replicas) Submit(g *Group, c *frontend.Call) {
 	c.Answer(&pb.Reply{Route: &pb.Route{Shard: g.Id}})

@@ -17,6 +17,7 @@ import (
 	"context"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -183,6 +184,14 @@ func (g *Shard) Ledger() *ledger.Ledger { return g.ledger.Load() }
 func (g *Shard) Leader() uint32 {
 	if r := g.replica.Load(); r != nil {
 		return r.Leader()
+	}
+	return 0
+}
+
+// Leaderless implements route.Local.
+func (g *Shard) Leaderless() time.Duration {
+	if r := g.replica.Load(); r != nil {
+		return r.Leaderless()
 	}
 	return 0
 }

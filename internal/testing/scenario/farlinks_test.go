@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -49,6 +51,38 @@ func TestNodesOnSlowLinksElectALeaderAndKeepIt(t *testing.T) {
 					t.Errorf("%d commits in the time of 30 round trips", commits)
 				}
 			})
+		}
+	}
+}
+
+// A failover takes 11 to 15 round trips, and a split vote would add 6.
+func TestRivalsOnSlowLinksDoNotSplitTheVote(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T) {
+		const trip = 2 * time.Second
+		c := newCluster(t)
+		l := c.startLoad(1, 1, 0)
+		c.setRoundTrip(trip)
+		c.untilCommit(l, 6)
+		c.a.kill()
+		must.Equal(t, tookOver(16*trip, c.untilCommit(l, 1)), nil)
+	})
+}
+
+// Node b's requests arrive, but it hears no answer.
+func TestARivalThatCannotWinDelaysAnElectionOnlyOnce(t *testing.T) {
+	const trip = 600 * time.Millisecond
+	c := newRoomyCluster(t)
+	l := c.startLoad(1, 1, 0)
+	c.setRoundTrip(trip)
+	c.untilCommit(l, 10)
+	next, last := uint64(100), uint64(1<<30)
+	c.b.kill()
+	c.a.restart()
+	c.RunFor(2 * trip)
+	for before, end := l.commits, c.Now()+60*trip; l.commits == before; c.RunFor(trip / 2) {
+		must.Equal(t, c.Now() < end, true)
+		for _, s := range []*server{c.a, c.c} {
+			c.tell(c.b, s, &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), Term: &next, LogTerm: &next, Index: &last})
 		}
 	}
 }

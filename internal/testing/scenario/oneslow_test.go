@@ -118,6 +118,42 @@ func TestCallersSoonStopSeeingASlowNode(t *testing.T) {
 	}
 }
 
+// newBusyCluster has writers that keep every disk busy, with syncs of some length.
+func newBusyCluster(t *testing.T, sync time.Duration) (*cluster, *timedLoad) {
+	c := newSpreadCluster(t)
+	each(c.servers(), func(s *server) { s.disk.SyncTime = sync })
+	l := c.startTimedLoad(9, 40*time.Millisecond)
+	c.RunFor(time.Second)
+	return c, l
+}
+
+// The peers' slower writes take about 30, 55 and 110 ms.
+func TestANodeWith100msMoreDelayGivesWayToBusyPeers(t *testing.T) {
+	for _, sync := range []time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond} {
+		t.Run(sync.String(), func(t *testing.T) {
+			c, _ := newBusyCluster(t, sync)
+			c.a.Delay = 100 * time.Millisecond
+			c.RunFor(3 * time.Second)
+			terms := c.b.terms()
+			c.RunFor(2 * time.Second)
+			must.Equal(t, c.b.terms(), terms)
+			must.Equal(t, c.a.leads(), false)
+			must.Equal(t, c.a.status().GetSlowness().GetCause(), pb.Slowness_NETWORK)
+			must.Equal(t, c.b.status().GetSlowness(), nil)
+			must.Equal(t, c.c.status().GetSlowness(), nil)
+		})
+	}
+}
+
+func TestANodeWith40FsyncsASecondGivesWayToBusyPeers(t *testing.T) {
+	c, l := newBusyCluster(t, time.Millisecond)
+	slowWays["40 fsyncs a second"].apply(c.a)
+	c.RunFor(3 * time.Second)
+	must.Equal(t, tookOver(moment, l.worstOver(2*time.Second)), nil)
+	must.Equal(t, c.a.leads(), false)
+	must.Equal(t, c.a.status().GetSlowness().GetCause(), pb.Slowness_DISK)
+}
+
 func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 	for name, way := range slowWays {
 		t.Run(name, func(t *testing.T) {

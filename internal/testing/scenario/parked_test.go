@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // nameIn returns the first name after a number that lies in a shard's range.
@@ -22,29 +23,55 @@ func nameIn(shard *pb.ShardInfo, number *int) string {
 	}
 }
 
-func TestCallsForALeaderlessShardHoldUpNoOthersOnTheirConnection(t *testing.T) {
+// newClusterWithAFragileShard has a shard 2 that needs both b and c. PutVia makes a client, which writes a new object each time.
+func newClusterWithAFragileShard(t *testing.T) (_ *cluster, putVia func(node string) func(shard int) write) {
 	c := newCluster(t, func(m *pb.ClusterMap) {
 		m.Settings.Replicas = 0
 		m.Shards[1].Last = math.MaxUint64 / 2
 		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: math.MaxUint64/2 + 1, Last: math.MaxUint64, Members: m.Shards[1].Members[1:]})
 	})
-	k, number := c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")), 0
-	put := func(shard, size int) write {
-		name := nameIn(c.layout.Shards[shard], &number)
-		return begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, name, make([]byte, size)) })
+	return c, func(node string) func(int) write {
+		k, number := c.newClientOf([]string{node}, applianceID, c.NewDisk("state")), 0
+		return func(shard int) write {
+			name := nameIn(c.layout.Shards[shard], &number)
+			return begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, name, []byte{0}) })
+		}
 	}
-	c.ends(put(1, 1), "v1")
+}
+
+func TestCallsForALeaderlessShardHoldUpNoOthersOnTheirConnection(t *testing.T) {
+	c, putVia := newClusterWithAFragileShard(t)
+	put := putVia("a")
+	c.ends(put(1), "v1")
 	c.c.kill()
 	c.RunFor(time.Second)
 	for range 3000 { // These are about twice what a connection may have under way.
-		put(2, 1)
+		put(2)
 	}
 	for range 8 {
 		c.RunFor(time.Second / 2)
 		began := c.Now()
-		c.ends(put(1, 1), "v1")
+		c.ends(put(1), "v1")
 		if took := c.Now() - began; took > 2*moment {
 			t.Fatalf("a commit to the healthy shard took %v", took)
 		}
+	}
+}
+
+// A client that leaves one node brings all its waiting calls to the next.
+func TestCallsForALeaderlessShardHoldUpNoOthersAtANodeThatHasHadNone(t *testing.T) {
+	for _, node := range []string{"a", "b"} { // Only b has a replica of the shard.
+		c, putVia := newClusterWithAFragileShard(t)
+		put := putVia(node)
+		c.ends(put(1), "v1")
+		c.c.kill()
+		c.RunFor(2 * time.Second)
+		for range 3000 {
+			put(2)
+		}
+		c.RunFor(moment)
+		began := c.Now()
+		c.ends(put(1), "v1")
+		must.Equal(t, tookOver(2*moment, c.Now()-began), nil)
 	}
 }
