@@ -26,6 +26,8 @@ type copier struct {
 	lenders []offer // If there are any, a copy gets past damaged records with theirs.
 	lacks   bool    // No store had some contents of the copy that was saved last.
 	before  uint64  // If this is not 0, a copy's log ends before this entry, unless its store has it.
+	// If remakeBeyond is set, only a store with damaged heads is copied, and only if the result reaches beyond this entry.
+	remakeBeyond *uint64
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
@@ -40,7 +42,8 @@ type sourceError struct{ error }
 // ending is the committed entries that follow a source's own, from any replica's log.
 type ending struct {
 	entries  []*pb.Transfer_Entry
-	recorded uint64 // No replica has recorded that those after this index are committed.
+	recorded uint64    // No replica has recorded that those after this index are committed.
+	heads    *remaking // If this is set, the entries follow the source's store.
 }
 
 // copyFrom saves a replica's log as far as it knows that to be committed, and then the rest of an ending. Any other entry may have
@@ -53,16 +56,22 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if err != nil {
 		return nil, failed(err)
 	}
-	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log}
+	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads}
 	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
 	defer func() { p.close() }()
 	if log.Commit < committed {
 		return nil, failed(errors.New("it is behind"))
 	}
 	c.begun[source.String()]++
+	before := c.before
+	if part.RemadeHeads = end.heads != nil; part.RemadeHeads {
+		if log.Commit, before = log.StoreIndex, end.heads.before; log.StoreIndex != source.StoreIndex {
+			return nil, failed(errors.New("its store has changed"))
+		}
+	}
 	rest := slices.DeleteFunc(slices.Clone(end.entries), func(e *pb.Transfer_Entry) bool { return e.Index <= log.Commit })
-	if c.before > log.StoreIndex {
-		log.Commit, rest = min(log.Commit, c.before-1), slices.DeleteFunc(rest, func(e *pb.Transfer_Entry) bool { return e.Index >= c.before })
+	if before > log.StoreIndex {
+		log.Commit, rest = min(log.Commit, before-1), slices.DeleteFunc(rest, func(e *pb.Transfer_Entry) bool { return e.Index >= before })
 	}
 	last := log.Commit + uint64(len(rest))
 	// The term of the last entry is in the manifest only, since it is not known yet.
@@ -117,6 +126,9 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 			saved.Unread = append(saved.Unread, fmt.Sprintf("shard %d, which has been split from it, and which the map lacks", s.Heir))
 		}
 	}
+	if part.RemadeHeads && before != 0 {
+		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
+	}
 	c.lacks = others != nil && others.lacks
 	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
 	return saved, nil
@@ -124,7 +136,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 
 // saveNothing writes the file of a shard of which nothing could be read.
 func (c *copier) saveNothing(cause error) (*pb.Part, error) {
-	c.part.Log = new(pb.Offer)
+	c.part.Log, c.part.RemadeHeads = new(pb.Offer), false
 	saved, err := backup.SavePart(c.dir, c.name, c.part, func(frame *pb.Transfer) error {
 		frame.End = true
 		return nil

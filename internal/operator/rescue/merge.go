@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // stream is the frames of one copy of a shard. If it has lenders, it gets past damaged records with theirs.
@@ -18,10 +19,31 @@ type stream struct {
 	lenders []offer
 	reached *pb.Progress
 	stuck   bool // The source has stopped at damage.
+	// If heads is set, a copy gets past damaged heads. Rest is then what is left to pass on.
+	heads *remaking
+	rest  []*pb.Transfer_Row
 }
 
 // next reads a frame. It is marked as damaged only if it is the last.
-func (s *stream) next(ctx context.Context, frame *pb.Transfer) error {
+func (s *stream) next(ctx context.Context, frame *pb.Transfer) (err error) {
+	if len(s.rest) > 0 {
+		for size := 0; len(s.rest) > 0 && size < transport.MaxFrame/2; s.rest = s.rest[1:] {
+			frame.Rows, size = append(frame.Rows, s.rest[0]), size+s.rest[0].SizeVT()+8
+		}
+		frame.End = len(s.rest) == 0
+		return nil
+	}
+	if err = s.read(ctx, frame); err != nil || s.heads == nil {
+		return err
+	}
+	if err = s.heads.Note(frame.Rows); err == nil && frame.Damaged && store.ToBorrow(s.reached, s.log.StoreIndex) == nil {
+		s.rest, err = s.heads.rest(ctx)
+		frame.Damaged = len(s.rest) == 0
+	}
+	return err
+}
+
+func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {
 	if s.stuck {
 		return s.borrow(ctx, frame)
 	}

@@ -111,7 +111,15 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 		if merged := s.merge(ctx, now, copies); merged != nil {
 			return merged, nil
 		}
-		saved, err = s.salvageBest(ctx, now, copies, s.failures >= silentLooks)
+		settle := s.failures >= silentLooks
+		saved, err = s.salvageBest(ctx, now, copies, settle)
+		if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && (err == nil || errors.As(err, new(sourceError))) {
+			if remade, replaced := s.remakeHeads(ctx, now, copies, last); remade != nil {
+				return remade, nil
+			} else if replaced {
+				saved, err = s.salvageBest(ctx, now, copies, settle)
+			}
+		}
 		if s.failures++; !errors.As(err, new(sourceError)) || s.failures < 2*silentLooks {
 			return saved, err
 		}
@@ -191,10 +199,20 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 		}
 		was := c.start.replica(o.node.Id, shard.Id)
 		c.part.Current, c.part.Halted = false, was.GetFigures().GetHalted() && o.Commit >= was.GetApplied()
-		remains, logsUnread := c.gatherRemains(ctx, shard.Id, copies, o.Commit)
+		after := o.Commit
+		if c.remakeBeyond != nil {
+			after = o.StoreIndex
+		}
+		remains, logsUnread := c.gatherRemains(ctx, shard.Id, copies, after)
 		var end ending
-		end.entries, end.recorded = remains.Committed()
-		saved, err := c.copyFrom(ctx, o, o.Commit, c.newMender(now, shard.Id, copies, o), end)
+		var saved *pb.Part
+		var err error
+		if end.entries, end.recorded = remains.Committed(); c.remakeBeyond != nil {
+			end.heads, err = c.surveyHeads(ctx, o, end.entries)
+		}
+		if err == nil {
+			saved, err = c.copyFrom(ctx, o, o.Commit, c.newMender(now, shard.Id, copies, o), end)
+		}
 		if errors.As(err, new(sourceError)) {
 			failure, failed, reasons[o] = err, append(failed, o), err
 			continue

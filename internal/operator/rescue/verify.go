@@ -173,6 +173,9 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 
 // Seed puts a part where a node's replica of a shard looks for one. The node may be running.
 func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
+	if part.RemadeHeads && shard == part.Shard.Id {
+		return fmt.Errorf("shard %d: %w", shard, backup.ErrRemade)
+	}
 	_, err := copyPart(from, part, log, backup.SeedName(shard), nil)
 	return err
 }

@@ -23,7 +23,8 @@ import (
 )
 
 // The formats. Only a manifest that has a part with a source needs the second, since earlier releases would skip that field.
-const plainFormat, sourceFormat = 1, 2
+// A part with remade heads has the third, since they would seed a repair with it.
+const plainFormat, sourceFormat, remadeFormat = 1, 2, 3
 
 const (
 	heading = "ledgerlock backup %d\n"
@@ -41,6 +42,9 @@ func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
 
 // ErrDamaged means that a file is not as it was written.
 var ErrDamaged = errors.New("it is damaged or cut short")
+
+// ErrRemade means that a part can't seed the repair of a shard that goes on.
+var ErrRemade = errors.New("it has heads that were remade from their records, so only a restore or an accepted loss can go on from it")
 
 // save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
 func save(dir host.Dir, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
@@ -99,8 +103,8 @@ func Open(dir host.Dir, name string) (*Reader, error) {
 	var format int
 	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
 		err = ErrDamaged
-	} else if format != plainFormat && format != sourceFormat {
-		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, sourceFormat)
+	} else if format < plainFormat || format > remadeFormat {
+		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, remadeFormat)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -159,7 +163,11 @@ func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
 
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
 func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
-	sum, size, err := save(dir, name, plainFormat, func(write func(transport.Outgoing) error) error {
+	format := plainFormat
+	if part.RemadeHeads {
+		format = remadeFormat
+	}
+	sum, size, err := save(dir, name, format, func(write func(transport.Outgoing) error) error {
 		err := write(part)
 		for frame := new(pb.Transfer); err == nil && !frame.End; {
 			frame.Reset()

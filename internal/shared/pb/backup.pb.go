@@ -116,9 +116,10 @@ type Part struct {
 	Shard      *ShardInfo             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Log        *Offer                 `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"` // its last entry is committed
 	// Current is set if it holds every verdict that was given before the backup began. Otherwise the shard had no leader.
-	Current  bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
-	Halted   bool   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`       // the shard had halted before the backup began, so its later entries decide nothing
-	Inferred uint64 `protobuf:"varint,111,opt,name=inferred,proto3" json:"inferred,omitempty"` // so many of its last entries count as committed only because a majority of the disks held them
+	Current     bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Halted      bool   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`                                // the shard had halted before the backup began, so its later entries decide nothing
+	Inferred    uint64 `protobuf:"varint,111,opt,name=inferred,proto3" json:"inferred,omitempty"`                          // so many of its last entries count as committed only because a majority of the disks held them
+	RemadeHeads bool   `protobuf:"varint,114,opt,name=remade_heads,json=remadeHeads,proto3" json:"remade_heads,omitempty"` // some heads are made from their records, and may lack a fence, so only a new epoch may start from it
 	// In the manifest only:
 	Source        *ShardInfo `protobuf:"bytes,112,opt,name=source,proto3" json:"source,omitempty"`    // the shard whose log it is, if that is an ancestor; the file's first frame names that one
 	Reached       uint64     `protobuf:"varint,113,opt,name=reached,proto3" json:"reached,omitempty"` // the last entry that a replica is known to have had, if a salvage ends before it
@@ -208,6 +209,13 @@ func (x *Part) GetInferred() uint64 {
 	return 0
 }
 
+func (x *Part) GetRemadeHeads() bool {
+	if x != nil {
+		return x.RemadeHeads
+	}
+	return false
+}
+
 func (x *Part) GetSource() *ShardInfo {
 	if x != nil {
 		return x.Source
@@ -255,7 +263,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xf0\x02\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\x93\x03\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -264,7 +272,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x03log\x18\x04 \x01(\v2\x11.ledgerlock.OfferR\x03log\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1a\n" +
-	"\binferred\x18o \x01(\x04R\binferred\x12-\n" +
+	"\binferred\x18o \x01(\x04R\binferred\x12!\n" +
+	"\fremade_heads\x18r \x01(\bR\vremadeHeads\x12-\n" +
 	"\x06source\x18p \x01(\v2\x15.ledgerlock.ShardInfoR\x06source\x12\x18\n" +
 	"\areached\x18q \x01(\x04R\areached\x12\x16\n" +
 	"\x06unread\x18n \x03(\tR\x06unread\x12\x16\n" +

@@ -59,6 +59,7 @@ func (m *Part) CloneVT() *Part {
 	r.Current = m.Current
 	r.Halted = m.Halted
 	r.Inferred = m.Inferred
+	r.RemadeHeads = m.RemadeHeads
 	r.Source = m.Source.CloneVT()
 	r.Reached = m.Reached
 	r.Bytes = m.Bytes
@@ -182,6 +183,9 @@ func (this *Part) EqualVT(that *Part) bool {
 		return false
 	}
 	if this.Reached != that.Reached {
+		return false
+	}
+	if this.RemadeHeads != that.RemadeHeads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -309,6 +313,18 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemadeHeads {
+		i--
+		if m.RemadeHeads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Reached != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reached))
@@ -496,6 +512,9 @@ func (m *Part) SizeVT() (n int) {
 	}
 	if m.Reached != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reached))
+	}
+	if m.RemadeHeads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1065,6 +1084,26 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 114:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemadeHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemadeHeads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1653,6 +1692,26 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 114:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemadeHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemadeHeads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,12 +2,18 @@ package scenario
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // The anchors are lost, so no replica runs, and none can rebuild its store.
@@ -45,4 +51,48 @@ func TestASalvageTakesNoHeadOfAChildFromAPeer(t *testing.T) {
 	d := c.newDesk()
 	b := d.backUp(true)
 	must.Equal(t, d.census(b).Objects+d.census(&pb.Backup{Parts: b.Parts[1:]}).Objects, len(c.verdicts))
+}
+
+// One disk is left, and a head is damaged there. Its log has a commit to a sound object, and then perhaps one to that.
+func TestASalvageRemakesAHeadThatNoStoreCanRead(t *testing.T) {
+	for _, logged := range []bool{false, true} {
+		c := newSites(t)
+		k, damaged := c.newClient(), c.headRow(17)
+		each(c.nodes, (*server).stopCheckpoints)
+		if c.verdicts[3] = c.ends(c.beginPut(k, 3), "v2"); logged {
+			c.ends(c.beginPut(k, 17), "v2")
+		}
+		c.ends(c.beginPut(k, 99), "v1") // It tells the disk that those are committed.
+		each(c.servers(), (*server).kill)
+		c.a.tableErr.Store(nil)
+		c.a.rotInStore(damaged)
+		c.a.start()
+		d := c.newDesk()
+		b := d.backUp(true)
+		must.Equal(t, slices.ContainsFunc(b.Parts[0].Unread, func(line string) bool { return strings.HasPrefix(line, "its log from entry") }), logged)
+		d.Do(adminID, patience, func(p *machine.Process) {
+			must.Equal(t, errors.Is(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), 1), backup.ErrRemade), true)
+		})
+		c.switchTo(c.writeFolders(d, b))
+		k = c.newClient()
+		for i, v := range c.verdicts {
+			must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(i)) }), v.Receipt.Head())
+		}
+		c.putAll()
+	}
+}
+
+// A session may have moved the fence since the last record, so the shard that lives on must not take such a head.
+func TestRemadeHeadsSeedNoRepair(t *testing.T) {
+	c := newSites(t)
+	each(c.nodes, (*server).kill)
+	c.a.rotInStore(c.headRow(17))
+	c.a.start()
+	c.RunFor(patience)
+	d := c.newDesk()
+	must.Equal(t, d.backUp(true).Parts[0].RemadeHeads, true)
+	c.a.kill()
+	c.b.restore(d.seeded(1, 1))
+	c.RunFor(patience)
+	must.Equal(t, c.b.replica().GetLast(), 0)
 }

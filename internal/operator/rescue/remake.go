@@ -1,0 +1,137 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// As a last resort, a salvage remakes the heads that no store can read from their records (store/remake.go). Their fences
+// may then be too low, so a request about such an object might be decided otherwise than it was. The log ends before the first.
+
+// remaking is the work on one store's heads.
+type remaking struct {
+	*store.Remaker
+	*Admin
+	source offer
+	shard  *pb.ShardInfo
+	read   map[string][]byte // These heads could be read.
+	before uint64            // This is the first entry that names an object whose head could not, or 0.
+}
+
+// remakeHeads tries for a part that reaches beyond an entry. It returns nil unless that passes every check, and says whether it has replaced the file.
+func (s *search) remakeHeads(ctx context.Context, now view, copies []offer, beyond uint64) (_ *pb.Part, replaced bool) {
+	s.lenders, s.remakeBeyond = copies, &beyond
+	saved, err := s.salvageBest(ctx, now, copies, true)
+	if s.lenders, s.remakeBeyond = nil, nil; err != nil {
+		return nil, false
+	}
+	if _, err = verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: checking its remade heads", saved.Shard.Id)) }); err != nil {
+		return nil, true
+	}
+	return saved, true
+}
+
+// surveyHeads finds out how many of the entries after a store can go with it. It fails unless that is worth a copy.
+func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Transfer_Entry) (*remaking, error) {
+	m := &remaking{Remaker: store.NewRemaker(), Admin: c.Admin, source: source, shard: c.part.Shard, read: map[string][]byte{}}
+	firstNamed := map[string]uint64{}
+	for _, e := range slices.Backward(entries) {
+		requests, _ := replica.RequestsIn(e) // An entry that does not decode names none.
+		for _, logged := range requests {
+			if request := new(pb.Request); request.UnmarshalVTUnsafe(logged.Data) == nil && request.Object != "" {
+				firstNamed[store.HeadKey(request.Object)] = e.Index
+			}
+		}
+	}
+	unread, damaged, err := m.readHeads(ctx, slices.Sorted(maps.Keys(firstNamed)))
+	if err != nil {
+		return nil, sourceError{err}
+	}
+	last := source.StoreIndex + uint64(len(entries))
+	for _, key := range unread {
+		if index := firstNamed[key]; index <= last {
+			m.before, last = index, index-1
+		}
+	}
+	if !damaged || last <= *c.remakeBeyond {
+		return nil, sourceError{fmt.Errorf("%s: its store can't be copied", source)}
+	}
+	return m, nil
+}
+
+// readHeads reads the heads that are left, up to the first damage, and then from each of some keys on. It returns those that it has passed over.
+func (m *remaking) readHeads(ctx context.Context, keys []string) (unread []string, damaged bool, _ error) {
+	for from, skip := m.Next, 1; from < store.PastHeads; {
+		rows, until, err := m.readFrom(ctx, from)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, row := range rows {
+			m.read[string(row.Key)] = row.Value
+		}
+		if until > from {
+			passed, _ := slices.BinarySearch(keys, until)
+			from, keys, skip = until, keys[passed:], 1
+			continue
+		}
+		if damaged = true; len(keys) > 0 && keys[0] == from { // The steps grow, since a whole table may be gone.
+			n := min(skip, len(keys))
+			unread, keys, skip = append(unread, keys[:n]...), keys[n:], 2*skip
+		}
+		if len(keys) == 0 {
+			break
+		}
+		from = keys[0]
+	}
+	return unread, damaged, nil
+}
+
+// readFrom returns all of the store's rows from one key until another, which is no higher if it meets damage at once.
+func (m *remaking) readFrom(ctx context.Context, from string) (rows []*pb.Transfer_Row, until string, _ error) {
+	p, err := m.dial(ctx, m.source.node, pb.Hello_TRANSFER)
+	if err != nil {
+		return nil, "", err
+	}
+	defer p.close()
+	m.Progress(fmt.Sprintf("shard %d: reading the heads that are left on %s", m.shard.Id, m.source))
+	p.Send(&pb.TransferRequest{
+		Promise: committedTo(m.shard.Id, math.MaxUint64), Aside: m.source.Aside,
+		Progress: &pb.Progress{Patch: &pb.Patch{From: []byte(from), Index: m.source.StoreIndex, Term: m.source.StoreTerm}},
+	})
+	var frame pb.Transfer
+	if err := p.receive(&frame); err != nil {
+		return nil, "", err
+	}
+	patch := frame.Progress.GetPatch()
+	if patch.GetIndex() != m.source.StoreIndex || patch == nil {
+		return nil, "", errors.New("its store has changed")
+	}
+	return frame.Rows, string(patch.Until), nil
+}
+
+// rest returns the heads and values that follow those which the store has sent by itself.
+func (m *remaking) rest(ctx context.Context) ([]*pb.Transfer_Row, error) {
+	if _, _, err := m.readHeads(ctx, m.Wanted()); err != nil {
+		return nil, err
+	}
+	all := m.Heads(m.read, m.shard.Last)
+	for from := max(m.Next, store.FirstValueKey); from < store.PastValues; {
+		rows, until, err := m.readFrom(ctx, from)
+		if err == nil && until <= from {
+			err = errors.New("its values are damaged")
+		}
+		if err != nil {
+			return nil, err
+		}
+		all, from = append(all, rows...), until
+	}
+	return all, nil
+}
