@@ -142,7 +142,11 @@ that was given before the command began. Contents stay sealed: keep the root key
 	f, scope := addClientFlags(cmd), new(rescue.Scope)
 	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
 	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve or is damaged, take all that is left")
+	cmd.Flags().StringArrayVar(&scope.Removed, "removed", nil, "with --salvage, trust what this removed `node` has kept; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(scope.Removed) > 0 && !scope.Salvage {
+			return usageErrorf("--removed needs --salvage")
+		}
 		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
 			dir, err := host.OpenDir(args[0])
 			if err != nil {

@@ -29,6 +29,7 @@ directory, and wiping is emptying it.`,
 	metrics := flags.String("metrics", "", "serve /metrics, /healthz and /readyz on this `address`, such as 127.0.0.1:7410 (default $LEDGERLOCK_METRICS, or off)")
 	pprof := flags.String("pprof", "", "serve Go's profiles on this loopback `address`, such as 127.0.0.1:6060")
 	format := flags.String("log-format", "text", "log as text (key=value) or as json")
+	salvage := flags.Bool("salvage", false, "only offer the node's disk for a salvage, even if the node has been removed")
 	var level slog.Level
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "log at this `level` and above: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -51,7 +52,7 @@ directory, and wiping is emptying it.`,
 		} else {
 			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
-		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")))
+		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")), *salvage)
 		if err != nil && *format == "json" { // This keeps every line of the log in JSON.
 			slog.Error("cannot go on", "error", err)
 			return exitError

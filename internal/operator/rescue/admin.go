@@ -39,6 +39,7 @@ type Admin struct {
 	// unreached says, by node, why the last dial for an offer failed.
 	unreached map[uint32]error
 	newest    *pb.ClusterMap  // No look goes back behind this map.
+	removed   []*pb.NodeInfo  // A salvage asks these too, though they have left the cluster.
 	askedMap  map[uint32]bool // These nodes do not report their map's version, and have been asked for the map.
 }
 

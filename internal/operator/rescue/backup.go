@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -22,6 +23,8 @@ type Scope struct {
 	Shard uint32
 	// Salvage takes the best that is left of a shard that does not serve. Otherwise the backup waits for it.
 	Salvage bool
+	// Removed names the removed nodes that a salvage is to trust.
+	Removed []string
 }
 
 // Backup copies a committed prefix of each shard's log into an empty directory, while the cluster runs.
@@ -61,19 +64,23 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 	if err = cmp.Or(err, mustBeEmpty(dir)); err != nil { // An earlier release takes no lock, and may have written there during the wait.
 		return err
 	}
+	if a.removed, err = v.removedNodes(scope.Removed); err != nil {
+		return err
+	}
 	var written []string
 	defer removeOnError(dir, &written, &err)
 	b.TakenMs, b.Map, b.KeyGeneration = v.timeMillis(a.Runtime.Now()), v.Map, v.KeyGeneration
 	nothingRead := 0
 	for _, shard := range shards {
 		written = append(written, backup.PartName(shard.Id))
-		part, err := a.newCopier(dir, v, shard.Id, shard).copyShard(ctx, scope.Salvage)
+		c := a.newCopier(dir, v, shard.Id, shard)
+		part, err := c.copyShard(ctx, scope.Salvage)
 		if errors.As(err, new(unreadableError)) {
 			// The other shards must not be lost with this one.
 			if nothingRead++; nothingRead < len(shards) {
 				part, err = a.newCopier(dir, v, shard.Id, shard).saveNothing(err)
 			} else {
-				err = fmt.Errorf("%w. Bring one back, or go on from an earlier backup", err)
+				err = fmt.Errorf("%w. Bring one back, or go on from an earlier backup%s", err, strings.Join(append([]string{""}, a.unasked(v)...), ". Not read: "))
 			}
 		}
 		if err != nil {
@@ -84,6 +91,9 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 		}
 		if !part.Current {
 			part.Unread = append(part.Unread, v.unmapped(shard)...)
+		}
+		if scope.Salvage && (c.lacks || !part.Current && part.Log.LastIndex == 0 || part.Source != nil) {
+			part.Unread = append(part.Unread, a.unasked(v)...)
 		}
 		b.Parts = append(b.Parts, part)
 		for _, m := range shard.Members {

@@ -49,7 +49,7 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 			unread = append(unread, c.searchAncestor(ctx, now, ancestor, census.Gaps, f)...)
 		}
 	}
-	if len(f.found) < len(census.Gaps) {
+	if c.lacks = len(f.found) < len(census.Gaps); c.lacks {
 		saved.Unread = slices.Compact(slices.Sorted(slices.Values(append(saved.Unread, unread...))))
 	}
 	if len(f.found) == 0 {

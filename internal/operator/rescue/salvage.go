@@ -47,6 +47,11 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 1, maxAsides, offered)...)
 		offers = append(offers, a.offersFrom(ctx, node, shard.Id, replica.FirstKept, maxAsides, offered)...)
 	}
+	for _, node := range a.removed {
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 0, 1, false)...)
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 1, maxAsides, false)...)
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, replica.FirstKept, maxAsides, true)...)
+	}
 	// An empty store of a former replica must not stand in for members that are silent.
 	offers = slices.DeleteFunc(offers, func(o offer) bool {
 		return o.LastIndex == 0 && o.Unreadable == "" && (o.Aside >= replica.FirstKept || shard.MemberOn(o.node.Id) == nil)

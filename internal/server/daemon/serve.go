@@ -24,11 +24,15 @@ import (
 
 // Serve runs the node or anchor whose folder is path, and logs to slog's default logger.
 // Unless metrics is empty, it serves the machine's metrics, health and readiness on that address.
+// With salvage, a node only offers its disk, as it does if that is read-only.
 // It returns nil once ctx has ended, and an error if the machine can't start or must stop.
-func Serve(ctx context.Context, path, metrics string) error {
+func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	f, err := folder.Read(path)
 	if err != nil {
 		return err
+	}
+	if salvage && f.Credentials.Identity.Role != pki.Node {
+		return fmt.Errorf("%s is not a node's folder, so it has nothing to salvage", path)
 	}
 	cores := setThreads(f)
 	self := f.Credentials.Identity
@@ -82,8 +86,8 @@ func Serve(ctx context.Context, path, metrics string) error {
 	if config.Addresses, err = folder.ReadAddresses(path); err != nil {
 		return err
 	}
-	if folder.OnReadOnlyDisk(path) {
-		return offerReadOnly(ctx, path, config)
+	if salvage || folder.OnReadOnlyDisk(path) {
+		return offerReadOnly(ctx, path, config, salvage)
 	}
 	if config.LogDir, err = host.OpenDir(filepath.Join(path, folder.DataDir, folder.LogDir)); err != nil {
 		return err

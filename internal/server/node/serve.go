@@ -17,6 +17,10 @@ func (n *node) accept(stream transport.Stream) {
 		transport.Refuse(n.Ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}
+	if n.onlySalvaged() && !who.FirstAdmin() { // It hears of no more revocations.
+		_ = stream.Close()
+		return
+	}
 	greeting := &pb.Hello{
 		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
 		ReportsProgress: true,
@@ -29,6 +33,8 @@ func (n *node) accept(stream transport.Stream) {
 	case err != nil:
 	case hello.Purpose == pb.Hello_MAP && who.Role == pki.Node:
 		err = n.cluster.ServeMap(conn)
+	case hello.Purpose == pb.Hello_TRANSFER && n.onlySalvaged() && who.FirstAdmin():
+		err = n.hosting.ServeTransfer(conn)
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
 	case hello.Purpose == pb.Hello_LEVELED_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
@@ -55,6 +61,9 @@ func (n *node) accept(stream transport.Stream) {
 
 func (n *node) removed() bool { return n.router.Peer(n.ID) == nil }
 
+// onlySalvaged reports whether this node has been removed, and was started to offer its disk. It goes on listening for that alone.
+func (n *node) onlySalvaged() bool { return n.config.ReadOnly && n.removed() }
+
 // dismissRemoved closes the connections from nodes that have been removed. If this is one of them, it closes all
 // and stops listening, so that clients and load balancers treat it as switched off.
 // When the level in use rises, every node has to connect again, so that accept can turn away those below it.
@@ -66,7 +75,7 @@ func (n *node) dismissRemoved(old *pb.ClusterMap) {
 		if n.router.Peer(was.Id) != nil {
 			continue
 		}
-		if was.Id == n.ID {
+		if was.Id == n.ID && !n.onlySalvaged() {
 			_ = n.config.Listener.Close()
 		}
 		n.clients.CloseIf(func(c *access.Client) bool { return was.Id == n.ID || c.Who.Role == pki.Node && c.Who.Name == was.Name })
