@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** A parent keeps its child's first state until the split is reported done. A new epoch forgets the child, so that report never counts (`enter` in `internal/server/ledger/loss.go`).
 
-**Why it has not been fixed.** Dropping the row, as the epoch begins or on a later entry, makes this release store something else than the earlier ones for that entry. That needs a new feature level. No entry that they know will do: they ignore the report once the child is forgotten. Taking the row from a restore's seed misses a split that is still in the seed's log.
+**What has been fixed.** `restore` and `accept-loss` take those keys out of the rows that they send to the new shard, so every release stores the same. That covers each split that had reached the source's store, and a cluster that has such a row from an earlier loss.
 
-**Test.** `ledger.TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot`, which is expected to fail.
+**Why the rest has not.** If the split is still in the part's log, each replica makes the row by applying that entry. Dropping it, as the epoch begins or on a later entry, makes this release store something else than the earlier ones for that entry. That needs a new feature level.
+No entry that they know will do: they ignore the report once the child is forgotten, and a report added to the log would give up a range that the new shard may own.
 
-Known issue: A shard that was restored from a backup taken during its split keeps the keys of that moment under that moment's root key, even after `keys root use`. With a later backup or disk, that root key opens the contents of two key generations. Restore from a backup that was taken while no shard was splitting.
+**Test.** `scenario.TestANewEpochTakesNoKeysOfASplitThatHadNotEnded` failed before. `ledger.TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot` is expected to fail.
+
+Known issue: If a shard goes on from a salvage that was taken during its split, before its next checkpoint, it keeps the keys of that moment under that moment's root key, even after `keys root use`. With a later backup or disk, that root key opens the contents of two key generations. Restore from a backup that was taken while no shard was splitting.

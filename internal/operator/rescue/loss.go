@@ -135,7 +135,7 @@ func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, pla
 	p.Send(header)
 	for frame, size := new(pb.Transfer), 0; !frame.End; size += frame.SizeVT() {
 		frame = new(pb.Transfer)
-		if err := file.Read(frame); err != nil {
+		if err := readForNewEpoch(file, frame); err != nil {
 			return err
 		}
 		p.alive()

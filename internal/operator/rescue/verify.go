@@ -176,7 +176,24 @@ func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
 	if part.RemadeHeads && shard == part.Shard.Id {
 		return fmt.Errorf("shard %d: %w", shard, backup.ErrRemade)
 	}
-	_, err := copyPart(from, part, log, backup.SeedName(shard), nil)
+	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	_, err = backup.SavePart(log, backup.SeedName(shard), header, func(frame *pb.Transfer) error {
+		if shard == part.Shard.Id {
+			return r.Read(frame)
+		}
+		return readForNewEpoch(r, frame)
+	})
+	return err
+}
+
+// readForNewEpoch reads a frame of a part that another shard goes on from.
+func readForNewEpoch(r *backup.Reader, frame *pb.Transfer) error {
+	err := r.Read(frame)
+	store.Disinherit(frame.Rows)
 	return err
 }
 

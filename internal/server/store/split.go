@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -64,6 +65,20 @@ func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64,
 		}
 		return err
 	})
+}
+
+// Disinherit takes the children's first values out of the split snapshots among some rows, from which a new epoch is to start.
+// No child inherits from that, so it would keep their keys under an old root key for good.
+func Disinherit(rows []*pb.Transfer_Row) {
+	for _, row := range rows {
+		b := new(pb.Bequest)
+		if !bytes.HasPrefix(row.Key, namedKey(valueRow, splitSnapshotPrefix)) || parseSplitSnapshot(namedValue(row.Value), b) != nil {
+			continue
+		}
+		b.Values = nil
+		data, _ := b.MarshalVT() // The message has no field that can fail to encode.
+		row.Value = append(binary.AppendUvarint(nil, modifiedIn(row.Value)), data...)
+	}
 }
 
 // HasSplitSnapshot reports whether the split that makes a child has been applied.

@@ -1,0 +1,60 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// inherited counts the values that a file on the desk keeps for shard 3.
+func (d *desk) inherited(name string) int {
+	values := map[string][]byte{}
+	d.Do(adminID, patience, func(p *machine.Process) {
+		r, _, err := backup.OpenPart(p.Dir(d.disk), name)
+		must.Do(err)
+		defer r.Close()
+		for frame := new(pb.Transfer); !frame.End; {
+			frame.Reset()
+			must.Do(r.Read(frame))
+			for _, row := range frame.Rows {
+				store.NoteValue(values, row)
+			}
+		}
+	})
+	b := new(pb.Bequest)
+	must.Do(b.UnmarshalVT(values["heir/3"]))
+	must.Equal(d.cluster.t, b.First != 0, true)
+	return len(b.Values)
+}
+
+// The control group stops as soon as the split has begun, so the parent's store keeps the child's first state.
+func TestANewEpochTakesNoKeysOfASplitThatHadNotEnded(t *testing.T) {
+	c := newCluster(t, inUpperHalf, controlOnA)
+	c.fill(1, 1)
+	c.beginSplit()
+	c.RunUntil(patience, func() bool { return c.b.storesNamed("shard-3") != "" })
+	c.a.kill()
+	c.RunFor(time.Minute)
+	d := c.newDesk()
+	b := d.salvage(1)
+	must.Equal(t, d.inherited(backup.PartName(1)), 1)
+	for shard, want := range map[uint32]int{1: 1, 4: 0} { // The shard itself may still need them.
+		d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), shard)) })
+		must.Equal(t, d.inherited(backup.SeedName(shard)), want)
+	}
+
+	each([]*server{c.b, c.c}, (*server).kill)
+	c.a.start()
+	c.RunFor(patience)
+	must.Do(d.acceptLossOf(1))
+	c.holds(1)
+	d = c.newDesk()
+	d.salvage(4)
+	must.Equal(t, d.inherited(backup.PartName(4)), 0)
+}
