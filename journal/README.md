@@ -345,11 +345,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-after-move-dials-old-addresses](bugs/salvage-after-move-dials-old-addresses.md): A salvage could not read disks that had moved to new hosts.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
+- [salvage-empty-on-one-damaged-head](bugs/salvage-empty-on-one-damaged-head.md): One damaged head on the last disk left a salvage with nothing.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
 - [salvage-hides-doubt-of-its-map](bugs/salvage-hides-doubt-of-its-map.md): A salvage could take an epoch that was given up, and name no gap.
 - [salvage-ignores-former-replicas](bugs/salvage-ignores-former-replicas.md): A salvage neither read nor named the stores of former replicas.
 - [salvage-ignores-kept-replicas-log](bugs/salvage-ignores-kept-replicas-log.md): A salvage read a former replica's kept store, but not its log.
 - [salvage-ignores-parent-disk](bugs/salvage-ignores-parent-disk.md): A salvage could not reach a child's versions in its parent's stores.
+- [salvage-ignores-removed-nodes](bugs/salvage-ignores-removed-nodes.md): A salvage could not read the stores that a removed node had kept.
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
