@@ -85,3 +85,21 @@ func TestAgentMakesItsMarkerAndItsReportAgainAfterALoss(t *testing.T) {
 		})
 	}
 }
+
+// A rollout needs the marker as proof of an agent whose reported versions a loss or a retention has taken.
+func TestAgentReplacesAMarkerOfTheSecondRelease(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	marker := fleet.ReportMarker("status", "config")
+	check(t, must(a.operator.Put(patient(t), marker, []byte("config"))).Err())
+	a.commit("one")
+	agent := a.agent("", "--report", "status")
+	a.reported("1 applied")
+	agent.terminate()
+	a.commit("two")
+	a.agent("", "--report", "status")
+	a.reported("2 applied, 1 applied")
+	if v := must(a.operator.Get(patient(t), marker)); v.Head().Version != 2 || string(v.Contents) == "config" {
+		t.Errorf("the marker has version %d, and holds %q", v.Head().Version, v.Contents)
+	}
+}

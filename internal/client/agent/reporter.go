@@ -169,6 +169,8 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 	head, err := r.headPastLoss(ctx, client, marker)
 	if err == nil && head.Version == 0 {
 		head, err = r.createMarker(ctx, client, marker)
+	} else if err == nil && head.Version == 1 {
+		head = r.renewMarker(ctx, client, marker, head)
 	}
 	heads := map[string]ledgerlock.Head{marker: head}
 	if err == nil {
@@ -190,4 +192,18 @@ func (r *reporter) createMarker(ctx context.Context, client *ledgerlock.Client, 
 		return ledgerlock.Head{}, err
 	}
 	return v.Receipt.Head(), v.Err()
+}
+
+// renewMarker replaces a marker of the second release, which holds only the object's name, and so proves nothing.
+// It returns the marker's head. A failure, as over a quota, must not hold up the reports.
+func (r *reporter) renewMarker(ctx context.Context, client *ledgerlock.Client, marker string, head ledgerlock.Head) ledgerlock.Head {
+	if old, err := client.Get(ctx, marker); err != nil || string(old.Contents) != r.Object {
+		return head
+	}
+	renewed, err := r.createMarker(ctx, client, marker)
+	if err != nil {
+		r.Note("cannot renew the marker of the report %q: %v", r.Report, err)
+		return head
+	}
+	return renewed
 }

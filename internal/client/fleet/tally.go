@@ -34,6 +34,7 @@ type reading struct {
 type source struct {
 	reportOn
 	version proof.Version
+	marker  proof.Version // This is the head of the report's marker.
 	about   *Status
 	shared  bool // Another report is about the same object.
 }
@@ -102,10 +103,11 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 		}
 		report, key, isMarker := cutMarker(head.Object)
 		if s := byKey[key]; isMarker && s != nil {
+			marker := head.Version
 			if report == last.Object {
 				head = last
 			}
-			sources = append(sources, source{reportOn{head.Object, s.Object}, head.Version, s, false})
+			sources = append(sources, source{reportOn{head.Object, s.Object}, head.Version, marker, s, false})
 			followers[s]++
 		} else if !proof.IsRolloutRecord(head.Object) {
 			last = head
@@ -120,7 +122,7 @@ func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
 	if report, _, isMarker := cutMarker(s.report); isMarker {
-		return t.readMarker(ctx, s, report, s.version, sweep)
+		return t.readMarker(ctx, s, report, sweep)
 	}
 	contents, err := t.contents(ctx, s.report, s.version, sweep)
 	if err != nil {
@@ -149,15 +151,15 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 			return reading{version: s.version, other: o.Version}, nil
 		}
 	}
-	return t.readMarker(ctx, s, s.report, 1, sweep) // An agent makes no later version of it.
+	return t.readMarker(ctx, s, s.report, sweep)
 }
 
 // readMarker finds out whether a report's marker was made by a reader of the object.
-func (t *tally) readMarker(ctx context.Context, s source, report string, version proof.Version, sweep *sweep) (reading, error) {
+func (t *tally) readMarker(ctx context.Context, s source, report string, sweep *sweep) (reading, error) {
 	if !s.shared { // The object is silent anyway.
 		return reading{version: s.version}, nil
 	}
-	contents, err := t.contents(ctx, ReportMarker(report, s.object), version, sweep)
+	contents, err := t.contents(ctx, ReportMarker(report, s.object), s.marker, sweep)
 	if err != nil {
 		return reading{}, fatal(err)
 	}

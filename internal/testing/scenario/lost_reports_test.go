@@ -22,7 +22,7 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 					return fleet.Outcome{Status: fleet.Applied, Version: version, ID: w.newID(), Hash: hash}
 				}
 				marker, contents := []byte(name), []byte(nil) // This is the marker of the second release's agents.
-				if evidence == "marker" {
+				if w.agents.putTo(fleet.ReportMarker(report, name), name); evidence == "marker" {
 					var markerContents setup.MarkerContents
 					must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
 						p := w.agents.process
