@@ -21,7 +21,7 @@ A total of all bytes ever stored was rejected: with history kept for ever, every
 | Six bytes in each object's row, summed when the ledger opens or its range changes | Chosen |
 
 The six bytes are a 32-bit hash of the author, and the size in units of 64 bytes. They fit in the padding of a cached object, which stays at two cache lines.
-Among 600,000 names about 40 pairs share a hash, and so a limit. The sums come from memory, unless the store has more objects than it caches. It then reads its rows once more, in the replica's task.
+Among 600,000 names about 40 pairs share a hash, and are [told apart](bugs/names-share-live-bytes.md) before either is refused. The sums come from memory, unless the store has more objects than it caches. It then reads its rows once more, in the replica's task.
 A commit of the same size by the same author changes no sum, and admission looks at the sums only once some author is near the limit.
 
 ## The defaults

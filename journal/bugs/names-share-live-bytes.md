@@ -1,14 +1,15 @@
 # Two names with one hash share a limit on live bytes
 
-Status: open
+Status: fixed
 
 ## Who found it
 
-The developers knew of it.
+The developers knew of it. Independent testing of the clients found the second form.
 
 ## How it showed
 
 Among 600,000 names, about 40 pairs have the same 32-bit hash. One of a pair got `over quota` for the other's objects.
+One could also pass its own limit by replacing the other's heads, which counted as its own.
 
 ## Cause
 
@@ -16,16 +17,16 @@ Each object's stored row has only that hash of its head's author, so that it fit
 
 ## Fix
 
-Before a leader refuses a client whose hash another registered name has, it reads the receipts of that hash's heads, and from then on keeps each name's sum in memory (`internal/server/store/twins.go`). Meanwhile it answers "busy". Nothing that replicas store has changed.
+Before a leader refuses any client for its live bytes, it reads the receipts of the heads with that client's hash, and from then on keeps each name's sum in memory (`internal/server/store/twins.go`). Meanwhile it answers "busy".
+Until then, a commit that fits only in place of the head passes only if that head's receipt names the client. Nothing that replicas store has changed.
 
-A longer hash was rejected, since it needs a new feature level and a pass over every row. So was counting for every client that is over its limit: each count reads all of a shard's rows, and one lowered limit could start 60,000 of them. So the register has to show the pair.
+A count reads all of a shard's rows, and one lowered limit could ask for 60,000. So one runs at a time, for all who have asked by then.
+At first the leader counted only for pairs that the register showed, which missed the names that the first release enrolled. A longer hash was rejected, since it needs a new feature level and a pass over every row.
 
 ## Tests
 
-`scenario.TestRegisteredNamesWithOneHashHaveTheirOwnLiveBytes` failed before, and `store.TestHeadsThatAreReplacedWhileTwinsAreCounted` checks the count. `scenario.TestNamesWithOneHashHaveTheirOwnLiveBytes`, whose names are not registered, is expected to fail.
+`scenario.TestNamesWithOneHashHaveTheirOwnLiveBytes` and `TestAClientGetsNoRoomFromAHeadOfANameWithItsHash` failed before. `store.TestHeadsThatAreReplacedWhileTwinsAreCounted` and `TestAuthorsWhoAskDuringACountShareTheNext` check the count.
 
 ## Cost
 
-One pass over a shard's rows for each such pair that reaches its limit, on each leader. It was not measured.
-
-Known issue: A client can get `over quota` for the objects of a name that the register lacks, such as one that the first release enrolled, if the two names have the same 32-bit hash. Enroll that name again, which registers it.
+A client's first refusal by each leader waits for the count. In one run, with 300,000 heads of that client in one shard and the whole cluster on three cores, the command ended after 6.9 s instead of 1.9 s. Another writer's p99 meanwhile was 19 ms instead of 12 ms.

@@ -46,10 +46,7 @@ type SlowedError struct {
 }
 
 // Limits finds each client's quota. The zero value is ready.
-type Limits struct {
-	latest atomic.Pointer[limits]
-	Twins  Twins
-}
+type Limits struct{ latest atomic.Pointer[limits] }
 
 // limits are the quotas of one map, on a disk of one size.
 type limits struct {

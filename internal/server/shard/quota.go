@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/quota"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -34,13 +33,21 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 		return logged, g.meter.AdmitSmall(w)
 	}
 	// A head counts as its whole request, whose other parts vary. So the contents decide whether a replacement is larger.
-	if _, above := l.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
+	if live, above := l.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
 		if !b.mayRead {
 			return nil, errNeedsReader
 		}
 		if l.OwnHeadHolds(s.Cluster, w.Client, w.Object, len(logged.GetCommit().Ciphertext)) {
 			w.Quota.Live = math.MaxInt64
-		} else if s.quotas.Twins.Has(w.Client, s.Map(), store.AuthorHash) && !l.TellApart(s.Ctx, w.Client, s.Goroutines.Go) {
+		} else if !l.TellApart(s.Ctx, w.Client, s.Goroutines.Go) {
+			return nil, errCountingLive
+		}
+	} else if live+int64(w.Size) > w.Quota.Live && !l.TellApart(s.Ctx, w.Client, s.Goroutines.Go) {
+		// It fits only in place of the head, which has this client's hash, and may still be another's.
+		if !b.mayRead {
+			return nil, errNeedsReader
+		}
+		if !l.OwnHeadHolds(s.Cluster, w.Client, w.Object, 0) {
 			return nil, errCountingLive
 		}
 	}

@@ -46,6 +46,8 @@ type liveSums struct {
 	byAuthor    map[uint32]int64
 	largest     int64             // No sum has been above this.
 	twins       map[uint32]*twins // These are the hashes whose authors are told apart.
+	uncounted   map[uint32]*twins // These are the ones that wait for the next count.
+	counting    bool
 }
 
 func (l *liveSums) add(author uint32, bytes int64) {

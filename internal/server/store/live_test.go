@@ -64,6 +64,25 @@ func TestLiveBytesFollowTheHeads(t *testing.T) {
 	}
 }
 
+func TestAuthorsWhoAskDuringACountShareTheNext(t *testing.T) {
+	s := must.Get(store.Open(storetest.Config(vfs.NewMem())))
+	defer func() { _ = s.Close() }()
+	s.CountLive(0, math.MaxUint64)
+	var counts []func()
+	ask := func() (counted []bool) {
+		for _, author := range []string{"a", "b", "c"} {
+			counted = append(counted, s.TellApart(t.Context(), author, func(count func()) { counts = append(counts, count) }))
+		}
+		return counted
+	}
+	must.Equal(t, fmt.Sprint(ask()), "[false false false]")
+	counts[0]()
+	must.Equal(t, fmt.Sprint(ask()), "[true false false]")
+	counts[1]()
+	must.Equal(t, fmt.Sprint(ask()), "[true true true]")
+	must.Equal(t, len(counts), 2)
+}
+
 func TestHeadsThatAreReplacedWhileTwinsAreCounted(t *testing.T) {
 	var one, other string
 	for n, names := 0, map[uint32]string{}; one == ""; n++ {

@@ -8,7 +8,7 @@ import (
 )
 
 // Authors whose names have one hash are twins. The rows can't tell their heads apart, so their receipts have to.
-// That is done only when it matters, and only in memory.
+// That is done only before an author is refused, and only in memory.
 
 // AuthorHash is what an object's row has of its head's author.
 func AuthorHash(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
@@ -66,32 +66,42 @@ func (t *twins) share(all int64, author, object string) (live int64, own bool) {
 }
 
 // TellApart has LiveAbove count an author's heads apart from those of its twins, and reports whether it does by now.
-// The first call passes start the count, which reads the disk, and is to be run on another goroutine.
+// If not, and no count is under way, it passes start one, which reads the disk, and is to be run on another goroutine.
+// Each count serves all who have asked by then, so that many authors cost few passes over the rows.
 func (s *Store) TellApart(ctx context.Context, author string, start func(count func())) bool {
 	s.mu.Lock()
 	sums, hash := s.live, AuthorHash(author)
-	if sums == nil || sums.twins[hash] != nil {
-		defer s.mu.Unlock()
-		return sums == nil || sums.twins[hash].counted()
+	if sums == nil || sums.twins[hash].counted() {
+		s.mu.Unlock()
+		return true
 	}
-	t := &twins{first: strings.Clone(author), heads: map[string]twinHead{}, sums: map[string]int64{}, replaced: map[string]bool{}}
 	if sums.twins == nil {
-		sums.twins = map[uint32]*twins{}
+		sums.twins, sums.uncounted = map[uint32]*twins{}, map[uint32]*twins{}
 	}
-	sums.twins[hash] = t
+	if sums.twins[hash] == nil {
+		t := &twins{first: strings.Clone(author), heads: map[string]twinHead{}, sums: map[string]int64{}, replaced: map[string]bool{}}
+		sums.twins[hash], sums.uncounted[hash] = t, t
+	}
+	if sums.counting {
+		s.mu.Unlock()
+		return false
+	}
+	asked := sums.uncounted
+	sums.counting, sums.uncounted = true, map[uint32]*twins{}
 	s.mu.Unlock()
-	start(func() { s.countTwins(ctx, sums, hash, t) })
+	start(func() { s.countTwins(ctx, sums, asked) })
 	return false
 }
 
-// countTwins reads the receipts of a hash's heads. Those that can't be read stay the first author's, and whoever needs them finds the damage.
-func (s *Store) countTwins(ctx context.Context, sums *liveSums, hash uint32, t *twins) {
+// countTwins reads the receipts of some hashes' heads. Those that can't be read stay the first author's, and whoever needs them finds the damage.
+func (s *Store) countTwins(ctx context.Context, sums *liveSums, asked map[uint32]*twins) {
 	const page = 16 << 10
 	for after, more := "", true; more && ctx.Err() == nil; {
 		rows, err := s.List("", after, page)
 		for i := range rows {
 			o := &rows[i]
-			if after = o.Name; o.liveAuthor != hash || !sums.covers(&o.Object) {
+			t := asked[o.liveAuthor]
+			if after = o.Name; t == nil || !sums.covers(&o.Object) || ctx.Err() != nil {
 				continue
 			}
 			if receipt, err := s.ByVersion(o.Name, o.Head.Version); err == nil && receipt.Author != "" {
@@ -106,5 +116,8 @@ func (s *Store) countTwins(ctx context.Context, sums *liveSums, hash uint32, t *
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.replaced = nil
+	for _, t := range asked {
+		t.replaced = nil
+	}
+	sums.counting = false
 }

@@ -3,23 +3,41 @@ package scenario
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-func TestRegisteredNamesWithOneHashHaveTheirOwnLiveBytes(t *testing.T) {
-	one, other := tenantID, tenantID
+// twinTenants returns two whose names have one hash.
+func twinTenants() (one, other pki.Identity) {
+	one, other = tenantID, tenantID
 	for n, names := 0, map[uint32]string{}; one.Name == tenantID.Name || one.Name == ""; n++ {
 		other.Name = fmt.Sprint("tenant-", n)
 		one.Name, names[store.AuthorHash(other.Name)] = names[store.AuthorHash(other.Name)], other.Name
 	}
+	return one, other
+}
+
+func TestAClientGetsNoRoomFromAHeadOfANameWithItsHash(t *testing.T) {
+	one, other := twinTenants()
+	c := newCluster(t)
+	c.setQuota("", admin.Quota{Live: 100 * block})
+	a, b := c.newClientOn(one, c.NewDisk("state")), c.newClientOn(other, c.NewDisk("state"))
+	for n := range 5 {
+		c.ends(a.store(n, block), "v1")
+	}
+	c.ends(b.store(5, 2*block), "v1")
+	c.setQuota("", admin.Quota{Live: roomForFive})
+	c.RunFor(time.Second)
+	c.overQuota(a.store(5, block), "live bytes")
+}
+
+func TestNamesWithOneHashHaveTheirOwnLiveBytes(t *testing.T) {
+	one, other := twinTenants()
 	c := newCluster(t)
 	c.setQuota("", admin.Quota{Live: roomForFive})
-	c.change(&pb.MapChange{Values: register.Add(c.currentMap(), []pki.Identity{one, other})})
 	a, b := c.newClientOn(one, c.NewDisk("state")), c.newClientOn(other, c.NewDisk("state"))
 	for n := range 5 {
 		c.ends(a.store(n, block), "v1")
