@@ -11,6 +11,7 @@ Status: open
 **Why the gateway can't stop made-up answers.** They are given while no gateway runs, so only the caller could notice, with TLS or a challenge that today's callers lack. A socket has no such hole, and without `--token-file` each start has a new token.
 
 **The kept token.** The thief's request is the same as the caller's. Only its user differs, which Linux can tell for a loopback connection. Serving just the users who may read the token's file was considered, and not built: it would shut out callers that were given a copy of the token, or that have its group only from their service manager or container.
+The second release's manual promises service to whoever sends the token. Such a caller and the thief are both another user who can't be shown to read the file, and both send the same bytes. So any rule that refuses the one refuses the other, and so does a new token at each start, which is the default already.
 
 **Test.** `e2e.TestAGatewaysKeptTokenIsNoUseToWhoeverTookItsPort`, which is expected to fail.
 

@@ -35,5 +35,6 @@ It is a listing with a prefix that no name has. A leader of an earlier release t
 
 ## Cost
 
-A run that sees no record of its ID makes each shard read all its names, as an admin's run does. A search counts as one of the four listings that a name may have under way.
+A run that sees no record of its ID makes each shard read all its names, as an admin's run does. With 600,000 names in one shard, and the whole cluster on three cores, a rollout to one object took 0.6 to 0.8 s instead of about 0.1 s.
+A search counts as one of the four listings that a name may have under way.
 A shard gives up after 2 s. The run is then refused over a version that is not older than its ID, as it is while any node that it meets has an earlier release.
