@@ -150,7 +150,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
-- [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
+- [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
@@ -217,6 +217,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
 - [confirmed-move-is-copy-after-upgrade](bugs/confirmed-move-is-copy-after-upgrade.md): A move that the second release confirmed counted as a copy at the next upgrade.
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
+- [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
 - [damaged-drop-swallows-later-change](bugs/damaged-drop-swallows-later-change.md): A flipped bit in the state directory revived an intent that had been told.
 - [damaged-header-commits-twice](bugs/damaged-header-commits-twice.md): One bit in the state directory's header made a repeated line commit twice.
 - [damaged-store-not-deleted](bugs/damaged-store-not-deleted.md): Deleting a store that was aside could fail with "directory not empty".
@@ -250,6 +251,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [heads-and-values-damaged](bugs/heads-and-values-damaged.md): One damaged head, and damaged values on the other two replicas, stopped the shard.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
+- [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [inodes-run-out](bugs/inodes-run-out.md): A disk without free inodes went unnoticed, stopped reads, and ended every node.

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** A peer names the positions that it has swept, and at which it has neither contents nor a trace of damaged ones. If no peer supplies the contents, the replica drops its pointer, but only for a version that its own store shows to be replaced (`store/dropped.go`). A peer of an earlier release names none.
 
-**Test.** `scenario.TestContentsThatARetentionDroppedAreNotCalledDamaged`, `store.TestAStoreForgetsOnlyDamagedContentsThatAPeerHasDroppedAndThatAreReplaced`, and that seed.
+Independent testing of the storage found a second way. A copy that went past a damaged block sent placeholders for the dropped contents in that block's range, and a split's child kept them for good. A source now leaves out the versions that were replaced before the position that it has swept, and a replica drops such placeholders from an earlier release.
+
+**Test.** `store.TestACopyPastDamageCallsNoDroppedContentsLost`, `scenario.TestContentsThatARetentionDroppedAreNotCalledDamaged`, `store.TestAStoreForgetsOnlyDamagedContentsThatAPeerHasDroppedAndThatAreReplaced`, and that seed.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ Nothing asked whether a copy would fit, or whether the group could spare the rep
 ## Fix
 
 A replica acts on a finding only if a copy fits. Otherwise it goes on, hands over the lead, and reports the damage in its status. The scrub also waits, for up to an hour, while the quorum needs the replica.
-A replica that can't apply an entry has no such choice: see [what is left](repair-needs-room-for-a-copy.md).
+A replica that can't apply an entry [catches up past it](repair-needs-room-for-a-copy.md).
 
 ## Test
 

@@ -1,29 +1,15 @@
 # Heads that are damaged on every replica can't always be rebuilt
 
-Status: open
+Status: fixed
 
-Known issue: If every replica of a shard has damage among its newest heads at once, and sessions were opened on those very objects between the replicas' last checkpoints, the shard refuses service. Nothing is deleted, and one replica with intact heads is enough to avoid it.
+**Found by:** The work on [damaged heads](heads-damaged-on-every-replica.md).
 
-## Who found it
+**How it showed.** Three stores were at different entries, each had another damaged head, and a session had been opened on each of those objects between any two of the entries. Every rebuild failed, and nothing was deleted.
 
-The work on [damaged heads](heads-damaged-on-every-replica.md).
+**Cause.** Opening a session moves a fence and leaves no record. Whether it did depends on the state of the shard at that entry, which only applying the log can tell.
 
-## How it showed
+**Fix.** A peer with an earlier store applies its log to those objects, in memory and with the real verdict table, and sends the result (`replica/rehearse.go`). The rebuild takes only the fence from it, and only if the head and the highest ID agree with its own records. Guessing the fence was rejected, since it could let a writer commit that was proved to be fenced out.
 
-Three stores are at different entries, each has another damaged head, and a session was opened on each of those objects between any two of the entries. Every rebuild fails, and nothing is deleted.
+**Test.** `scenario.TestHeadsWhoseSessionsHaveChangedBetweenTheStoresAreRebuilt`, in which the last sessions commit afterwards, and those that they replaced are fenced out.
 
-## Cause
-
-Opening a session moves a fence and leaves no record. Whether it did depends on the state of the shard at that entry, which only applying the log can tell.
-
-## What was tried
-
-We bring a head forward by its records, which covers every change but that one. Guessing the fence could let a writer commit that was proved to be fenced out, so the shard refuses instead.
-
-## Test
-
-`scenario.TestHeadsWhoseSessionsHaveChangedBetweenTheStoresAreRebuilt` is expected to fail.
-
-## Cost
-
-None.
+**Cost.** The peer decodes its log once for each patch, which was not measured. A peer of an earlier release sends no result.

@@ -2,28 +2,20 @@
 
 Status: open
 
-Known issue: A replica whose store is damaged in a row that a write needs stays out of its group until its disk has room for a second copy of that shard, and two such replicas stop the shard. Nothing is lost. Keep as much space free as the largest shard takes.
+**Found by:** The work on [half-full disks](flipped-bit-on-half-full-disk.md).
 
-## Who found it
+**How it showed.** A retry needed a damaged record, so the replica could not apply its entry. Its disk had less free space than the shard took, so its copy waited for room, and two such replicas stopped the shard.
 
-The work on [half-full disks](flipped-bit-on-half-full-disk.md).
+**Cause.** A store is replaced whole, and the damaged one may hold the last copy of something until then.
 
-## How it showed
+**Fix, in part.** Without room, the replica keeps its store, and copies only what a peer's has taken since its last checkpoint, which takes it past the entry (`replica/stuck.go`). If no peer has applied the entry, it rejoins for a while to vote. A sweep that meets damage no longer gives up such a store either. The store is replaced once there is room.
+On the way we found that two replicas with damaged stores handed the lead back and forth about 30 times a second, since a new leader had not yet heard which followers were sound.
 
-A retry needs a damaged record, so the replica can't apply its entry. Its disk has less free space than the shard takes, and its copy waits for room.
+**What was tried.** For two stuck replicas whose third is down, we had each make a checkpoint just before its entry, so that the later could help the earlier. That failed in all of 21 seeds: the waiting retries are proposed again in one entry, which neither can apply. It was taken out.
+Good rows written over the damaged ones would serve look-ups, but every compaction would still meet the bad block. Deleting the old store as the copy advances would leave neither usable after a crash.
 
-## Cause
+**Test.** `scenario.TestReplicasWithoutRoomForASecondStoreGetPastDamagedRecords`, `scenario.TestStuckReplicasStayLongEnoughForASoundOneToCatchUp`, `scenario.TestASweepThatMeetsDamageGivesUpNoStoreThatCannotBeReplaced` and `scenario.TestTwoReplicasWithDamagedStoresDoNotTradeTheLead`. `scenario.TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply` is expected to fail.
 
-A store is replaced whole, and the damaged one may hold the last copy of something until then.
+**Cost.** Each entry that needs the damaged row takes the replica out of its group for a moment, and costs its peers a checkpoint.
 
-## What was tried
-
-We weighed two ways, and built neither. Good rows written over the damaged ones would serve look-ups, but every scan and compaction would still meet the bad block. Deleting the old store as the copy advances would leave neither usable after a crash.
-
-## Test
-
-`scenario.TestAReplicaRepairsARecordWithoutRoomForASecondStore` is expected to fail.
-
-## Cost
-
-None.
+Known issue: A damaged store is replaced only once its disk has room for a second copy of that shard. Until then the replica stays out of its group if the store can't be opened or compacted, or if it needs a damaged row and no replica that is up can do without one. Two such replicas stop the shard. Nothing is lost. Keep as much space free as the largest shard takes.

@@ -59,6 +59,7 @@ type applier struct {
 	reader      reader
 	movedAt     time.Duration   // This is about when that goroutine last made progress.
 	lagging     map[uint64]bool // This is what each follower has last said of itself.
+	staying
 }
 
 type committedRun struct {
@@ -133,8 +134,9 @@ func (m *member) finished(err error) error {
 		m.midEntry = false
 		m.applied.Store(m.entry.Index)
 		m.tellApplied()
+		return nil
 	}
-	return err
+	return m.failedToApply(err)
 }
 
 // reader is what the goroutines that finish entries know of the disk.
@@ -194,8 +196,9 @@ func (m *member) reviewApplying() {
 	if m.reader.moved.Swap(false) {
 		m.movedAt = m.Runtime.Elapsed()
 	}
+	m.reviewStaying()
 	_, last := m.tail.end()
-	m.overfull = m.reading && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
+	m.overfull = (m.reading || m.stuck != nil) && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
 }
 
 // tellLag adds the hint to a message that is about to be sent.

@@ -96,7 +96,7 @@ func (m *member) inBackground(write func() error) {
 // tidy writes a checkpoint or takes a step of collection, and then deletes the segments that this has freed.
 func (r *Replica) tidy(write func() error) error {
 	// A sweep that meets damaged contents stops there until they are mended. That is no reason to give up the store.
-	if err := write(); err != nil && !r.mendable(err) {
+	if err := write(); err != nil && !r.mendable(err) && !r.collectsInVain(err) {
 		return err
 	}
 	r.Log.wal.Stored(r.shard, r.store.Load().Stored().Index)

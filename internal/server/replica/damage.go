@@ -22,6 +22,7 @@ type damage struct {
 	pastDamage bool          // No source can send all contents, so the repair accepts placeholders for the rest.
 	unreadable string        // This says why the store of a replica that is being salvaged does not open.
 	former     *Former       // This is set in a replica that has been deleted, and is only being salvaged.
+	stuckAt    uint64        // The store could not apply this entry, and could not be replaced. Otherwise it is 0.
 	quietUntil time.Duration // Readers' reports of damage are ignored until this time.
 	// stayAside is the time before which no store is put back. One that fails again at once is of more use as a source.
 	stayAside   time.Duration
@@ -31,11 +32,13 @@ type damage struct {
 
 // judgeDamage returns a report of damage if the member should give up its store for it.
 func (m *member) judgeDamage(report error) error {
+	if errors.As(report, new(stuckError)) {
+		return report
+	}
 	if m.Runtime.Elapsed() < m.quietUntil && !m.leaderless() {
 		return nil
 	}
-	// The damaged store stays until it has been replaced. Without room for both, the replica would be out for good.
-	if disk := m.Log.Disk(); disk.spare()+disk.Reserve/4 >= m.state.Size() {
+	if m.fitsNewStore() {
 		return report
 	}
 	if !m.unsound {
@@ -117,6 +120,7 @@ func (r *Replica) putAside(cause error, opens bool) error {
 	if r.Runtime.Elapsed() < r.quietUntil {
 		r.stayAside = r.elections(servingGrace)
 	}
+	r.stuckAt = 0
 	r.holding, r.opens = true, opens
 	return r.openInPlace()
 }

@@ -100,7 +100,7 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 	return all, nil
 }
 
-// patchNamed takes a snapshot past a failure among its heads or values, with a peer's. If it can't, it returns that failure.
+// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit. If it can't, it returns that failure.
 func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
@@ -113,6 +113,10 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
 		return moved
 	}) {
+		return rows, nil
+	}
+	if rows, moved := own.NextUnflipped(transferFrame); moved {
+		r.Logger.Warn("undid a flipped bit among heads or values that no peer could supply")
 		return rows, nil
 	}
 	return nil, failure
@@ -170,6 +174,7 @@ func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Stor
 		if patch, err = snapshot.Patch(want.From, want.Index, later, transferFrame); err != nil {
 			return err
 		}
+		r.rehearse(s, t, patch.Patch, store.Point{Index: want.Index, Term: want.Term})
 	}
 	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: patch.Patch}})
 }

@@ -63,6 +63,8 @@ type Config struct {
 	Background *background.Share
 	// Machine opens the state machine, each time that the replica joins its group.
 	Machine func(*store.Store) (Machine, error)
+	// Rehearser opens the state machine on a scratch store.
+	Rehearser func(*store.Store) (Rehearser, error)
 	// IsRead reports whether a call only reads an object, and LevelInUse returns the feature level that every node has.
 	IsRead     func(Call) bool
 	LevelInUse func() uint32
@@ -196,10 +198,14 @@ func (r *Replica) Run(ctx context.Context) error {
 		if err == nil {
 			err = r.participate(ctx)
 		}
+		if stuck, ok := errors.AsType[stuckError](err); ok && ctx.Err() == nil && !r.fitsNewStore() {
+			err = r.passDamage(ctx, stuck)
+		}
 		fresh, behind = false, behindError{}
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case err == nil:
 		case errors.As(err, &behind):
 		case errors.Is(err, store.ErrCorrupt):
 			if err := r.putAside(err, true); err != nil {

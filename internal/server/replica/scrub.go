@@ -272,7 +272,7 @@ func (r *Replica) Unmendable(err error) (asked, everywhere bool) {
 type answers struct{ complete, sure int }
 
 // mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
-// Contents that none has, and that a retention has dropped from one, are dropped here too.
+// Contents that none has, and that a retention has dropped, are dropped here too.
 func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, heard answers, err error) {
 	var dropped store.Positions
 	mended, left, err = s.Mend(chunk, nil)
@@ -292,7 +292,7 @@ func (r *Replica) mendChunk(ctx context.Context, s *store.Store, chunk store.Chu
 		more, left, err = s.Mend(chunk, frame.Rows)
 		mended += more
 	}
-	if left > 0 && err == nil && dropped != 0 {
+	if left > 0 && err == nil {
 		left, err = s.Forget(chunk, dropped)
 	}
 	return mended, left, heard, err

@@ -165,7 +165,7 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
-	c.LevelInUse = g.set.admitEnv.Level
+	c.LevelInUse, c.Rehearser = g.set.admitEnv.Level, g.openRehearser
 	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
 	c.Drop = func(call replica.Call) { router.Park(call.(*frontend.Call)) }
 	return c

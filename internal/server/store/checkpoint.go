@@ -32,6 +32,13 @@ func (s *Store) Checkpoint() (write func() error) {
 	}
 }
 
+// Saving reports whether a checkpoint has begun, and is not durable.
+func (s *Store) Saving() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.frozen != nil
+}
+
 // save makes a frozen table durable.
 func (s *Store) save(t *table) error {
 	sizeHint := 32*t.records.count + 128*len(t.states)

@@ -42,16 +42,46 @@ func (s *Store) Dropped(chunk Chunk) (dropped Positions, err error) {
 	return dropped, err
 }
 
-// Forget drops those of a chunk's damaged contents that a peer has Dropped, and counts the rest. It never drops a head's, since
-// the peer may be ahead. It need not be durable: damage that a crash brings back is found again.
+// sweptAway reports whether the version at a position is known to have been replaced before the position that a sweep has reached.
+// The store must not be in use by the caller.
+func (s *Store) sweptAway(at, swept position) bool {
+	if at >= swept {
+		return false
+	}
+	receipt, err := s.read(at)
+	if err != nil || receipt.Kind != proof.Receipt {
+		return false
+	}
+	next, err := s.ByVersion(receipt.Object, receipt.Head.Version+1)
+	return err == nil && next.Kind == proof.Receipt && next.position < swept
+}
+
+// Forget drops those of a chunk's damaged contents that a peer has Dropped, or that the store's own sweep would have, and counts the rest.
+// It never drops a head's, since the peer may be ahead. It need not be durable: damage that a crash brings back is found again.
 func (s *Store) Forget(chunk Chunk, dropped Positions) (left int, err error) {
+	first := position(chunk)
+	var swept position
+	if err := s.db.use(func(p *pebble.DB) (err error) {
+		swept, err = getPosition(p, sweptRow)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	for at := first; at < first+chunkRecords; at++ {
+		if s.sweptAway(at, swept) { // A source of an earlier release sends placeholders for some of these.
+			dropped |= bitOf(at)
+		}
+	}
 	s.dropMu.Lock()
 	defer s.dropMu.Unlock()
-	first := position(chunk)
 	err = s.db.use(func(p *pebble.DB) error {
 		c, err := s.contentsOf(p, first)
 		if err != nil {
 			return err
+		}
+		if dropped == 0 {
+			left = len(c.damaged)
+			return nil
 		}
 		replaced, err := replacedIn(p, first)
 		if err != nil {

@@ -112,20 +112,25 @@ func readPointedOrLost(log logReader, key, row []byte, want func(position) bool,
 }
 
 // readChunkOrLost passes on the contents of each receipt in a row of records, or a placeholder. It looks each one up
-// alone, so it gets past a damaged block of Pebble's, where an iterator stops.
-func readChunkOrLost(r pebble.Reader, log logReader, key, records []byte, visit func(position, []byte)) error {
+// alone, so it gets past a damaged block of Pebble's, where an iterator stops. It returns the positions at which it met damage.
+func (s *Snapshot) readChunkOrLost(p *pebble.DB, key, records []byte, visit func(position, []byte)) (doubted []position, _ error) {
 	var failure error
 	err := eachRecord(key, records, func(found *Found) {
 		if found.Kind != proof.Receipt || failure != nil {
 			return
 		}
-		contents, err := contentsAt(r, log, found.position, readPointedOrLost)
+		contents, err := contentsAt(s.snapshot, s.log, found.position, readPointedOrLost)
+		if IsDamage(err) || isPlaceholder(contents) {
+			doubted = append(doubted, found.position)
+		}
 		if IsDamage(err) {
-			contents, err = placeholderOf(found), nil
+			if contents, err = s.store.db.hiddenContents(p, found.position); contents == nil && err == nil {
+				contents = placeholderOf(found)
+			}
 		}
 		if failure = err; contents != nil {
 			visit(found.position, contents)
 		}
 	})
-	return errors.Join(err, failure)
+	return doubted, errors.Join(err, failure)
 }

@@ -4,10 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -115,8 +113,7 @@ func pieceAt(b []byte) (piece []byte, difference uint32) {
 	if end > len(b) {
 		return nil, 0
 	}
-	const mask = 0xa282ead8 // Pebble stores a CRC-32C rotated, and with this added.
-	return b[:end], Checksum(b[pieceHeader-1:end]) ^ bits.RotateLeft32(binary.LittleEndian.Uint32(b)-mask, 15)
+	return b[:end], checksumDifference(b[pieceHeader-1:end], binary.LittleEndian.Uint32(b))
 }
 
 func intactPiece(b []byte) []byte {
@@ -136,15 +133,7 @@ func unflip(b []byte) bool {
 		b[bit/8] ^= 1 << (bit % 8)
 	}
 	piece, difference := pieceAt(b)
-	effect := uint32(crc32.Castagnoli) // This is what flipping a bit does to the checksum, starting with the last bit.
-	for bit := 8*len(piece) - 1; bit >= 8*pieceHeader; bit-- {
-		if effect == difference {
-			piece[bit/8] ^= 1 << (bit % 8)
-			return true
-		}
-		effect = effect>>1 ^ (effect&1)*crc32.Castagnoli
-	}
-	return false
+	return piece != nil && unflipBy(piece[pieceHeader:], difference)
 }
 
 // recordFollows reports whether a record starts anywhere after a bad piece, whose length may be what is damaged.

@@ -61,6 +61,12 @@ func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err e
 	// Each is looked up alone, since an iterator would stop at a damaged block, with intact contents behind it.
 	for at := chunk; at < chunk+chunkRecords && (err == nil || IsDamage(err)); at++ {
 		contents, failure := get(p, at.key(contentsRow))
+		if IsDamage(failure) {
+			var trouble error
+			if contents, trouble = s.db.hiddenContents(p, at); trouble != nil {
+				failure = trouble
+			}
+		}
 		if contents != nil {
 			sort(at, contents)
 		}

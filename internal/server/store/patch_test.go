@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -114,4 +115,106 @@ func TestAHeadThatIsBroughtForwardKeepsItsLiveBytes(t *testing.T) {
 	want := namedRows(r.Store, r.Store, nil)
 	r.damageRow(want["ho"])
 	must.Equal(t, maps.Equal(namedRows(r.Store, peer.Store, map[string]uint64{"o": 0}), want), true)
+}
+
+func TestOneFlippedBitAmongTheHeadsIsUndoneAndNoMore(t *testing.T) {
+	twin := storedInSmallBlocks(t, 10)
+	want := namedRows(twin.Store, twin.Store, nil)
+	row := []byte(want["hobject-2"])
+	for offset := -4; offset < len(row)+12; offset += 3 { // This takes in the key, and the block's trailer.
+		for _, bits := range []byte{0b100, 0b101} {
+			r := storedInSmallBlocks(t, 10)
+			r.crash()
+			for _, path := range r.files(".sst") {
+				if data := r.read(path); bytes.Contains(data, row) {
+					data[bytes.Index(data, row)+offset] ^= bits
+					r.overwrite(path, data)
+				}
+			}
+			r.config.FS = r.fs
+			r.Store = must.Get(store.OpenReadOnly(r.config))
+			own, got := must.Get(r.Snapshot(0)), map[string]string{}
+			own.SkipToNamed()
+			for moved := true; moved && !own.Done(); {
+				var rows []*pb.Transfer_Row
+				rows, moved = own.NextUnflipped(200)
+				for _, row := range rows {
+					must.Equal(t, string(row.Value), want[string(row.Key)])
+					got[string(row.Key)] = string(row.Value)
+				}
+			}
+			must.Equal(t, own.Done() && maps.Equal(got, want), bits == 0b100)
+		}
+	}
+}
+
+// Dropped contents have no row, so a look-up of them meets the damaged block of a head's contents.
+func TestACopyPastDamageCallsNoDroppedContentsLost(t *testing.T) {
+	r := newRig(t, retention)
+	r.apply(12)
+	r.checkpoint()
+	r.clock += 10 * retention
+	must.Do(r.Collect())
+	head := must.Get(r.ByVersion("object-2", must.Get(r.Object("object-2")).Head.Version))
+	r.damageRow(string(must.Get(r.Request(&head))))
+	own, lost := must.Get(r.Snapshot(0)), 0
+	for own.PastDamage = true; !own.Done(); {
+		for _, row := range must.Get(own.Next(1 << 20)) {
+			if _, is := store.Lost(row); is {
+				lost++
+			}
+		}
+	}
+	if lost == 0 || lost > objects {
+		t.Errorf("%d contents are called lost, and only the %d heads had any", lost, objects)
+	}
+}
+
+// A sweep's deletions lie in one block, whose range spans the older contents that stay.
+func TestADamagedTableOfDeletionsHidesNoContents(t *testing.T) {
+	t.Run("damaged", func(t *testing.T) { damageDeletions(t, false) })
+	t.Run("missing", func(t *testing.T) { damageDeletions(t, true) })
+}
+
+func damageDeletions(t *testing.T, missing bool) {
+	r := newRig(t, retention)
+	commit := func(version proof.Version, objects ...int) {
+		for _, n := range objects {
+			r.entry(func() {
+				r.Retain(store.Retention{Contents: retention})
+				receipt := proof.Statement{Kind: proof.Receipt, Object: fmt.Sprint(n), Head: proof.Head{Version: version}}
+				must.Do(r.Record(&receipt, store.Request{Data: fmt.Append(nil, "contents ", n, version)}))
+			})
+		}
+		r.checkpoint()
+	}
+	commit(1, 0, 1, 2, 3)
+	commit(2, 0, 3)
+	before := r.files(".sst")
+	r.clock += 10 * retention
+	must.Do(r.Collect())
+	r.crash()
+	for _, path := range r.files(".sst") {
+		if data := r.read(path); !slices.Contains(before, path) && bytes.Contains(data[:100], []byte("c\x00\x00\x00")) {
+			clear(data[:16])
+			if r.overwrite(path, data); missing {
+				must.Do(r.fs.Remove(path))
+			}
+		}
+	}
+	r.config.FS = r.fs
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	own, sent := must.Get(r.Snapshot(0)), ""
+	_, err := own.Next(1 << 20)
+	must.Equal(t, store.IsDamage(err), true)
+	for own.PastDamage = true; !own.Done(); {
+		for _, row := range must.Get(own.Next(1 << 20)) {
+			if index, is := store.EntryOfContents(row); is {
+				sent += string(row.Value) + ", "
+				mending, _ := r.Contents(store.Chunk(index * store.MaxRecords))
+				must.Equal(t, len(mending), 1)
+			}
+		}
+	}
+	must.Equal(t, sent, "contents 1 1, contents 2 1, contents 0 2, contents 3 2, ")
 }

@@ -78,34 +78,41 @@ func (f *frame) add(key, value []byte) {
 // Next returns the wanted ones among about size bytes of rows. With an error come the rows before it, which are good.
 func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
 	f, end := frame{room: size}, firstOf(s.Index+1)
-	err := s.store.db.use(func(*pebble.DB) error {
+	var doubted []position
+	err := s.store.db.use(func(p *pebble.DB) (err error) {
 		switch {
 		case s.contents < end:
-			return s.nextContentsOrLost(&f, end)
+			doubted, err = s.nextContentsOrLost(p, &f, end)
+			return err
 		case s.records < end:
 			return s.nextRecords(&f, end)
 		}
 		return s.nextNamed(&f)
 	})
+	for _, at := range doubted { // Where a look-up meets damage, it can't tell whether a retention has dropped the contents.
+		if s.store.sweptAway(at, s.swept) {
+			f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) == at })
+		}
+	}
 	return f.rows, err
 }
 
 // nextContentsOrLost is nextContents. If that fails on damage and may go past it, the next chunk is read receipt by receipt.
-func (s *Snapshot) nextContentsOrLost(f *frame, end position) error {
-	err := s.nextContents(f, end)
-	if !s.PastDamage || !IsDamage(err) {
-		return err
+func (s *Snapshot) nextContentsOrLost(p *pebble.DB, f *frame, end position) (doubted []position, err error) {
+	if err = s.nextContents(f, end); !s.PastDamage || !IsDamage(err) {
+		return nil, err
 	}
 	f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) >= s.contents })
 	next := end
-	err = scan(s.snapshot, s.contents.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+	err = scan(s.snapshot, s.contents.key(recordsRow), end.key(recordsRow), func(key, row []byte) (err error) {
 		next = positionIn(key) + chunkRecords
-		return cmp.Or(readChunkOrLost(s.snapshot, s.log, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) }), errStop)
+		doubted, err = s.readChunkOrLost(p, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) })
+		return cmp.Or(err, errStop)
 	})
 	if err == nil {
 		s.contents = next
 	}
-	return err
+	return doubted, err
 }
 
 // nextContents reads whole chunks, in order, whether they are in Pebble or in the log. Pointers mean nothing on another node.

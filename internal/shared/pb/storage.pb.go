@@ -737,8 +737,9 @@ func (x *Retention_Mark) GetWallMs() int64 {
 type Patch_Earlier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`        // empty if the object did not exist yet
-	Opened        uint64                 `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"` // the last entry in between that may have moved its fence without a record, or 0
+	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`             // empty if the object did not exist yet
+	Opened        uint64                 `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`      // the last entry in between that may have moved its fence without a record, or 0
+	Rehearsed     *Patch_Rehearsed       `protobuf:"bytes,4,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"` // set if the answering replica has applied those entries to the object
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +793,65 @@ func (x *Patch_Earlier) GetOpened() uint64 {
 		return x.Opened
 	}
 	return 0
+}
+
+func (x *Patch_Earlier) GetRehearsed() *Patch_Rehearsed {
+	if x != nil {
+		return x.Rehearsed
+	}
+	return nil
+}
+
+type Patch_Rehearsed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Modified      uint64                 `protobuf:"varint,1,opt,name=modified,proto3" json:"modified,omitempty"` // the last of the entries that changed the object, or 0
+	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`            // as it then was, but for where its head's receipt lies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch_Rehearsed) Reset() {
+	*x = Patch_Rehearsed{}
+	mi := &file_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch_Rehearsed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch_Rehearsed) ProtoMessage() {}
+
+func (x *Patch_Rehearsed) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch_Rehearsed.ProtoReflect.Descriptor instead.
+func (*Patch_Rehearsed) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *Patch_Rehearsed) GetModified() uint64 {
+	if x != nil {
+		return x.Modified
+	}
+	return 0
+}
+
+func (x *Patch_Rehearsed) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
 }
 
 var File_storage_proto protoreflect.FileDescriptor
@@ -859,17 +919,21 @@ const file_storage_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
 	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12(\n" +
-	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\xd7\x01\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\xce\x02\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\fR\x05until\x123\n" +
-	"\aearlier\x18\x05 \x03(\v2\x19.ledgerlock.Patch.EarlierR\aearlier\x1aE\n" +
+	"\aearlier\x18\x05 \x03(\v2\x19.ledgerlock.Patch.EarlierR\aearlier\x1a\x80\x01\n" +
 	"\aEarlier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\x04R\x06openedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x06opened\x18\x03 \x01(\x04R\x06opened\x129\n" +
+	"\trehearsed\x18\x04 \x01(\v2\x1b.ledgerlock.Patch.RehearsedR\trehearsed\x1a9\n" +
+	"\tRehearsed\x12\x1a\n" +
+	"\bmodified\x18\x01 \x01(\x04R\bmodified\x12\x10\n" +
+	"\x03row\x18\x02 \x01(\fR\x03rowB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -883,17 +947,18 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_storage_proto_goTypes = []any{
-	(*Retention)(nil),      // 0: ledgerlock.Retention
-	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
-	(*Halt)(nil),           // 2: ledgerlock.Halt
-	(*Loss)(nil),           // 3: ledgerlock.Loss
-	(*Release)(nil),        // 4: ledgerlock.Release
-	(*Progress)(nil),       // 5: ledgerlock.Progress
-	(*Patch)(nil),          // 6: ledgerlock.Patch
-	(*Retention_Mark)(nil), // 7: ledgerlock.Retention.Mark
-	(*Patch_Earlier)(nil),  // 8: ledgerlock.Patch.Earlier
+	(*Retention)(nil),       // 0: ledgerlock.Retention
+	(*StoreStatus)(nil),     // 1: ledgerlock.StoreStatus
+	(*Halt)(nil),            // 2: ledgerlock.Halt
+	(*Loss)(nil),            // 3: ledgerlock.Loss
+	(*Release)(nil),         // 4: ledgerlock.Release
+	(*Progress)(nil),        // 5: ledgerlock.Progress
+	(*Patch)(nil),           // 6: ledgerlock.Patch
+	(*Retention_Mark)(nil),  // 7: ledgerlock.Retention.Mark
+	(*Patch_Earlier)(nil),   // 8: ledgerlock.Patch.Earlier
+	(*Patch_Rehearsed)(nil), // 9: ledgerlock.Patch.Rehearsed
 }
 var file_storage_proto_depIdxs = []int32{
 	7, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
@@ -902,11 +967,12 @@ var file_storage_proto_depIdxs = []int32{
 	3, // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
 	6, // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
 	8, // 5: ledgerlock.Patch.earlier:type_name -> ledgerlock.Patch.Earlier
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 6: ledgerlock.Patch.Earlier.rehearsed:type_name -> ledgerlock.Patch.Rehearsed
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -920,7 +986,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,44 +1,37 @@
 package scenario
 
 import (
-	"context"
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
-// stillOut says why a node's replica is out of its group, or returns nil.
-func (s *server) stillOut() error {
-	if s.joins() {
-		return nil
-	}
-	return fmt.Errorf("the replica on %s stays out: %s", s.Name, s.replica().GetProblem())
-}
-
-func TestHeadsWhoseSessionsHaveChangedBetweenTheStoresAreRebuilt(t *testing.T) {
-	c := newSites(t)
-	c.busyHeads(func() {
-		c.putAll()
-		k := c.newClient()
-		for i := range c.verdicts {
-			get(k, func(ctx context.Context) (*ledgerlock.Session, error) { return k.Open(ctx, site(i)) })
-		}
-	})
-	c.RunFor(time.Minute)
-	known.Issue(t, "heads-reopened-on-every-replica", c.a.stillOut())
-}
-
-func TestAReplicaRepairsARecordWithoutRoomForASecondStore(t *testing.T) {
+// One entry has a retry for each of the two damaged records, and the sound replica is down.
+func TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply(t *testing.T) {
 	c := newCluster(t)
-	c.b.countTables()
 	verdicts := c.damagedRecords()
-	c.leave(diskSize/4+diskSize/64+c.b.tableBytes.Load(), c.b)
-	c.send(applianceID, c.c, resolveRequest(verdicts[13].ID)).wait()
+	c.fillUp(c.a, c.b)
+	c.c.kill()
+	c.b.kill()
+	c.RunFor(time.Second)
+	for _, i := range []int{3, 13} { // They wait for a leader together.
+		c.send(applianceID, c.a, resolveRequest(verdicts[i].ID))
+	}
+	c.b.start()
 	c.RunFor(time.Minute)
-	known.Issue(t, "repair-needs-room-for-a-copy", c.b.stillOut())
+	v, _ := c.newClient().put("next").wait()
+	known.Issue(t, "repair-needs-room-for-a-copy", v.Cause)
+}
+
+func TestWorseDamageInAnotherTableOfHeadsOnEveryReplicaLosesNothing(t *testing.T) {
+	c := newSites(t)
+	c.damageThreeTables(0b11)
+	each(c.nodes, (*server).start)
+	c.RunFor(time.Minute)
+	v, _ := c.beginPut(c.newClient(), 17).wait()
+	known.Issue(t, "heads-damaged-in-overlapping-tables", v.Cause)
 }
 
 func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
@@ -49,5 +42,9 @@ func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
 		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { clear(b[len(b)*(i+1)/5:][:16]); return b })
 	}
 	each(c.nodes, (*server).start)
-	known.Issue(t, "manifests-damaged-on-every-replica", c.a.stillOut())
+	var out error
+	if !c.a.joins() {
+		out = errors.New(c.a.replica().GetProblem())
+	}
+	known.Issue(t, "manifests-damaged-on-every-replica", out)
 }

@@ -332,3 +332,25 @@ func TestHeadsThatHaveChangedBetweenTheStoresAreBroughtForward(t *testing.T) {
 	c.busyHeads(c.putAll)
 	c.recovers()
 }
+
+// The last sessions leave no record. They must still be able to commit afterwards, and the ones that they replaced must not.
+func TestHeadsWhoseSessionsHaveChangedBetweenTheStoresAreRebuilt(t *testing.T) {
+	c := newSites(t)
+	first, last := c.newClient(), c.newClient()
+	sessions := map[*client][]*ledgerlock.Session{}
+	c.busyHeads(func() {
+		c.putAll()
+		for _, k := range []*client{first, last} {
+			sessions[k] = nil
+			for i := range c.verdicts {
+				sessions[k] = append(sessions[k], get(k, func(ctx context.Context) (*ledgerlock.Session, error) { return k.Open(ctx, site(i)) }))
+			}
+		}
+	})
+	c.RunFor(3 * time.Minute)
+	for i := range c.verdicts {
+		c.ends(first.commit(sessions[first][i], "fenced out"), "closed fenced")
+		c.verdicts[i] = c.ends(last.commit(sessions[last][i], "next"), "v5")
+	}
+	c.recovers()
+}

@@ -35,9 +35,13 @@ func (c *cluster) commitSealed(count, size int) (pieces [][]byte) {
 }
 
 func flipping(piece []byte, flipped *bool) func([]byte) []byte {
+	return flippingBits(piece, 1, flipped)
+}
+
+func flippingBits(piece []byte, bits byte, flipped *bool) func([]byte) []byte {
 	return func(b []byte) []byte {
 		if at := bytes.Index(b, piece); at >= 0 {
-			b[at], *flipped = b[at]^1, true
+			b[at], *flipped = b[at]^bits, true
 		}
 		return b
 	}
@@ -52,12 +56,14 @@ func (s *server) rotInLog(piece []byte) {
 	must.Equal(s.cluster.t, flipped, true)
 }
 
-// rotInStore flips a bit of some contents in a stopped node's Pebble.
-func (s *server) rotInStore(piece []byte) {
+// rotInStore damages a row in a stopped node's Pebble, by more than a checksum can undo.
+func (s *server) rotInStore(piece []byte) { s.flipInStore(piece, 0b11) }
+
+func (s *server) flipInStore(piece []byte, bits byte) {
 	flipped := false
 	for _, name := range must.Get(s.store.List("store/shard-1")) {
 		if path := "store/shard-1/" + name; strings.HasSuffix(name, ".sst") {
-			data := flipping(piece, &flipped)(must.Get(io.ReadAll(must.Get(s.store.Open(path)))))
+			data := flippingBits(piece, bits, &flipped)(must.Get(io.ReadAll(must.Get(s.store.Open(path)))))
 			must.Get(must.Get(s.store.Create(path, vfs.WriteCategoryUnspecified)).Write(data))
 		}
 	}

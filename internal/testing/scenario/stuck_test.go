@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// fillUp leaves some nodes less room than the shard takes.
+func (c *cluster) fillUp(on ...*server) { c.leave(diskSize/4+diskSize/64, on...) }
+
+// keepDamagedStores checks that some nodes are in the group with their damaged stores, and replace those once there is room.
+func (c *cluster) keepDamagedStores(on ...*server) {
+	c.t.Helper()
+	for _, s := range on {
+		if status := s.replica(); !status.GetJoined() || status.Store.Damage == "" || s.storesNamed("shard-1") != "shard-1" {
+			c.t.Fatalf("%s has %s: %v", s.Name, s.storesNamed("shard-1"), status)
+		}
+	}
+	each(on, func(s *server) { s.disk.Limit(4*diskSize, 3*diskSize) })
+	c.RunFor(2 * time.Minute)
+	each(c.nodes, func(s *server) { must.Equal(c.t, s.replica().Joined && s.replica().Store.Damage == "", true) })
+}
+
+func TestReplicasWithoutRoomForASecondStoreGetPastDamagedRecords(t *testing.T) {
+	c := newCluster(t)
+	verdicts := c.damagedRecords()
+	c.fillUp(c.a, c.b)
+	k := c.newClient()
+	for range 3 {
+		c.ends(k.resolve(verdicts[3].ID), "v4")
+		c.ends(k.resolve(verdicts[13].ID), "v14")
+	}
+	c.ends(k.put("next"), "v25")
+	c.RunFor(time.Second)
+	c.keepDamagedStores(c.a, c.b)
+	c.ends(k.put("last"), "v26")
+}
+
+// Both are stuck at an entry that the sound replica has yet to get, so it needs their votes before it can help.
+func TestStuckReplicasStayLongEnoughForASoundOneToCatchUp(t *testing.T) {
+	c := newCluster(t)
+	verdicts := c.damagedRecords()
+	c.b.kill()
+	c.b.rotInStore(verdicts[3].Receipt.Binding[:])
+	c.b.start()
+	c.fillUp(c.a, c.b)
+	c.c.kill()
+	c.awaitLeader(c.a, c.b)
+	c.ends(c.newClient().resolve(verdicts[3].ID), "unknown")
+	c.c.start()
+	c.RunFor(time.Minute)
+	c.ends(c.newClient().resolve(verdicts[3].ID), "v4")
+	c.RunFor(time.Second)
+	c.keepDamagedStores(c.a, c.b)
+}
+
+func TestTwoReplicasWithDamagedStoresDoNotTradeTheLead(t *testing.T) {
+	c := newCluster(t)
+	verdicts := c.damagedRecords()
+	c.fillUp(c.a, c.b)
+	c.c.kill()
+	c.awaitLeader(c.a, c.b)
+	for _, i := range []int{3, 13} {
+		call := c.send(applianceID, c.b, resolveRequest(verdicts[i].ID))
+		c.RunFor(patience)
+		call.process.Kill()
+	}
+	c.RunFor(patience)
+	term := c.a.replica().Term
+	c.RunFor(patience)
+	must.Equal(t, c.a.replica().Term, term)
+}
+
+func TestASweepThatMeetsDamageGivesUpNoStoreThatCannotBeReplaced(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	var first []ledgerlock.Verdict
+	for i := range 24 { // No retention makes these smaller.
+		first = append(first, get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return k.Put(ctx, site(i), make([]byte, 200<<10))
+		}))
+	}
+	c.RunFor(30 * time.Second)
+	for i, s := range []*server{c.a, c.b} {
+		s.kill()
+		s.rotInStore(first[i].Receipt.Binding[:])
+		s.start()
+	}
+	c.fillUp(c.a, c.b)
+	c.retainContents(time.Second)
+	c.RunFor(time.Minute)
+	c.ends(c.newClient().put("next"), "v1")
+	c.keepDamagedStores(c.a, c.b)
+}
