@@ -10,9 +10,9 @@ Status: fixed
 
 **Fix.** Once the split is known to have happened, such a store is opened like any other. A salvage refuses a store whose state turns out to be from before the split. Two more of the kind turned up:
 
-- A child's replica that had lost its store sent nothing of its log, and a salvage asked for no log of a replica that offered no store.
+- A child's replica that had lost its store sent nothing of its log, and did not join that to a peer's store. A salvage asked for no log of a replica that offered no store.
 - On any shard, a store whose split snapshots could not be read gave a salvage neither contents nor records. It now takes those values from its peers first.
 
-**Test.** `scenario.TestAChildsStoreWithDamagedValuesLendsItsHeads`, `TestASalvageReadsTheLogsOfAChildsReplicasThatHaveLostTheirStores` and `TestASalvageTakesTheRecordsOfStoresWithDamagedValues`.
+**Test.** `scenario.TestAChildsStoreWithDamagedValuesLendsItsHeads`, `TestAChildsReplicaJoinsAPeersStoreToItsOwnLog`, `TestASalvageReadsTheLogsOfAChildsReplicasThatHaveLostTheirStores` and `TestASalvageTakesTheRecordsOfStoresWithDamagedValues`.
 
 **Cost.** None without damage.

@@ -107,7 +107,7 @@ func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry,
 
 // repairFromPieces reports whether the replica has put its promised log together, and adopted it.
 func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
-	if r.promise.Stamp == nil || r.uninitialized() || r.opens { // A store that is aside comes back first.
+	if r.promise.Stamp == nil || r.opens { // A store that is aside comes back first.
 		return false, nil
 	}
 	stored, all := r.store.Load().Stored(), pieces{}
@@ -133,7 +133,7 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 		stored = r.store.Load().Stored()
 		entries, missing, ok = all.splice(stored, r.promise)
 	}
-	if ok {
+	if ok = ok && !r.uninitialized(); ok { // A child's replica that has lost its store needs a peer's first.
 		r.adopt(&pb.Offer{LastIndex: r.promise.LastIndex, LastTerm: r.promise.LastTerm}, entries)
 		r.Logger.Info("adopted a log that was put together from damaged ones", "promised_index", r.promise.LastIndex)
 	}

@@ -100,3 +100,15 @@ func TestASalvageTakesTheRecordsOfStoresWithDamagedValues(t *testing.T) {
 	each(c.nodes[1:], func(s *server) { s.rotShard(1, []byte("heir/")) })
 	c.losesNothing(false)
 }
+
+// Only b's log has the last commits, and only a has a store of the child.
+func TestAChildsReplicaJoinsAPeersStoreToItsOwnLog(t *testing.T) {
+	c := newSplitSites(t)
+	c.a.kill()
+	c.putAll()
+	each(c.nodes[1:], (*server).kill)
+	c.b.move("store/"+c.b.storesNamed("shard-2"), "gone")
+	c.c.restore(c.empty())
+	c.c.kill()
+	c.losesNothing(true)
+}
