@@ -107,7 +107,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 	}
 	request := &pb.TransferRequest{
 		Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
-		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term}},
+		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.LastKept()}},
 	}
 	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
 		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
@@ -170,9 +170,17 @@ func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Stor
 	}
 	defer snapshot.Close()
 	var patch store.Patch
-	if later, known := r.changesUntil(snapshot, t, store.Point{Index: want.Index, Term: want.Term}); known {
+	if later, known := r.changesUntil(snapshot, t, want); known {
+		var forward *store.Store
+		if later.Values && store.AboutValues(want.From) {
+			forward = r.rehearseValues(s, t, snapshot.Index, store.Point{Index: want.Index, Term: want.Term})
+			later.Values = forward == nil
+		}
 		if patch, err = snapshot.Patch(want.From, want.Index, later, transferFrame); err != nil {
 			return err
+		}
+		if forward != nil {
+			forward.Overlay(&patch, want.From)
 		}
 		r.rehearse(s, t, patch.Patch, store.Point{Index: want.Index, Term: want.Term})
 	}
@@ -181,15 +189,15 @@ func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Stor
 
 // changesUntil returns what may change between a snapshot and an entry that is committed, if that is later.
 // A log that has that entry has the committed ones before it.
-func (r *Replica) changesUntil(snapshot *store.Snapshot, t *tail, at store.Point) (_ store.Changes, known bool) {
-	shard := r.Shard()
+func (r *Replica) changesUntil(snapshot *store.Snapshot, t *tail, want *pb.Patch) (_ store.Changes, known bool) {
+	shard, at := r.Shard(), store.Point{Index: want.Index, Term: want.Term}
 	switch {
 	case snapshot.Index == 0:
 		return store.Changes{}, false
 	case snapshot.Index > at.Index:
 		split, err := snapshot.SplitAfter(at.Index)
-		if err != nil { // Its values are damaged, so only the map can tell.
-			split = shard.Last == 0 && r.shard != 0 || shard.Last != shard.AsMade().Last
+		if err != nil { // Its values are damaged, so only the map can tell. The asker may have seen the last split end.
+			split = shard.Last == 0 && r.shard != 0 || shard.Last != shard.AsMade().Last && shard.Last != want.LastKept
 		}
 		return store.Changes{}, !split
 	}
@@ -223,7 +231,9 @@ func changesBy(entries []*raftpb.Entry, afterLoss bool) (c store.Changes, known 
 			default:
 				opened, c.Values = e.GetIndex(), true
 			}
-			c.Objects[request.Object] = opened
+			if request.Object != "" {
+				c.Objects[request.Object] = opened
+			}
 		}
 	}
 	return c, true

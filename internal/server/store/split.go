@@ -81,6 +81,21 @@ func Disinherit(rows []*pb.Transfer_Row) {
 	}
 }
 
+// LastKept returns the last hash whose rows the snapshot has not given up in a split, or 0 if its values can't be read.
+func (s *Snapshot) LastKept() uint64 {
+	last := uint64(math.MaxUint64)
+	if s.store.db.use(func(*pebble.DB) error {
+		return eachSplitSnapshot(s.snapshot, func(_ string, _ uint64, b *pb.Bequest) {
+			if b.Spent {
+				last = min(last, b.First-1)
+			}
+		})
+	}) != nil {
+		return 0
+	}
+	return last
+}
+
 // HasSplitSnapshot reports whether the split that makes a child has been applied.
 func (s *Store) HasSplitSnapshot(child uint32) bool {
 	data, _ := s.Value(splitSnapshotName(child)) // Whoever reads the value for a transfer finds any error.

@@ -258,6 +258,7 @@ func (m *Patch) CloneVT() *Patch {
 	r := new(Patch)
 	r.Index = m.Index
 	r.Term = m.Term
+	r.LastKept = m.LastKept
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -646,6 +647,9 @@ func (this *Patch) EqualVT(that *Patch) bool {
 				return false
 			}
 		}
+	}
+	if this.LastKept != that.LastKept {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1349,6 +1353,12 @@ func (m *Patch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastKept != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastKept))
+		i--
+		dAtA[i] = 0x31
+	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1682,6 +1692,9 @@ func (m *Patch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastKept != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3603,6 +3616,16 @@ func (m *Patch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKept", wireType)
+			}
+			m.LastKept = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastKept = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5528,6 +5551,16 @@ func (m *Patch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKept", wireType)
+			}
+			m.LastKept = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastKept = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+# A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt
+
+Status: open
+
+**Found by:** Independent testing of the storage.
+
+**How it showed.** One store had made a checkpoint after a key rotation, and the other two had not. The first head was damaged in that one, and the values in the others. The shard never served again, and its salvage was `EMPTY`.
+
+**Cause.** There were three, and a single flipped bit among heads or values is now undone in any case.
+
+- A request without an object, such as a rotation, was taken to change the object with the empty name. Nothing could vouch for that, so no earlier store could patch the first block of heads.
+- An earlier store vouched for no value once a request in between had changed any.
+- A later store with damaged values lent nothing if its shard had ever been split.
+
+**Fix.** Such a request names no object. An earlier store applies its log's requests without an object in memory, and sends the values as they then are, unless evidence or a change of members lies in between.
+The asker says which range it has kept, so a later store can tell from the map that no split lies in between.
+
+**What is left.** An earlier store can't take records from a later one, which may have dropped a refusal that the entries in between still meet. Nor can it take a row that has changed since.
+So if the later store has lost records that no other has, each store lacks something, and only applying the log to a mixture of them could tell the result.
+
+**Test.** `scenario.TestEarlierStoresPatchTheFirstHeadsAcrossARotation`, `TestEarlierStoresBringTheirValuesForwardAcrossARotation` and `TestAParentsLaterStoresLendHeadsDespiteDamagedValues`.
+`TestTheNewestRecordsAndTheHeadsBeforeThemAreDamaged` is expected to fail.
+
+**Cost.** None without damage.
+
+Known issue: A shard refuses service if its newest store has damage among the records that only it has, while every other store has more than a flipped bit in a head or value that has changed since its checkpoint. Nothing is deleted, and one undamaged store avoids it. A salvage then takes what it can, and names the rest.
