@@ -24,6 +24,7 @@ A new epoch serves only once the map holds its release, which the control group 
 
 A running cluster can't be given the setting. Its nodes' folders lack the field, and the nodes that a loss has silenced can't be asked for their release.
 We tried dropping pages of the register in a restore, and took that back: an entry also ends a profile whose rights were narrowed.
+Nor can a revocation's number be shortened, which could readmit a certificate. A release kept outside the values would make the builds differ on whether the shard may be split.
 
 ## Tests
 
