@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -34,7 +33,7 @@ func newFiller(part *pb.Part, gaps []store.Gap) filler {
 	return f
 }
 
-// fillFromLogs gives a saved part the contents that no store had, as far as logs, or the stores of earlier shards, have them. A replica that does not run
+// fillFromLogs gives a saved part the contents that no store had, as far as logs, or the copies of earlier shards, have them. A replica that does not run
 // can't put its entries in its store, and only the part's receipts tell which of an entry's requests is wanted.
 func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*pb.Part, error) {
 	census, err := verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: listing its damaged contents", saved.Shard.Id)) })
@@ -43,7 +42,7 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 		return saved, nil // A part that fails its check is still kept, and the caller's own check reports it.
 	}
 	f, copies := newFiller(saved, census.Gaps), c.withAsides(ctx, now, shard, c.offers(ctx, now.Map, shard))
-	unread := c.readLogs(ctx, shard.Id, copies, census.Gaps[0].Index-1, func(frame *pb.Transfer) { f.offerEntries(frame.Pieces) })
+	unread := c.searchLogs(ctx, shard.Id, copies, census.Gaps, f)
 	for _, ancestor := range now.Map.Shards {
 		if ancestor.Last < shard.First && shard.First <= ancestor.AsMade().Last && len(f.found) < len(census.Gaps) {
 			unread = append(unread, c.searchAncestor(ctx, now, ancestor, census.Gaps, f)...)
@@ -63,24 +62,34 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 	return saved, nil
 }
 
-// searchAncestor asks the stores of a shard that once held a part's range, since a split ends without a replica that is down.
+// searchAncestor asks the stores and the logs of a shard that once held a part's range, since a split ends without a replica that is down.
 // It names those that fail to answer.
 func (c *copier) searchAncestor(ctx context.Context, now view, ancestor *pb.ShardInfo, gaps []store.Gap, f filler) (unread []string) {
-	m := mender{Admin: c.Admin, shard: ancestor.Id}
-	for _, o := range c.withAsides(ctx, now, ancestor, c.offers(ctx, now.Map, ancestor)) {
+	m := mender{Admin: c.Admin, shard: ancestor.Id, failed: map[offer]bool{}}
+	copies := c.withAsides(ctx, now, ancestor, c.offers(ctx, now.Map, ancestor))
+	for _, o := range copies {
 		for _, gap := range gaps {
 			if o.Unreadable != "" || f.found[gap.Key] != nil {
 				continue
 			}
-			rows, err := m.fetch(ctx, o, gap.Chunk)
-			if err != nil {
-				unread = append(unread, link.Printable(fmt.Sprintf("shard %d on %s: %v", ancestor.Id, o, err)))
+			rows, gone := m.borrow(ctx, o, gap.Chunk)
+			if f.offerRows(rows); gone {
 				break
 			}
-			f.offerRows(rows)
 		}
 	}
+	if unread = m.silent; len(f.found) < len(gaps) {
+		unread = append(unread, c.searchLogs(ctx, ancestor.Id, copies, gaps, f)...)
+	}
+	for i, line := range unread {
+		unread[i] = fmt.Sprintf("shard %d: %s", ancestor.Id, line)
+	}
 	return unread
+}
+
+// searchLogs offers a filler a shard's entries from the first gap on, and names the replicas that fail to send them.
+func (c *copier) searchLogs(ctx context.Context, shard uint32, copies []offer, gaps []store.Gap, f filler) (unread []string) {
+	return c.readLogs(ctx, shard, copies, gaps[0].Index-1, func(frame *pb.Transfer) { f.offerEntries(frame.Pieces) })
 }
 
 // findLost returns what some backups have of the contents that a part lacks, by the keys of their rows.

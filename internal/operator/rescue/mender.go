@@ -3,6 +3,7 @@ package rescue
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -15,13 +16,14 @@ type mender struct {
 	*Admin
 	shard  uint32
 	find   func(context.Context) // This fills in the next two, when contents first turn out to be damaged. It is nil from then on.
-	others []offer               // These peers have not failed to answer.
-	silent []string              // These have, each for the reason given.
+	others []offer               // These peers still answer.
+	silent []string              // These have failed to send some contents, each for the first reason given.
+	failed map[offer]bool        // These are the copies that silent names for such a failure.
 	lacks  bool                  // Some contents were found nowhere.
 }
 
 func (a *Admin) newMender(v view, shard uint32, copies []offer, source offer) *mender {
-	m := &mender{Admin: a, shard: shard}
+	m := &mender{Admin: a, shard: shard, failed: map[offer]bool{}}
 	m.find = func(ctx context.Context) {
 		own := slices.DeleteFunc(slices.Clone(copies), func(o offer) bool { return o.Aside != 0 })
 		m.silent = a.silent(v, v.Map.Shard(shard), own)
@@ -41,9 +43,8 @@ func (m *mender) mend(ctx context.Context, rows []*pb.Transfer_Row) {
 			m.find = nil
 		}
 		for i := 0; lost && i < len(m.others); i++ {
-			contents, err := m.fetch(ctx, m.others[i], chunk)
-			if err != nil {
-				m.silent = append(m.silent, link.Printable(fmt.Sprintf("%s: %v", m.others[i], err)))
+			contents, gone := m.borrow(ctx, m.others[i], chunk)
+			if gone {
 				m.others, i = slices.Delete(m.others, i, i+1), i-1
 			}
 			lost = !store.Replace(row, contents)
@@ -58,6 +59,30 @@ func (m *mender) unread() []string {
 		return nil
 	}
 	return m.silent
+}
+
+// borrow returns what a copy has of a chunk, and reports whether the copy has stopped answering.
+// One chunk's failure says nothing of the next, so a copy that still makes its offer is not given up.
+func (m *mender) borrow(ctx context.Context, from offer, chunk store.Chunk) (rows []*pb.Transfer_Row, gone bool) {
+	rows, err := m.fetch(ctx, from, chunk)
+	if err == nil {
+		return rows, false
+	}
+	if gone = !m.stillOffers(ctx, from); !gone {
+		rows, err = m.fetch(ctx, from, chunk)
+	}
+	if err != nil && !m.failed[from] {
+		m.failed[from], m.silent = true, append(m.silent, link.Printable(fmt.Sprintf("%s: %v", from, err)))
+	}
+	return rows, gone
+}
+
+func (m *mender) stillOffers(ctx context.Context, from offer) bool {
+	p, _, err := m.ask(ctx, from.node, &pb.TransferRequest{Promise: committedTo(m.shard, math.MaxUint64), Aside: from.Aside})
+	if err == nil {
+		p.close()
+	}
+	return err == nil
 }
 
 func (m *mender) fetch(ctx context.Context, from offer, chunk store.Chunk) ([]*pb.Transfer_Row, error) {

@@ -76,8 +76,8 @@ func horizonBefore(oldest *proof.Statement) *proof.Statement {
 func (l *Ledger) addVersion(cluster pki.ClusterID, receipt *store.Found, read *pb.Read, reply *pb.Reply) (size int, err error) {
 	var logged *pb.Request
 	if read.Contents || read.Authors && receipt.Author == "" {
-		// Damaged contents must not keep anyone from the receipts.
-		if logged, err = l.request(cluster, receipt); err != nil && (read.Contents || !errors.Is(err, store.ErrCorrupt)) {
+		// Damaged contents must not keep anyone from the receipts, and a deletion's receipt says all that there is to read.
+		if logged, err = l.request(cluster, receipt); err != nil && (read.Contents && !receipt.Deletes() || !errors.Is(err, store.ErrCorrupt)) {
 			return 0, err
 		}
 	}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -14,9 +15,16 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// Pebble would first search the block for a flipped bit, which takes it many seconds, and then word the error itself.
-func TestALargeRottenValueIsReportedBeforePebbleSearchesIt(t *testing.T) {
-	r, contents := newRig(t, 0), make([]byte, 1<<20)
+// Pebble would first search the block for a flipped bit, at each look-up, and then word the error itself.
+func TestARottenValueIsReportedBeforePebbleSearchesIt(t *testing.T) {
+	for _, size := range []int{4000, 30000, 1 << 20} {
+		checkRottenValue(t, size)
+	}
+}
+
+func checkRottenValue(t *testing.T, size int) {
+	t.Helper()
+	r, contents := newRig(t, 0), make([]byte, size)
 	rand.Read(contents)
 	contents[0] = 1 // No request starts with a zero byte, which marks a placeholder.
 	r.entry(func() {
@@ -29,13 +37,13 @@ func TestALargeRottenValueIsReportedBeforePebbleSearchesIt(t *testing.T) {
 
 	r.crash()
 	for _, name := range must.Get(r.fs.List("shard")) {
-		if data := must.Get(io.ReadAll(must.Get(r.fs.Open("shard/" + name)))); len(data) > len(contents) {
-			data[len(contents)/2] ^= 1
+		if data := must.Get(io.ReadAll(must.Get(r.fs.Open("shard/" + name)))); bytes.Contains(data, contents) {
+			data[bytes.Index(data, contents)+size/2] ^= 1
 			must.Get(must.Get(r.fs.Create("shard/"+name, vfs.WriteCategoryUnspecified)).Write(data))
 		}
 	}
 	must.Do(r.open())
-	if _, err := r.Request(&receipt); !errors.Is(err, store.ErrCorrupt) || !strings.Contains(err.Error(), "a large block") {
-		t.Errorf("got %v", err)
+	if _, err := r.Request(&receipt); !errors.Is(err, store.ErrCorrupt) || !strings.Contains(err.Error(), "fails its checksum") {
+		t.Errorf("%d bytes: got %v", size, err)
 	}
 }

@@ -20,6 +20,9 @@ import (
 // It is the last resort, and only for heads and values: other damage to a block of 4 KiB passes for one flipped bit
 // about once in 100,000 times, where it passes for none once in four billion.
 
+// largeBlock is the size in bytes from which a block is left as it is, since that risk grows with its size.
+const largeBlock = 32 << 10
+
 // NextUnflipped is Next for the heads and values, with a flipped bit in any block undone. It reports whether it has moved on.
 func (s *Snapshot) NextUnflipped(size int) (rows []*pb.Transfer_Row, moved bool) {
 	s.store.db.unflipping.Add(1)
