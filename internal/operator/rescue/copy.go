@@ -26,6 +26,9 @@ type copier struct {
 	lenders []offer // If there are any, a copy gets past damaged records with theirs.
 	lacks   bool    // No store had some contents of the copy that was saved last.
 	before  uint64  // If this is not 0, a copy's log ends before this entry, unless its store has it.
+	// lastKept is the last hash of which the store that was copied last sends rows. If lentTo is set, nothing beyond that is borrowed.
+	lastKept uint64
+	lentTo   *uint64
 	// If remakeBeyond is set, only a store with damaged heads is copied, and only if the result reaches beyond this entry.
 	remakeBeyond *uint64
 }
@@ -56,7 +59,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if err != nil {
 		return nil, failed(err)
 	}
-	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads}
+	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads, lentTo: c.lentTo}
 	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
 	defer func() { p.close() }()
 	if log.Commit < committed {
@@ -129,7 +132,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if part.RemadeHeads && before != 0 {
 		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
 	}
-	c.lacks = others != nil && others.lacks
+	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(values, nil)
 	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
 	return saved, nil
 }

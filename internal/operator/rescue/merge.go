@@ -3,11 +3,32 @@ package rescue
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
+
+// copyMerged is copyFrom with lenders, and fails unless the result passes every check.
+// A store's values come last, so only a first copy can tell which ranges it has given up, and must not borrow.
+func (c *copier) copyMerged(ctx context.Context, source offer, others *mender, end ending) (*pb.Part, error) {
+	defer func() { c.lentTo = nil }()
+	for {
+		saved, err := c.copyFrom(ctx, source, source.Commit, others, end)
+		if err != nil {
+			return nil, err
+		}
+		if _, err = verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) }); err == nil {
+			return saved, nil
+		}
+		if c.lentTo != nil || c.lastKept == math.MaxUint64 {
+			return nil, sourceError{fmt.Errorf("%s: %w", source, err)}
+		}
+		c.lentTo = new(c.lastKept)
+	}
+}
 
 // stream is the frames of one copy of a shard. If it has lenders, it gets past damaged records with theirs.
 type stream struct {
@@ -17,6 +38,7 @@ type stream struct {
 	request *pb.TransferRequest
 	log     *pb.Offer
 	lenders []offer
+	lentTo  *uint64 // If this is set, nothing beyond this hash is borrowed.
 	reached *pb.Progress
 	stuck   bool // The source has stopped at damage.
 	// If heads is set, a copy gets past damaged heads. Rest is then what is left to pass on.
@@ -68,7 +90,9 @@ func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
 		err = p.receive(lent)
 		p.close()
 		if rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); err == nil && (reached.Contents > s.reached.Contents || reached.Records > s.reached.Records) {
-			frame.Rows, s.reached = rows, reached
+			if frame.Rows, s.reached = rows, reached; s.lentTo != nil {
+				frame.Rows = store.NarrowBorrowed(rows, *s.lentTo)
+			}
 			return s.resume(ctx)
 		}
 	}

@@ -113,16 +113,13 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 	shard := now.Map.Shard(s.part.Shard.Id)
 	s.Progress(fmt.Sprintf("shard %d: comparing its copies", shard.Id))
 	if copies := s.withAsides(ctx, now, shard, offers); len(copies) > 0 {
-		if merged := s.merge(ctx, now, copies); merged != nil {
-			return merged, nil
-		}
 		settle := s.failures >= silentLooks
-		saved, err = s.salvageBest(ctx, now, copies, settle)
+		saved, err = s.mergeOrPick(ctx, now, copies, settle)
 		if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && (err == nil || errors.As(err, new(sourceError))) {
 			if remade, replaced := s.remakeHeads(ctx, now, copies, last); remade != nil {
 				return remade, nil
 			} else if replaced {
-				saved, err = s.salvageBest(ctx, now, copies, settle)
+				saved, err = s.mergeOrPick(ctx, now, copies, settle)
 			}
 		}
 		if s.failures++; !errors.As(err, new(sourceError)) || s.failures < 2*silentLooks {
@@ -137,21 +134,17 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 	return s.salvageAncestor(ctx, now, unreadableError{err})
 }
 
-// merge puts a store together from copies that each have damaged records, once it is time to settle for less than one whole copy.
-// It returns nil unless the result passes every check.
-func (s *search) merge(ctx context.Context, now view, copies []offer) *pb.Part {
-	if s.failures != silentLooks {
-		return nil
+// mergeOrPick puts a store together from copies that each have damaged records, once it is time to settle for less than one whole copy.
+// Before that, or if no result passes every check, it takes one copy as it is.
+func (s *search) mergeOrPick(ctx context.Context, now view, copies []offer, settle bool) (*pb.Part, error) {
+	if settle {
+		s.lenders = copies
+		saved, err := s.salvageBest(ctx, now, copies, true)
+		if s.lenders = nil; err == nil {
+			return saved, nil
+		}
 	}
-	s.lenders = copies
-	saved, err := s.salvageBest(ctx, now, copies, true)
-	if s.lenders = nil; err == nil {
-		_, err = verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) })
-	}
-	if err != nil {
-		return nil
-	}
-	return saved
+	return s.salvageBest(ctx, now, copies, settle)
 }
 
 // salvageAncestor takes a shard's range from the stores of a shard that it was split from, if one is from before the end of that split.
@@ -215,8 +208,10 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 		if end.entries, end.recorded = remains.Committed(); c.remakeBeyond != nil {
 			end.heads, err = c.surveyHeads(ctx, o, end.entries)
 		}
-		if err == nil {
-			saved, err = c.copyFrom(ctx, o, o.Commit, c.newMender(now, shard.Id, copies, o), end)
+		if others := c.newMender(now, shard.Id, copies, o); c.lenders != nil && c.remakeBeyond == nil {
+			saved, err = c.copyMerged(ctx, o, others, end)
+		} else if err == nil {
+			saved, err = c.copyFrom(ctx, o, o.Commit, others, end)
 		}
 		if errors.As(err, new(sourceError)) {
 			failure, failed, reasons[o] = err, append(failed, o), err

@@ -31,3 +31,15 @@ func Borrowed(frame *pb.Transfer, reached *pb.Progress, index uint64) ([]*pb.Tra
 		return len(row.Key) != len(position(0).key(0)) || row.Key[0] != kind || positionIn(row.Key).index() > index
 	}), next
 }
+
+// NarrowBorrowed takes out of such rows what is beyond a hash. The lender may be from before a split that the copy's source has ended.
+func NarrowBorrowed(rows []*pb.Transfer_Row, last uint64) []*pb.Transfer_Row {
+	cut := Cut{last: last}
+	return slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool {
+		if _, lost := Lost(row); lost { // Only its receipt could tell whose it is.
+			return false
+		}
+		keep, err := cut.narrow(row)
+		return !keep && err == nil // The check of the copy finds a malformed row.
+	})
+}
