@@ -197,6 +197,8 @@ const (
 	RolloutCreated = fleet.Created
 	// RolloutDropped means that a revert left the object alone, since a retention has dropped the earlier contents.
 	RolloutDropped = fleet.Dropped
+	// RolloutDamaged means that a revert left the object alone, since the earlier contents are damaged on every replica.
+	RolloutDamaged = fleet.Damaged
 )
 
 // What an object's agent has reported about the rollout's version.

@@ -114,6 +114,7 @@ const (
 	Reverted  State = "reverted"
 	Created   State = "created"
 	Dropped   State = "dropped"
+	Damaged   State = "damaged"
 )
 
 // Fleet runs operations on many objects, as one identity.

@@ -126,6 +126,8 @@ func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(St
 	default:
 		if earlier, err = s.Client.Read(ctx, e.Object, e.Start-1); errors.Is(err, ErrDropped) {
 			obstacle, err = Dropped, nil
+		} else if errors.Is(err, link.ErrDamaged) {
+			obstacle, err = Damaged, nil
 		}
 	}
 	sweep.holds(earlier)
