@@ -118,3 +118,19 @@ func TestASecondRestoreKeepsWhatTheFirstCarriedOver(t *testing.T) {
 		t.Errorf("the thief is not revoked: %s", shown)
 	}
 }
+
+func TestASecondRestoreKeepsTheRetentionThatTheFirstWasGiven(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backedUp := c.admin(), t.TempDir()
+	admin.run(ok, "retention", "--history", "30d")
+	admin.run(ok, "backup", "create", backedUp)
+	c.each(c.Machines(), c.Kill)
+
+	// The first restored cluster never runs, so its admin never sees its map.
+	dir, from := t.TempDir(), []string{"--from", backedUp, "--root-keys", c.Path("node-1/root-keys")}
+	first := append([]string{"restore", "--dir", dir, "--history-retention", "90d"}, from...)
+	admin.run(ok, append(first, "--confirm", admin.token(first...))...)
+	admin.profile = filepath.Join(dir, "admin.toml")
+	admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, from...)...).says("kept for 90d")
+}

@@ -218,6 +218,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
 - [confirmed-move-is-copy-after-upgrade](bugs/confirmed-move-is-copy-after-upgrade.md): A move that the second release confirmed counted as a copy at the next upgrade.
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
+- [damaged-deletion-is-deleted-again](bugs/damaged-deletion-is-deleted-again.md): A deleted object was deleted again if its deletion's request was damaged.
 - [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
 - [damaged-drop-swallows-later-change](bugs/damaged-drop-swallows-later-change.md): A flipped bit in the state directory revived an intent that had been told.
 - [damaged-header-commits-twice](bugs/damaged-header-commits-twice.md): One bit in the state directory's header made a repeated line commit twice.
@@ -334,6 +335,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
+- [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
 - [revert-says-replaced-version-stays](bugs/revert-says-replaced-version-stays.md): A repeated revert said that the rollout's version stayed, after it had been replaced.
 - [revert-skips-region-and-exits-0](bugs/revert-skips-region-and-exits-0.md): A revert exited 0, and left a region on the rollout's version.
 - [revocation-dated-ahead-after-loss](bugs/revocation-dated-ahead-after-loss.md): After a loss or a restore, revocations were dated 11 minutes ahead.
@@ -346,7 +348,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.
 - [salvage-after-move-dials-old-addresses](bugs/salvage-after-move-dials-old-addresses.md): A salvage could not read disks that had moved to new hosts.
+- [salvage-borrows-childs-records](bugs/salvage-borrows-childs-records.md): A salvage could not borrow records from a store from before a split.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
+- [salvage-drops-lender-on-slow-checksum](bugs/salvage-drops-lender-on-slow-checksum.md): A salvage gave up on a copy with one flipped bit, and lost contents that it had intact.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
 - [salvage-empty-on-one-damaged-head](bugs/salvage-empty-on-one-damaged-head.md): One damaged head on the last disk left a salvage with nothing.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
@@ -357,7 +361,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-ignores-removed-nodes](bugs/salvage-ignores-removed-nodes.md): A salvage could not read the stores that a removed node had kept.
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.
+- [salvage-misses-contents-in-parents-log](bugs/salvage-misses-contents-in-parents-log.md): A salvage did not take a child's damaged contents from its parent's logs.
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
+- [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
 - [salvage-restores-given-up-root-key](bugs/salvage-restores-given-up-root-key.md): A restore from a salvage went back to a root key that had been given up.
 - [salvage-skips-silent-node-unflagged](bugs/salvage-skips-silent-node-unflagged.md): A salvage passed over a silent node, and flagged nothing.
 - [salvage-skips-unreadable-stores](bugs/salvage-skips-unreadable-stores.md): A salvage neither read nor named a store that was kept as unreadable.
@@ -368,6 +374,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [second-loss-prefers-dead-epoch](bugs/second-loss-prefers-dead-epoch.md): At a second loss, a backup of the dead epoch looked best.
 - [second-move-after-wipe](bugs/second-move-after-wipe.md): A second `move` of a node with an empty disk was never recorded.
 - [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
+- [second-restore-forgets-given-retention](bugs/second-restore-forgets-given-retention.md): A second restore forgot the retention that the first was given.
 - [second-restore-gives-up-root-key](bugs/second-restore-gives-up-root-key.md): A second restore went back to a root key that had been given up.
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.

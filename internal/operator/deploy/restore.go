@@ -120,6 +120,8 @@ type Restore struct {
 	tag          string
 	registrar    *enrolment.Registrar
 	newCluster
+	// setsRetention is set if the admin has named a retention.
+	setsRetention bool
 }
 
 // RestoreOptions are an admin's choices for a restore.
@@ -173,6 +175,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		return nil, err
 	}
 	settings := r.Backup.Map.Settings
+	r.setsRetention = o.ContentsRetention != nil || o.HistoryRetention != nil
 	if o.ContentsRetention != nil {
 		settings.ContentsRetentionMs = o.ContentsRetention.Milliseconds()
 	}
@@ -283,7 +286,11 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 			}
 		}
 		if c.issuer.CA.Rehearsal() == "" {
-			if err := r.registrar.HandOn(ctx, adminPath); err != nil {
+			var chosen *pb.ClusterMap
+			if r.setsRetention {
+				chosen = c.clusterMap
+			}
+			if err := r.registrar.HandOn(ctx, adminPath, chosen); err != nil {
 				return c, err
 			}
 		}

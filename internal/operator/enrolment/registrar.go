@@ -180,10 +180,15 @@ func (r *Registrar) CarryOver(m *pb.ClusterMap) {
 }
 
 // HandOn puts the admin's copy, with its settings, beside a restored cluster's profile, which may be used for the next restore.
-func (r *Registrar) HandOn(ctx context.Context, adminPath string) (err error) {
+// Chosen is that cluster's map if the admin has given it other settings, or else nil.
+func (r *Registrar) HandOn(ctx context.Context, adminPath string, chosen *pb.ClusterMap) (err error) {
 	heir := Registrar{admin: &profile.Profile{Path: adminPath, Credentials: r.admin.Credentials}, known: r.known}
 	if heir.settings, err = r.readSettings(); err != nil {
 		return err
+	}
+	if old := heir.settings; chosen != nil { // The old machines must still not run beside the next restore.
+		heir.settings = settingsOf(chosen)
+		heir.settings.Nodes, heir.settings.Anchors = slices.Concat(old.Nodes, chosen.Nodes), slices.Concat(old.Anchors, chosen.Anchors)
 	}
 	return heir.writeCopy(ctx)
 }
