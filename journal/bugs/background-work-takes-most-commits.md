@@ -13,6 +13,9 @@ Known issue: While a repair, a split and a backup all run on disks that they sat
 **What was tried.** A source shortened its steps on a slow disk, down to 64 KiB. With steps of up to 15 ms the writer made 25 to 40 commits (8 seeds), and with 7.5 ms 25 to 45 (16 seeds), so some runs stayed under a third.
 We took that out again. By the code, short steps keep each write under the 20 ms from which background work gives up any of its share. A lower limit would slow every repair beside an ordinary load.
 
+A job rests for at most one time-out, so three jobs with long steps take more than their share. With rests of up to two time-outs the writer made 25 to 37 commits, and with three or four 24 to 38 (16 seeds each).
+With two, and a repair's share cut to a third or a quarter as well, it made 23 to 50. So some runs still stayed under a third, and the work took longer. We kept none of it.
+
 **Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. It makes up to 30 tries, and needed at most 6 with seeds 1 to 10.
 `TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup` requires a fifth.
 

@@ -16,8 +16,9 @@ The time-outs stretch with the round trip, to at most 4.8 s. An election, its an
 
 ## Fix
 
-Split votes are fixed. A member that grants a rival's pre-vote on slow links puts off its own campaign, once in a term (`replica/rivals.go`).
+Split votes are fixed. A member that grants a rival's pre-vote puts off its own campaign, once in a term (`replica/rivals.go`).
 With round trips of 2 s, the first commit after a kill came after 23 to 49 s before, and after more than 34 s in 12 of 24 runs. It now comes after 22 to 29 s, in 60 runs.
+The rule holds on quick links too, where `TestALargeCallLeavesASilentLeaderOnceThereIsAnother` had met a split vote with seed 96.
 
 Nothing can meet the test's limit of 10 s for three commits. With round trips of 2 s, a commit takes at least 5 s: a round trip to a follower, one from there to its anchors, and the leader's answer to the client.
 Without any fault, three took 15 to 21 s in 4 runs. Each vote must be anchored before it is sent, so a time-out, a pre-vote, an election and a first entry alone take over 15 s.
@@ -26,10 +27,10 @@ That [a large entry on a thin link](large-commit-stops-shard-on-slow-links.md) c
 
 ## Test
 
-`scenario.TestRivalsOnSlowLinksDoNotSplitTheVote` and `TestARivalThatCannotWinDelaysAnElectionOnlyOnce` show the fix. `TestFailoverIsQuickWhenAllLinksAreSlow` is expected to fail.
+`scenario.TestRivalsOnSlowLinksDoNotSplitTheVote`, `TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce` and `TestARivalThatCannotWinDelaysAnElectionOnlyOnce` show the fix. `TestFailoverIsQuickWhenAllLinksAreSlow` is expected to fail.
 
 ## Cost
 
-With round trips of 100 ms or more, a candidate that can't win may put off an election by up to two time-outs.
+A candidate that can't win may put off an election once, by a tick on quick links and by up to two time-outs on slow ones. If its request crosses a rival's, that must wait for its next time-out.
 
 Known issue: If every node's disk or link is very slow, commits go on only tens of seconds after a leader fails: up to 35 s with writes of 2 s, and up to 30 s with round trips of 2 s. No answer is wrong. Keep nodes and anchors on quick disks and links.

@@ -217,6 +217,9 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
 		} else if c.holdUp != "" {
 			w.err = fmt.Errorf("no reply yet, and the node says %q", c.holdUp)
+			if w.last != nil { // The node says that of any call that waits, so the last try may know better why.
+				w.err = fmt.Errorf("%w; at the next try, %w", w.last, w.err)
+			}
 		}
 		return 0, true
 	}

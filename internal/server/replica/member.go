@@ -50,6 +50,7 @@ type member struct {
 	// stalled is set while one of the node's writes is long overdue. The member then names no leader.
 	stalled     bool
 	votedAt     time.Duration // This is when the member's term or vote was last anchored.
+	tickLate    time.Duration // The latest tick came this much too late.
 	probing     bool          // An append without entries may be needed to find where a follower's log ends.
 	appliedTerm uint64
 	heard       map[uint64]time.Duration // This is when each peer was last heard from.
@@ -108,7 +109,7 @@ func (m *member) run(ctx context.Context) (err error) {
 			err = cmp.Or(err, m.handle(e))
 		}
 		if now := m.Runtime.Elapsed(); now >= nextTick {
-			nextTick = now + m.Timeout()/electionTicks
+			m.tickLate, nextTick = now-nextTick, now+m.Timeout()/electionTicks
 			m.tick()
 		}
 		if err != nil || m.behind.leader != 0 {

@@ -9,7 +9,8 @@ import (
 )
 
 // Raft's random time-outs keep candidates apart only while an election is much shorter than a time-out. On slow links
-// it is not, and about half of all votes would be split. So there a member makes way for a rival whose pre-vote it grants.
+// it is not, and about half of all votes would be split. On quick ones a few still are.
+// So a member makes way for a rival whose pre-vote it grants.
 // If both are asking already, each has the other's request before its answer, and they agree on who goes on.
 //
 // It makes way only once in a term, since the rival may be unable to win. All this only puts off a campaign,
@@ -29,7 +30,7 @@ func (m *member) noteRival(message *raftpb.Message) {
 	}
 	status, trip, now := m.raft.BasicStatus(), m.Health.MajorityTrip(), m.Runtime.Elapsed()
 	led := status.Lead == m.id || status.Lead != raft.None && now-m.heard[status.Lead] < m.Timeout()
-	if trip < m.ElectionTimeout/3 || led || message.GetTerm() <= max(status.GetTerm(), m.yieldTerm) {
+	if led || message.GetTerm() <= max(status.GetTerm(), m.yieldTerm) {
 		return
 	}
 	_, last := m.tail.end()
@@ -38,7 +39,8 @@ func (m *member) noteRival(message *raftpb.Message) {
 		return
 	}
 	// The answer must get there, the rival must anchor its vote, and its request must come back.
-	m.rivalry = rivalry{message.GetTerm(), now + min(2*(trip+m.Health.Own().LastWrite), 2*m.Timeout())}
+	wait := max(2*(trip+m.Health.Own().LastWrite), m.Timeout()/electionTicks)
+	m.rivalry = rivalry{message.GetTerm(), now + min(wait, 2*m.Timeout())}
 	_ = m.raft.ForgetLeader()
 }
 

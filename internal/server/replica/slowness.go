@@ -47,6 +47,7 @@ func (m *member) isSlow(replica uint64) bool {
 // quickerSuccessor returns the follower that a slow or stuck leader should give way to, or 0.
 func (m *member) quickerSuccessor() uint64 {
 	own, _ := m.conditionOf(m.id)
+	own.Waiting -= m.tickLate // After a pause of the process, the write's end may only not have been read yet.
 	if !own.Slow && own.Waiting <= m.Timeout() {
 		return 0
 	}

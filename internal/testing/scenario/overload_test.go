@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // overload lets each node run only for an instant, every 250 to 450 ms.
@@ -62,4 +66,20 @@ func TestFailoverIsQuickAfterAnOverloadOrAPause(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The leader wakes to a write that has waited all the while. The anchors' answers have come meanwhile.
+func TestALeaderDoesNotTakeAPauseForAHungDisk(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T) { // Which of its goroutines wakes first varies.
+		c := newRoomyCluster(t)
+		k, term := c.connected(), c.a.replica().Term
+		release := c.holdPipes(func(p *machine.Pipe) bool { return p.To == c.a.process && p.From.Identity.Role == pki.Anchor })
+		w := k.put("v2")
+		c.RunFor(4 * moment)
+		c.After(3*moment, c.a.process.Pause())
+		release()
+		c.ends(w, "v2")
+		c.RunFor(time.Second)
+		must.Equal(t, c.a.replica().Term, term)
+	})
 }

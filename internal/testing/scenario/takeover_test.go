@@ -78,3 +78,16 @@ func TestALatePreVoteStartsNoElection(t *testing.T) {
 	c.tell(c.b, c.c, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), Term: &term})
 	must.Equal(t, c.c.replica().Term, term)
 }
+
+// Both followers ask for pre-votes while they can't reach each other, and the requests then arrive together.
+func TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce(t *testing.T) {
+	c := newRoomyCluster(t)
+	term := c.b.replica().Term
+	c.a.kill()
+	release := c.holdPipes(func(p *machine.Pipe) bool { return p.From == c.b.process || p.From == c.c.process })
+	c.RunFor(650 * time.Millisecond)
+	release()
+	c.RunFor(moment)
+	must.Equal(t, c.b.replica().Leader || c.c.replica().Leader, true)
+	must.Equal(t, c.b.replica().Term, term+1)
+}
