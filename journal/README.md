@@ -300,6 +300,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [options-bit-stops-shard](bugs/options-bit-stops-shard.md): One flipped bit in each store's OPTIONS file stopped the shard.
 - [overload-drops-healthy-follower](bugs/overload-drops-healthy-follower.md): An overloaded leader dropped a healthy follower.
 - [parallel-expect-commits-both-win](bugs/parallel-expect-commits-both-win.md): Two commit lines with the same contents both won.
+- [paused-leader-gives-way](bugs/paused-leader-gives-way.md): A leader took a short pause of its process for a hung disk.
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
 - [prefix-covers-its-neighbours](bugs/prefix-covers-its-neighbours.md): A prefix without a separator still covered its neighbours.
@@ -424,6 +425,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
+- [waiting-call-hides-its-cause](bugs/waiting-call-hides-its-cause.md): A read of damaged contents could end with only "no leader" as its cause.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
 - [watcher-stops-saving-proofs](bugs/watcher-stops-saving-proofs.md): After one write met another's lock, a watcher never saved its proofs again.
 - [watches-escape-the-byte-budget](bugs/watches-escape-the-byte-budget.md): One client's watches took gigabytes, and stalled other clients' watches.

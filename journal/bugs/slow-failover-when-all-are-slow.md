@@ -18,7 +18,7 @@ The time-outs stretch with the round trip, to at most 4.8 s. An election, its an
 
 Split votes are fixed. A member that grants a rival's pre-vote puts off its own campaign, once in a term (`replica/rivals.go`).
 With round trips of 2 s, the first commit after a kill came after 23 to 49 s before, and after more than 34 s in 12 of 24 runs. It now comes after 22 to 29 s, in 60 runs.
-The rule holds on quick links too, where `TestALargeCallLeavesASilentLeaderOnceThereIsAnother` had met a split vote with seed 96.
+The rule holds on quick links too, where `TestALargeCallLeavesASilentLeaderOnceThereIsAnother` had met a split vote with seed 96. At first a follower also gave up a leader whose link was only backlogged, which added elections where all links are thin.
 
 Nothing can meet the test's limit of 10 s for three commits. With round trips of 2 s, a commit takes at least 5 s: a round trip to a follower, one from there to its anchors, and the leader's answer to the client.
 Without any fault, three took 15 to 21 s in 4 runs. Each vote must be anchored before it is sent, so a time-out, a pre-vote, an election and a first entry alone take over 15 s.

@@ -26,6 +26,7 @@ A node whose round trips alone are far longer than its peers' gives way once it 
 
 The late handover showed with 5 of 100 seeds. It needs an acknowledgement and then an order to cross the lossy links, and it was given up and begun again when those took over 0.6 s.
 Now the healthy followers of a leader that reports itself slow elect one of themselves, if it still leads half a time-out later (`replica/takeover.go`). That needs no further message from it.
+At first they also did so when its link was backlogged. With all links thin, each leader was then replaced in turn.
 
 In one more run, the lossy node deposed its healthy successor. Raft had counted a late answer to an earlier pre-vote for the next term. Such answers are now dropped (`replica/rivals.go`).
 

@@ -29,7 +29,7 @@ func (m *member) noteRival(message *raftpb.Message) {
 		return
 	}
 	status, trip, now := m.raft.BasicStatus(), m.Health.MajorityTrip(), m.Runtime.Elapsed()
-	led := status.Lead == m.id || status.Lead != raft.None && now-m.heard[status.Lead] < m.Timeout()
+	led := status.Lead == m.id || status.Lead != raft.None && now-m.heard[status.Lead] < m.Timeout() || m.heartbeatsHeldUp(status.Lead)
 	if led || message.GetTerm() <= max(status.GetTerm(), m.yieldTerm) {
 		return
 	}

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A slow leader's handover takes a round trip and more over its own links, and those may be what is slow. So if it has
@@ -42,6 +44,10 @@ func (m *member) takeOver() {
 // mayReplace reports whether another replica, which leads, is slow, and the healthy voters are a majority without it.
 func (m *member) mayReplace(leader uint64) bool {
 	if leader == raft.None || leader == m.id || !m.isSlow(leader) {
+		return false
+	}
+	// Where all links are thin, whoever leads looks slow. Those cases have their own rule (backlog.go).
+	if !m.Health.SeemsWide(pb.NodeOf(leader), m.Runtime.Elapsed()) {
 		return false
 	}
 	healthy := 0
