@@ -20,7 +20,7 @@ A store is not opened for writing if a record follows a bad one, or if changing 
 A torn end is normal after a crash, and can't be told from a manifest that was cut short. So the tables that an open finds unlisted stay until the replica has rejoined, and for good if contents are then missing.
 
 A store that is only read gets the flipped bit undone in memory, so a shard recovers even if every manifest has one. That uses up some of the checksum's strength, so it is done only when no peer has a sound store.
-We did not rebuild a manifest from the tables: those of a flush that was cut short would give a state that never existed. Wider damage to every manifest therefore [still stops the shard](manifests-damaged-on-every-replica.md), with all tables kept.
+We did not rebuild a manifest from the tables: those of a flush that was cut short would give a state that never existed. Wider damage is [filled from a copy](manifests-damaged-on-every-replica.md).
 
 ## Test
 

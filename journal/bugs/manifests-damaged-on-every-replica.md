@@ -1,29 +1,16 @@
 # A hole in every replica's manifest stops the shard
 
-Status: open
+Status: fixed
 
-Known issue: If the file that lists a store's tables has more damage than a flipped bit on every replica of a shard at once, the shard refuses service. Its tables are kept, but only a backup or a salvage of an earlier state brings it back. The scrub repairs such damage while one replica is sound.
+**Found by:** The work on [flipped bits in manifests](manifest-bit-deletes-tables.md).
 
-## Who found it
+**How it showed.** With 16 bytes zeroed in the middle of each manifest, every store was put aside, and could be read only as it was before that record.
 
-The work on [flipped bits in manifests](manifest-bit-deletes-tables.md).
+**Cause.** Only the manifest says which tables make up a store, and in which order the ingested ones count. Each replica has other tables, so no peer's manifest helps. It was the one thing that had no second copy.
 
-## How it showed
+**Fix.** Each manifest has a copy beside it, which gets every record once the manifest has synced that (`store/manifestcopy.go`). A reader takes a damaged record from there, if its checksum holds. A store gets its first copy when this release opens it.
+Rebuilding a manifest from the tables was rejected: those of a flush that was cut short would give a state that never existed, and so wrong verdicts. The shard still refuses if, on every replica, one record is damaged in both files. The copy is not synced, so a power cut can cost it its last records.
 
-With 16 bytes zeroed in the middle of each manifest, every store is put aside, and can be read only as it was before that record.
+**Test.** `scenario.TestAHoleInEveryManifestLosesNothing`, `store.TestAHoleAnywhereInAManifestIsFilledFromItsCopy` and `store.TestAManifestsCopyNeverMakesASoundStoreLookDamaged`. The tests of flipped bits now delete the copy first.
 
-## Cause
-
-Only the manifest says which tables make up a store, and in which order the ingested ones count. Each replica has other tables, so no peer's manifest helps.
-
-## What was tried
-
-A flipped bit is undone by its checksum. We weighed listing all tables in the directory, and did not build it: the tables of a flush that was cut short would give a state that never existed, and so wrong verdicts.
-
-## Test
-
-`scenario.TestAHoleInEveryManifestLosesNothing` is expected to fail.
-
-## Cost
-
-None.
+**Cost.** Each flush and compaction opens and writes one more file, without a sync. That was not measured. A store has up to two more files.

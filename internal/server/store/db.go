@@ -93,7 +93,7 @@ type db struct {
 const pebbleFormat = pebble.FormatValueSeparation
 
 func openDB(c Config) (*db, error) {
-	files := sectorFS{optionlessFS{c.FS}}
+	files := sectorFS{optionlessFS{copyingFS{c.FS}}}
 	names, err := files.List(c.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, classify(err)

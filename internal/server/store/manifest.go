@@ -56,11 +56,11 @@ func checkManifest(files vfs.FS, dir string, names []string) error {
 		return nil
 	}
 	name := marker[strings.LastIndexByte(marker, '.')+1:]
-	data, err := readFile(files, files.PathJoin(dir, name))
+	data, filled, err := readManifest(files, files.PathJoin(dir, name))
 	if errors.Is(err, fs.ErrNotExist) { // Pebble reports that at an open. In a running store it has just begun another.
 		return nil
 	}
-	if _, damaged := mendManifest(data); damaged && err == nil {
+	if _, damaged := mendManifest(data); (damaged || filled) && err == nil {
 		return corrupt(name + " has a damaged record")
 	}
 	return err
@@ -146,14 +146,14 @@ func recordFollows(data []byte, bad int) bool {
 	return false
 }
 
-// mendedFS shows a reader the manifests with their flipped bits undone, and the markers that are missing.
+// mendedFS shows a reader the manifests with their holes filled and their flipped bits undone, and the markers that are missing.
 type mendedFS struct{ vfs.FS }
 
 func (m mendedFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if !strings.HasPrefix(m.PathBase(path), manifestPrefix) {
 		return m.FS.Open(path, opts...)
 	}
-	data, err := readFile(m.FS, path)
+	data, _, err := readManifest(m.FS, path)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func (m mendedFS) List(dir string) ([]string, error) {
 	}
 	for left := slices.Clone(names); lastWith(names, manifestMarker) == "" && lastWith(left, manifestPrefix) != ""; {
 		newest := lastWith(left, manifestPrefix)
-		data, err := readFile(m.FS, m.PathJoin(dir, newest))
+		data, _, err := readManifest(m.FS, m.PathJoin(dir, newest))
 		if err != nil {
 			return nil, err
 		}

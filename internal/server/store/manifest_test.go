@@ -67,11 +67,65 @@ func TestAFlippedBitAnywhereInAManifestLosesNothing(t *testing.T) {
 	r := stoppedAfterCheckpoints(t)
 	path := r.manifest()
 	manifest := r.read(path)
+	for _, second := range r.files("manifest-copy") { // An earlier release has left none.
+		must.Do(r.fs.Remove(second))
+	}
 	for at := 0; at < len(manifest); at += 1 + min(at/16, 6) {
 		manifest[at] ^= 1 << (at % 8)
 		r.overwrite(path, manifest)
 		r.isRefusedAndReadWhole(at%50 == 0)
 		manifest[at] ^= 1 << (at % 8)
+	}
+}
+
+// stoppedWithItsCopy is a store whose node was killed, so that what it had not synced is there too.
+func stoppedWithItsCopy(t *testing.T) (r *rig, manifest, second string) {
+	r = newRig(t, 0)
+	for _, through := range []uint64{4, 8, 12} {
+		r.apply(through)
+		r.checkpoint()
+	}
+	must.Do(r.Close())
+	r.config.FS = r.fs
+	return r, r.manifest(), slices.Max(r.files("manifest-copy"))
+}
+
+func TestAHoleAnywhereInAManifestIsFilledFromItsCopy(t *testing.T) {
+	r, path, second := stoppedWithItsCopy(t)
+	manifest := r.read(path)
+	must.Equal(t, string(r.read(second)), string(manifest))
+	for at := 0; at < len(manifest)-4; at += 23 {
+		holed := bytes.Clone(manifest)
+		copy(holed[at:], bytes.Repeat([]byte{0xaa}, 100))
+		r.overwrite(path, holed)
+		r.isRefusedAndReadWhole(at%5 == 0)
+	}
+	r.overwrite(path, manifest)
+	r.config.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == path && op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	r.isRefusedAndReadWhole(true)
+}
+
+func TestAManifestsCopyNeverMakesASoundStoreLookDamaged(t *testing.T) {
+	other, otherPath, _ := stoppedWithItsCopy(t)
+	other.config.FS = other.fs
+	must.Do(other.open())
+	for name, change := range map[string]func(second []byte) []byte{
+		"cut short":  func(b []byte) []byte { return b[:len(b)/2] },
+		"damaged":    func(b []byte) []byte { clear(b[len(b)/2:][:16]); return b },
+		"longer":     func(b []byte) []byte { return slices.Concat(b, b) },
+		"of another": func([]byte) []byte { return other.read(max(otherPath, other.manifest())) },
+	} {
+		r, _, second := stoppedWithItsCopy(t)
+		r.overwrite(second, change(r.read(second)))
+		if err := r.open(); err != nil {
+			t.Fatal(name, err)
+		}
+		r.holds(12)
 	}
 }
 

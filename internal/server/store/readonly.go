@@ -14,7 +14,7 @@ import (
 // a read-only disk. It also reads as little as it can, so it opens many a store that Open finds damaged.
 func OpenReadOnly(c Config) (*Store, error) {
 	tune := c.Tune
-	c.FS, c.Tune = locklessFS{mendedFS{c.FS}}, func(o *pebble.Options) {
+	c.FS, c.Tune = locklessFS{mendedFS{sectorFS{c.FS}}}, func(o *pebble.Options) {
 		if tune != nil {
 			tune(o)
 		}

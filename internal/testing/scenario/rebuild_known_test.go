@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -32,19 +31,4 @@ func TestWorseDamageInAnotherTableOfHeadsOnEveryReplicaLosesNothing(t *testing.T
 	c.RunFor(time.Minute)
 	v, _ := c.beginPut(c.newClient(), 17).wait()
 	known.Issue(t, "heads-damaged-in-overlapping-tables", v.Cause)
-}
-
-func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
-	c := newCluster(t)
-	c.sealedVersions(40, 1500)
-	each(c.nodes, (*server).kill)
-	for i, s := range c.nodes {
-		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { clear(b[len(b)*(i+1)/5:][:16]); return b })
-	}
-	each(c.nodes, (*server).start)
-	var out error
-	if !c.a.joins() {
-		out = errors.New(c.a.replica().GetProblem())
-	}
-	known.Issue(t, "manifests-damaged-on-every-replica", out)
 }

@@ -37,7 +37,21 @@ func TestAFlippedBitInEveryManifestLosesNothing(t *testing.T) {
 	c.sealedVersions(40, 1500)
 	each(c.nodes, (*server).kill)
 	for i, s := range c.nodes {
-		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { b[len(b)*(i+1)/4] ^= 4; return b })
+		name := s.manifest("store/shard-1")
+		s.rewrite(name, func(b []byte) []byte { b[len(b)*(i+1)/4] ^= 4; return b })
+		s.move("store/shard-1/"+strings.Replace(name, "MANIFEST", "manifest-copy", 1), "gone") // An earlier release leaves none.
+	}
+	each(c.nodes, (*server).start)
+	each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })
+	c.eachHasAll(40)
+}
+
+func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	for i, s := range c.nodes {
+		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { clear(b[len(b)*(i+1)/5:][:16]); return b })
 	}
 	each(c.nodes, (*server).start)
 	each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })

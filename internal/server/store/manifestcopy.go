@@ -1,0 +1,100 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Rows have copies on other replicas. A manifest has none, since each replica has other tables. So each has a copy beside it,
+// which gets every record once the manifest has synced that. It is never synced, and a failure to write it is ignored:
+// it may lack any record, but has none that the manifest did not have. Only a reader of a damaged manifest needs it.
+
+const manifestCopyPrefix = "manifest-copy-"
+
+// copyOf returns the path of a manifest's copy, or "" for any other file.
+func copyOf(files vfs.FS, path string) string {
+	if number, is := strings.CutPrefix(files.PathBase(path), manifestPrefix); is {
+		return files.PathJoin(files.PathDir(path), manifestCopyPrefix+number)
+	}
+	return ""
+}
+
+// copyingFS keeps those copies. It holds no file open for them.
+type copyingFS struct{ vfs.FS }
+
+func (fs copyingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(path, category)
+	if second := copyOf(fs, path); err == nil && second != "" {
+		_ = fs.FS.Remove(second)
+		return &copiedManifest{File: f, files: fs.FS, second: second}, nil
+	}
+	return f, err
+}
+
+func (fs copyingFS) Remove(path string) error {
+	if second := copyOf(fs, path); second != "" {
+		_ = fs.FS.Remove(second)
+	}
+	return fs.FS.Remove(path)
+}
+
+type copiedManifest struct {
+	vfs.File
+	files    vfs.FS
+	second   string
+	synced   int64
+	unsynced []byte
+}
+
+func (m *copiedManifest) Write(b []byte) (int, error) {
+	had := len(m.unsynced)
+	m.unsynced = append(m.unsynced, b...) // A write may change its buffer.
+	n, err := m.File.Write(b)
+	m.unsynced = m.unsynced[:had+max(n, 0)]
+	return n, err
+}
+
+func (m *copiedManifest) Sync() error {
+	if err := m.File.Sync(); err != nil {
+		return err
+	}
+	if f, err := m.files.OpenReadWrite(m.second, vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = f.WriteAt(m.unsynced, m.synced)
+		_ = f.Close()
+	}
+	m.synced, m.unsynced = m.synced+int64(len(m.unsynced)), nil
+	return nil
+}
+
+// readManifest returns a manifest, with the damaged pieces that its copy has intact put right, and reports whether there were any.
+func readManifest(files vfs.FS, path string) (data []byte, filled bool, err error) {
+	second, _ := readFile(files, copyOf(files, path)) // This comes first, since the manifest may be growing.
+	if data, err = readFile(files, path); errors.Is(err, syscall.EIO) && errors.Is(err, ErrCorrupt) && len(second) > 0 {
+		return second, true, nil // The manifest has a bad sector.
+	} else if err != nil {
+		return nil, false, err
+	}
+	mended := bytes.Clone(data)
+	second = second[:min(len(second), len(data))] // A copy of a running directory may have caught more of it.
+	for at := 0; at+pieceHeader <= len(second); {
+		rest := restOfBlock(mended, at)
+		own, other := intactPiece(rest), intactPiece(restOfBlock(second, at))
+		switch {
+		case len(rest) < pieceHeader: // This is padding.
+			at += len(rest)
+		case own != nil && other != nil && !bytes.Equal(own, other): // An earlier release has written another manifest of this name.
+			return data, false, nil
+		case own != nil:
+			at += len(own)
+		case other != nil:
+			at, filled = at+copy(rest, other), true
+		default:
+			return mended, filled, nil
+		}
+	}
+	return mended, filled, nil
+}
