@@ -264,7 +264,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
 		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
-		KnowsMap: h.knowsMap, StatusOf: h.statusOf,
+		KnowsMap: h.knowsMap, StatusOf: h.statusOf, Map: h.Map,
 	})
 }
 

@@ -50,7 +50,7 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	return r.Serve(h.Ctx, conn, request)
 }
 
-// serveKeptContents lets a replica search the stores that this node has of its shard, but for that of its own replica, which may be nil.
+// serveKeptContents lets a replica search the stores that this node has of its shard, but for the one in use by its own replica, which may be nil.
 // Those are all known only once the node has the replica, or none, that the asker's map gives it.
 func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferRequest, own *replica.Replica) error {
 	g, inUse := h.Shards.Get(request.Promise.Shard), storeName(request.Promise)
@@ -65,7 +65,7 @@ func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferReque
 			stem = store.Stem(name)
 		}
 		shard, isStore := shardOfStore(stem)
-		return !isStore || shard != g.Id || own != nil && stem == inUse
+		return !isStore || shard != g.Id || own != nil && name == inUse
 	})
 	var kept *store.Config
 	if i := int(request.Aside - replica.FirstKept); i < len(names) {

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -45,9 +48,33 @@ func (r *Replica) Succeeded(by *pb.ShardInfo) bool {
 func Superfluous(m *pb.ClusterMap, id uint32, statusOf func(node uint32) *pb.NodeStatus) bool {
 	shard := m.Shard(id)
 	return shard != nil && whole(shard, statusOf) && !slices.ContainsFunc(m.Shards, func(s *pb.ShardInfo) bool {
-		splitOff := shard.Last < s.First && s.First <= shard.AsMade().Last
-		return splitOff && (s.Loss != nil || !whole(s, statusOf))
+		return splitOff(s, shard) && (s.Loss != nil || !whole(s, statusOf))
 	})
+}
+
+func splitOff(child, from *pb.ShardInfo) bool {
+	return from.Last < child.First && child.First <= from.AsMade().Last
+}
+
+// awaitedFor is how long a repair waits for the shards that were split off, in election time-outs. Each asks several times meanwhile.
+const awaitedFor = 4 * mendAgainAfter
+
+// awaitChildren lets those shards search a store that is aside, before it is deleted. Its replacement lacks their rows.
+func (r *Replica) awaitChildren(ctx context.Context) {
+	seeks := func(child *pb.ShardInfo) bool {
+		return splitOff(child, r.Shard()) && slices.ContainsFunc(child.Members, func(m *pb.Member) bool {
+			return replicaIn(r.StatusOf(m.Node), child.Id).GetStore().GetSeeking()
+		})
+	}
+	if asides, _ := store.Asides(r.Store); len(asides) == 0 { // Deleting them meets any error again.
+		return
+	}
+	for end := r.elections(awaitedFor); r.Runtime.Elapsed() < end && slices.ContainsFunc(r.Map().Shards, seeks); {
+		r.setProblem("waiting for a shard that was split from it to search its damaged store")
+		if !host.Sleep(ctx, r.Runtime, r.ElectionTimeout) {
+			return
+		}
+	}
 }
 
 // whole reports whether the statuses of a shard's nodes show that it needs no other store: it has a leader and most of its members,

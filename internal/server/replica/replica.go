@@ -85,6 +85,8 @@ type Config struct {
 	KnowsMap func(version, retentionRevision uint64) bool
 	// StatusOf asks a node about itself, and returns nil if it does not answer.
 	StatusOf func(node uint32) *pb.NodeStatus
+	// Map returns the node's newest map.
+	Map func() *pb.ClusterMap
 	// Changed is called when Leader changes.
 	Changed func()
 }
@@ -225,6 +227,7 @@ func (r *Replica) enter(ctx context.Context, fresh bool, source uint32) error {
 		if err := r.repair(ctx, source); err != nil {
 			return err
 		}
+		r.awaitChildren(ctx)
 		w.Kind, w.Entries = wal.Reset, r.tail.entries
 	}
 	r.setProblem("waiting for its disk and anchors")

@@ -91,3 +91,23 @@ func TestContentsThatARetentionDroppedAreNotCalledDamaged(t *testing.T) {
 	must.Equal(t, c.a.replica().Store.Mending, false)
 	must.Equal(t, c.unreadable(3), 0) // The node has dropped nothing else.
 }
+
+// The last copy is in the parent's store on node c, which is damaged elsewhere. The store that replaces it lacks the child's rows.
+func TestARepairOfAParentWaitsUntilItsChildHasTakenTheLastCopies(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
+	c.beginSplit()
+	c.RunFor(30 * time.Second)
+	c.c.start()
+	c.RunFor(time.Minute)
+	c.c.kill()
+	c.RunFor(patience)
+	c.c.undoRot(pieces[3])
+	c.c.rotInStore(appliedRow)
+	c.c.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.c.storesNamed("shard-1"), "shard-1")
+	must.Equal(t, c.unreadable(12), 0)
+}

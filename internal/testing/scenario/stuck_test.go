@@ -58,21 +58,24 @@ func TestStuckReplicasStayLongEnoughForASoundOneToCatchUp(t *testing.T) {
 	c.keepDamagedStores(c.a, c.b)
 }
 
+// Neither has led since it rejoined, so neither has heard that the other's store is damaged.
 func TestTwoReplicasWithDamagedStoresDoNotTradeTheLead(t *testing.T) {
 	c := newCluster(t)
 	verdicts := c.damagedRecords()
 	c.fillUp(c.a, c.b)
-	c.c.kill()
-	c.awaitLeader(c.a, c.b)
-	for _, i := range []int{3, 13} {
-		call := c.send(applianceID, c.b, resolveRequest(verdicts[i].ID))
-		c.RunFor(patience)
-		call.process.Kill()
+	k := c.newClient()
+	for range 24 { // It depends on how their ticks lie to each other, which changes as they rejoin.
+		c.ends(k.resolve(verdicts[3].ID), "v4")
+		c.ends(k.resolve(verdicts[13].ID), "v14")
+		c.RunFor(time.Second)
+		c.awaitLeader(c.c)
+		term := c.a.replica().Term
+		heal := c.c.part(c.a, c.b)
+		c.RunFor(2 * time.Second)
+		must.Equal(t, c.a.replica().Term-term < 8, true)
+		heal()
+		c.awaitLeader(c.c)
 	}
-	c.RunFor(patience)
-	term := c.a.replica().Term
-	c.RunFor(patience)
-	must.Equal(t, c.a.replica().Term, term)
 }
 
 func TestASweepThatMeetsDamageGivesUpNoStoreThatCannotBeReplaced(t *testing.T) {
