@@ -148,6 +148,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
+- [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
