@@ -317,7 +317,7 @@ func TestAWatchShowsNoLostVersionOnceItsClientHasHeardFromTheNewEpoch(t *testing
 // The client's version 2 went with a rollback that nobody noticed. A retention then leaves only the head.
 // Once that is version 4, nothing is left to compare the client's with, so the shard can only say that it may be lost.
 func TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped(t *testing.T) {
-	for head, want := range map[int]error{3: ledgerlock.ErrLost, 4: ledgerlock.ErrLost} {
+	for head, uncertain := range map[int]bool{3: false, 4: true} {
 		c := newCluster(t, controlOnA, retaining)
 		k, d := c.connected(), c.newDesk()
 		restoreAll := saveAll(c.servers())
@@ -328,8 +328,9 @@ func TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped(t *testing.T)
 		each([]*server{c.b, c.c}, (*server).kill)
 		must.Do(d.acceptLoss())
 		c.RunFor(4 * keepHistory)
-		if _, err := k.head(); !errors.Is(err, want) {
-			t.Errorf("with %d versions: got %v, want %v", head, err, want)
+		_, err := k.head()
+		if loss, ok := errors.AsType[*ledgerlock.LossError](err); !ok || !errors.Is(err, ledgerlock.ErrLost) || loss.Uncertain != uncertain {
+			t.Errorf("with %d versions: got %v, want a loss whose Uncertain is %t", head, err, uncertain)
 		}
 	}
 }

@@ -48,6 +48,16 @@ func TestEarlyRestartsDoNotKeepKeysInUse(t *testing.T) {
 	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }).Version, 1)
 }
 
+func TestEarlyRestartsDoNotStopAClusterWhoseKeysRotate(t *testing.T) {
+	const period = 20 * time.Second
+	c := newClusterWithControlApart(t, period)
+	for version := 1; version <= 16; version++ {
+		c.fill(version, version)
+		c.RunFor(period * 3 / 4)
+		each(c.nodes, (*server).restart)
+	}
+}
+
 func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 	const period = 20 * time.Second
 	c := newClusterWithControlApart(t, period)
