@@ -75,7 +75,8 @@ type Heads interface {
 // Write is a client's request that would take space on a shard.
 type Write struct {
 	Client, Object string
-	Size           int // This is its size in the log.
+	Size           int    // This is its size in the log.
+	Call           uint64 // This is a hash that every try of one small call shares.
 	Quota          pb.Quota
 	Now            time.Duration
 }
@@ -95,6 +96,7 @@ type account struct {
 	overdrawn    float64       // Its small calls have taken this much beyond the allowance.
 	at           time.Duration // Used was right at this time.
 	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
+	line         line
 }
 
 func (a account) overdraft() float64 { return max(a.perDay, minOverdraft) }
@@ -126,19 +128,35 @@ func (m *Meter) AdmitCommit(w Write, heads Heads) error {
 func (m *Meter) AdmitSmall(w Write) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.charge(w) {
-		return nil
-	}
+	fits := m.charge(w)
 	key := xxhash.Sum64String(w.Client)
 	a := m.accounts[key]
-	a.slowedUntil = max(a.slowedUntil, w.Now) + slowPace*time.Duration(max(w.Size, slowSize))/slowSize
-	a.overdrawn = min(a.overdrawn, a.overdraft()) + float64(w.Size+recordSize)
-	repaidIn := time.Duration(math.Ceil(max(a.overdrawn/a.overdraft()-1, 0) * float64(day)))
-	if wait := max(a.slowedUntil-w.Now-slowBurst*slowPace, repaidIn); wait > 0 {
+	var wait time.Duration
+	if !fits {
+		wait = a.overdraw(w)
+	}
+	if wait <= 0 {
+		a.line.leave(w.Call)
+	}
+	if m.accounts[key] = a; wait > 0 {
 		return &SlowedError{ExceededError{m.describeGrowth(w) + ", so its calls are slowed"}, wait}
 	}
-	m.accounts[key] = a
 	return nil
+}
+
+// overdraw takes a small call from the overdraft, or returns how long it must wait.
+func (a *account) overdraw(w Write) (wait time.Duration) {
+	cost := float64(w.Size + recordSize)
+	slowedUntil := max(a.slowedUntil, w.Now) + slowPace*time.Duration(max(w.Size, slowSize))/slowSize
+	overdrawn := min(a.overdrawn, a.overdraft()) + cost
+	if overdrawn > a.overdraft() || len(a.line) > 0 {
+		lacking := overdrawn + a.line.join(w.Call, cost, w.Now) - a.overdraft()
+		wait = min(time.Duration(math.Ceil(max(lacking, 0)/a.overdraft()*float64(day))), maxPause)
+	}
+	if wait = max(wait, slowedUntil-w.Now-slowBurst*slowPace); wait <= 0 {
+		a.slowedUntil, a.overdrawn = slowedUntil, overdrawn
+	}
+	return wait
 }
 
 // charge takes a write from its client's allowance, unless that is too small.

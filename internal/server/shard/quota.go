@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -22,11 +24,22 @@ func hasQuota(c *frontend.Call) bool {
 	return logged && r.Caller != "" && !access.ForAdmin(c)
 }
 
+// callHash is the same for each try of a call. Calls that share one only share a place in their client's line.
+func callHash(r *pb.Request) uint64 {
+	hash := xxhash.Sum64String(r.Object)
+	for _, part := range [...][]byte{r.GetCommit().GetId(), r.GetResolve().GetId(), r.GetOpen().GetNonce()} {
+		if part != nil {
+			hash ^= xxhash.Sum64(part)
+		}
+	}
+	return hash
+}
+
 // withinQuota charges an admitted call to its client, and returns the form in which it may enter the log.
 func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb.Request, error) {
 	s, l, request := g.set, g.ledger.Load(), c.Request
 	w := quota.Write{
-		Client: request.Caller, Object: request.Object, Size: logged.SizeVT(), Now: s.Runtime.Elapsed(),
+		Client: request.Caller, Object: request.Object, Size: logged.SizeVT(), Call: callHash(request), Now: s.Runtime.Elapsed(),
 		Quota: s.quotas.Of(request.Caller, s.Map(), s.ID, s.Log.Disk().Size),
 	}
 	if t := logged.GetCommit(); t.GetCiphertext() == nil || seal.IsDeletion(t) {
