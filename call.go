@@ -26,6 +26,7 @@ type call struct {
 	seenEpoch uint32 // This is the latest epoch that was then known to have that head.
 	hinted    bool   // The last reply gave the head and fence beside its proofs.
 	oldKey    []byte // If the last reply turned a provisional request back, this opens its wrap.
+	oldProof  bool   // A later epoch has repeated the receipt that is kept as the newest proof. See renewProof.
 	turn      turn
 }
 
@@ -114,6 +115,7 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 			err = k.checkDisplaced(ctx)
 		}
 		if !mustAskAgain(err) {
+			k.renewProof(ctx)
 			return reply, facts, err
 		}
 	}
@@ -147,8 +149,9 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
 			return nil, errLate
 		}
-		if epoch := reply.Fence.GetEpoch(); first.Kind == proof.Receipt && epoch > max(first.Epoch, k.seenEpoch) {
+		if epoch := reply.Fence.GetEpoch(); first.Kind == proof.Receipt && epoch > first.Epoch && epoch >= k.seenEpoch {
 			k.known.heads.Vouch(first.Head, epoch) // A later epoch has answered with this receipt.
+			k.oldProof = k.known.heads.ProvenBefore(first.Head, epoch)
 		}
 		if first.Kind == proof.State || first.Head.Version >= k.view.head.Version {
 			k.view.head, k.view.fence = first.Head, first.Fence

@@ -215,14 +215,16 @@ func (d *driver) exchange() (result, time.Duration) {
 	}
 	facts, refused := d.take(reply)
 	checks := refused == nil && d.action.do != doSend && d.hasDisplaced()
-	if !checks && !mustAskAgain(refused) {
+	if !checks && !d.oldProof && !mustAskAgain(refused) {
 		return result{reply: reply, facts: facts, err: refused}, 0
 	}
 	return d.block(func() (r result) {
 		if checks {
-			if refused = d.checkDisplaced(d.ctx); !mustAskAgain(refused) {
-				return result{reply: reply, facts: facts, err: refused}
-			}
+			refused = d.checkDisplaced(d.ctx)
+		}
+		if !mustAskAgain(refused) {
+			d.renewProof(d.ctx)
+			return result{reply: reply, facts: facts, err: refused}
 		}
 		request, commit := d.link.Request()
 		r.reply, r.facts, r.err = d.askAfter(d.ctx, refused, request, commit)

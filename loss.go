@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -78,6 +79,23 @@ var errLate = errors.New("the answer is from before an accepted loss")
 // prove keeps a fact's head, if that is the newest. It reports whether the fact is late, and must not be used.
 func (k *call) prove(f *fact) (late bool) {
 	return k.known.heads.Prove(&f.Statement, k.seen, k.seenEpoch, f.proof, k.verifier.Certificate(f.proof.Signer))
+}
+
+// maxRenewal is how long a verdict may wait for renewProof.
+const maxRenewal = 2 * time.Second
+
+// renewProof reads the object's state, if the newest proof is a receipt that a later epoch has just repeated. Only a proof is stored,
+// and once a retention has dropped the version, that receipt could show only a possible loss. The verdict stands whatever happens here.
+func (k *call) renewProof(ctx context.Context) {
+	if !k.oldProof {
+		return
+	}
+	k.oldProof = false
+	aside := call{Client: k.Client, object: k.object, known: k.known, view: k.view}
+	read := &pb.Request{Call: &pb.Request_Read{Read: &pb.Read{Nonce: newNonce()}}}
+	if reply, err := k.pool.CallWithin(ctx, aside.complete(read), maxRenewal); err == nil {
+		_, _ = aside.accept(reply)
+	}
 }
 
 // judged takes the answer to evidence on which the shard has not halted: it has the head after all, or states a loss.

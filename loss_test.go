@@ -86,3 +86,25 @@ func TestClientTakesANewEpochsKeysEvenIfTheirGenerationIsLower(t *testing.T) {
 		s.equal("the key generation", s.put(c, "a").Receipt.KeyGeneration, s.keyring.Active)
 	})
 }
+
+func TestAVerdictWaitsOnlyBrieflyForALaterEpochsProof(t *testing.T) {
+	play(t, func(s *stage) {
+		id := s.expect(Committed)(s.client().Put(s.ctx, object, nil)).ID
+		reads := 0
+		s.script = func(_ string, request *pb.Request, serve func() *pb.Reply) *pb.Reply {
+			if request.GetRead() != nil {
+				reads++
+				return nil
+			}
+			reply := serve()
+			if reply.Fence != nil {
+				reply.Fence.Epoch++
+			}
+			return reply
+		}
+		ctx := s.within(maxRenewal + time.Second)
+		s.expect(Committed)(s.client().Lookup(ctx, object, id))
+		s.equal("the state was asked for", reads > 0, true)
+		s.equal("time is left", ctx.Err() == nil, true)
+	})
+}

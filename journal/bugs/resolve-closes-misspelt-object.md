@@ -18,11 +18,11 @@ Only the command had a guard.
 
 The guard has moved into the library, so the gateway has it too. If the object has no version and no intent, and the state directory knows the ID elsewhere, `Resolve` closes nothing, and returns `ErrNotFound`. A rollout's abort is exempt, since it closes one ID on many objects on purpose. An object that has versions still gets its own verdict, for the same reason. With a store of the caller's, only the heads' receipts can be searched.
 
-The first form of the guard also withheld a verdict that the ID already had on such an object. Two recorded rounds met the refusal, since their clients use one ID on several objects. `Resolve` now looks the ID up first. An ID with no verdict, on an object with no version, is still refused: nothing tells that from a slip.
+The first form of the guard also withheld a verdict that the ID already had on such an object. Two recorded rounds met the refusal, since their clients use one ID on several objects. `Resolve` now looks the ID up first, and so does the TypeScript client's `resolve`. An ID with no verdict, on an object with no version, is still refused: nothing tells that from a slip.
 
 ## Test
 
-`ledgerlock.TestResolveClosesNothingOnAMisspeltObject` and `e2e.TestResolveRefusesAMisspeltObject`.
+`ledgerlock.TestResolveClosesNothingOnAMisspeltObject`, `e2e.TestResolveRefusesAMisspeltObject`, and the test of a misspelt object in `clients/typescript/test/links.test.ts`.
 
 ## Cost
 

@@ -9,9 +9,12 @@ import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
 import { firstKeyOf, isProvisional, saltOf } from "./seal.js";
 import { type Head, type Kind, sameHead } from "./statement.js";
-import type { Deadline } from "./time.js";
+import { Deadline } from "./time.js";
 import type { Proven, Trust } from "./trust.js";
 import type { HeldView, Hints } from "./views.js";
+
+/** A verdict waits at most this long for a later epoch's proof. */
+const RENEWAL_MS = 2000;
 
 type Call = RequestInit["call"];
 
@@ -88,6 +91,24 @@ export class Calls {
 
   resolve(id: Bytes): Promise<Answer> {
     return this.#call(() => ({ case: "resolve", value: { id } }), (reply, seen) => this.#decision(reply, seen, id, ["receipt", "closure"]));
+  }
+
+  /** Gets the ID's verdict, if it has one, and changes nothing. */
+  async lookup(id: Bytes): Promise<Answer | undefined> {
+    const { answer } = await this.#call(() => ({ case: "lookup", value: { id } }), (reply, seen) => ({
+      answer: reply.proofs.length === 0 ? undefined : this.#decision(reply, seen, id, ["receipt", "closure"]),
+    }));
+    return answer;
+  }
+
+  /**
+   * If the kept proof is a receipt that a later epoch has just repeated, this gets that epoch's state in its place. Once a retention has
+   * dropped the version, the receipt could show only a possible loss. The verdict is proven already, so a failure here is ignored.
+   */
+  async renewProof({ statement, reply }: Answer): Promise<void> {
+    const kept = this.cluster.heads.get(this.object)?.statement;
+    if (statement.kind !== "receipt" || !kept || !sameHead(kept.head, statement.head) || kept.epoch >= (reply.fence?.epoch ?? 0)) return;
+    await this.deadline.wait(new Calls(this.cluster, this.object, new Deadline(RENEWAL_MS)).read().catch(() => undefined));
   }
 
   /** Gets a fresh state. With `from`, that version and its contents follow in the reply. */

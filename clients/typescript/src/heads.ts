@@ -26,7 +26,7 @@ export class Heads {
   get(object: string): Proven | undefined {
     const known = this.#known.get(object);
     const saved = this.#load(object);
-    if (versionOf(saved) <= versionOf(known) || !saved) return known;
+    if (!saved || !isNewer(saved, known)) return known;
     this.#known.set(object, saved);
     return saved;
   }
@@ -35,7 +35,7 @@ export class Heads {
   note(proven: Proven, seen: Proven | undefined): void {
     const { kind, object, epoch } = proven.statement;
     const known = this.get(object);
-    if ((kind !== "receipt" && kind !== "state") || versionOf(proven) <= versionOf(known)) return;
+    if ((kind !== "receipt" && kind !== "state") || !isNewer(proven, known)) return;
     if (known && epoch > known.statement.epoch && !(seen && sameHead(seen.statement.head, known.statement.head))) return;
     const exported = toBinary(ProofSchema, proven.proof);
     // A copy, because the proof's fields are views of its whole reply.
@@ -71,6 +71,8 @@ export class Heads {
   }
 }
 
-function versionOf(proven: Proven | undefined): bigint {
-  return proven?.statement.head.version ?? 0n;
+/** Once a retention has dropped a version, only a later epoch's proof of it shows that it came through the loss. */
+function isNewer({ statement: { head, epoch } }: Proven, known: Proven | undefined): boolean {
+  if (known && sameHead(head, known.statement.head)) return epoch > known.statement.epoch;
+  return head.version > (known?.statement.head.version ?? 0n);
 }

@@ -51,12 +51,12 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
     const answer = await send(calls, intents, transaction);
     // Not the transaction's digest: a stored intent may be for other contents than the caller's.
     const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
-    if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(intents, answer, ours);
+    if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(calls, intents, answer, ours);
     const { statement, reply } = answer;
     check(statement.attempt >= transaction.attempt, "the refusal is of an earlier attempt");
     // The ID was first used without an expected version, and another attempt could not honour this one.
-    if (expect !== undefined) return settle(intents, await calls.resolve(id), ours);
-    if (statement.attempt >= LAST_ATTEMPT) return settle(intents, await calls.resolve(id), ours);
+    if (expect !== undefined) return settle(calls, intents, await calls.resolve(id), ours);
+    if (statement.attempt >= LAST_ATTEMPT) return settle(calls, intents, await calls.resolve(id), ours);
     // During a turn the other writers wait for this one.
     if (!reply.turn && refusals % 3 === 0) await calls.deadline.backOff(refusals / 3);
     const hints = { head: reply.head ?? statement.head, fence: reply.fence ?? statement.fence };
@@ -81,14 +81,17 @@ export async function resolve(calls: Calls, intents: Intents, id: Bytes): Promis
   // A closure on a misspelt object would pass for the verdict of a change that may have committed.
   const unheardOf = !intent && !calls.cluster.heads.get(calls.object);
   if (unheardOf && (await intents.knows(id)) && (await calls.read()).statement.head.version === 0n) {
+    const decided = await calls.lookup(id); // Then there is nothing left to close.
+    if (decided) return settle(calls, intents, decided, undefined);
     throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending()`);
   }
-  return settle(intents, await calls.resolve(id), intent?.transaction);
+  return settle(calls, intents, await calls.resolve(id), intent?.transaction);
 }
 
-async function settle(intents: Intents, answer: Answer, ours: Digests | undefined): Promise<ProvenVerdict> {
+async function settle(calls: Calls, intents: Intents, answer: Answer, ours: Digests | undefined): Promise<ProvenVerdict> {
   const verdict = judge(answer, ours);
   check(verdict, "a refusal is no verdict");
+  await calls.renewProof(answer);
   // An intent that stays only asks for the same verdict again, so an error here must not hide this one.
   await intents.drop(answer.statement).catch(() => undefined);
   return verdict;

@@ -464,6 +464,27 @@ test("a receipt that a loss has overtaken is asked for again", async (t) => {
   assert.match(expectOutcome(await client.commit(object, ONE), "unknown").cause, /went with the loss/);
 });
 
+test("a later epoch's proof of the same head replaces the earlier", () => {
+  const [directory, object, trust] = [newPath(), "app/renewed", new Trust(cluster.table.ca)];
+  const [running, other] = [new Heads(directory, trust), new Heads(directory, trust)];
+  running.note(trust.verify(signedState(cluster, object, 1, 1)), undefined);
+  for (const epoch of [2, 1]) other.note(trust.verify(signedState(cluster, object, 1, epoch)), other.get(object));
+  for (const heads of [running, other, new Heads(directory, trust)]) assert.equal(heads.get(object)?.statement.epoch, 2);
+});
+
+test("a receipt that a later epoch repeats is followed by a read of that epoch's state", async (t) => {
+  const [relay, object] = [await Relay.start(t, cluster), "app/carried"];
+  const { id } = await proven((await openClient(t, cluster.profile)).commit(object, ONE), "committed");
+  const client = await openClient(t, relay.profile);
+  let reads = 0;
+  relay.onRequest = ({ call }) => call.case === "read" && reads++;
+  expectOutcome(await client.resolve(object, id), "committed");
+  assert.equal(reads, 0);
+  relay.onReply = (reply, { call }) => (call.case === "read" ? "lose" : reply.fence && reply.fence.epoch++);
+  expectOutcome(await client.resolve(object, id), "committed"); // The verdict does not depend on that read.
+  assert.equal(reads, 1);
+});
+
 test("a shard may vouch for a head that was read in a later epoch, as from a rehearsed restore", async (t) => {
   const relay = await Relay.start(t, cluster);
   const state = newPath();

@@ -125,6 +125,9 @@ test("an intent keeps its ID from being closed on a misspelt object, and is list
   const { id } = await committing;
   const client = await openClient(t, cluster.profile, state);
   assert.equal((await client.resolve("app/confg", id)).outcome, "unknown");
+  // A verdict that the ID already has is told, though its object has no version.
+  await cluster.run(["resolve", "app/other", id], 3);
+  assert.equal((await client.resolve("app/other", id)).outcome, "closed");
 
   const file = join(state, readdirSync(state, { recursive: true, encoding: "utf8" }).find((name) => name.endsWith(".intent")) ?? "");
   writeFileSync(file, readFileSync(file).subarray(0, -1));

@@ -77,7 +77,7 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 			return false
 		}
 		// Once a retention has dropped the version, only the later epoch's proof shows that it came through the loss.
-		renews := s.Head == h.proven && s.Epoch > h.epoch && s.Epoch > h.epochOf(h.proof)
+		renews := s.Head == h.proven && s.Epoch >= max(h.epoch, 1) && s.Epoch > h.epochOf(h.proof)
 		if s.Head == h.proven {
 			h.epoch, h.carried, h.foreign = max(h.epoch, s.Epoch), s.Head.Version, false
 		}
@@ -106,6 +106,13 @@ func (h *Heads) Vouch(head proof.Head, epoch uint32) {
 	if h.proven == head {
 		h.epoch, h.carried = epoch, head.Version
 	}
+}
+
+// ProvenBefore reports whether a head is the newest proven one, and its proof is from before an epoch.
+func (h *Heads) ProvenBefore(head proof.Head, epoch uint32) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.proven == head && h.epochOf(h.proof) < epoch
 }
 
 // Forget clears the heads after an acknowledged loss, unless that has been done.
