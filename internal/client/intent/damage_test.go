@@ -39,8 +39,16 @@ func TestAnIntentWhoseDropIsDamagedDoesNotSeemUntold(t *testing.T) {
 					t.Errorf("it does after damage to byte %d, with %d bytes behind", at, len(after))
 				}
 			}
-			if seemsUntold(slices.Concat(make([]byte, len(drop)), other)) {
-				t.Error("it does after its drop has been zeroed")
+			for _, filler := range []byte{0, 0xa5, 0xff} {
+				for _, width := range []int{4, 16, 64} {
+					for at := range len(other) + len(drop) {
+						tail := slices.Concat(other, drop)
+						copy(tail[at:], bytes.Repeat([]byte{filler}, width))
+						if seemsUntold(append(tail, after...)) {
+							t.Errorf("it does after %d bytes from %d have become %d, with %d bytes behind", width, at, filler, len(after))
+						}
+					}
+				}
 			}
 			flipped := bytes.Clone(other)
 			if flipped[len(other)-1] ^= 1; !seemsUntold(slices.Concat(flipped, after)) || !seemsUntold(other[:len(other)-1]) {
