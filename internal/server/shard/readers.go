@@ -74,6 +74,7 @@ func (r *readers) readHistory(c *frontend.Call) {
 		if asksForHead(request.GetRead()) {
 			r.recent.note(c)
 		}
+		c.Reply.FitRoom(request.GetRead())
 		c.Attest()
 	}
 }

@@ -209,15 +209,23 @@ func (f *feed) await(s *subscription) {
 
 // fetch reads what a group has not seen, and answers it.
 func (f *feed) fetch(q *queue, g *group) {
-	h, charge := f.hub, q.share.guess
+	h, charge, read := f.hub, q.share.guessFor(g), g.read()
+	if q.charged > 0 && g.contents && charge*roomFactor < largeGuess {
+		read.GetRead().Room = uint32(charge * roomFactor)
+	}
 	g.reading = true
 	f.fetching++
 	f.charge(q, charge)
-	f.ask(h.forWatchers(g.read()), func(reply *pb.Reply) {
+	f.ask(h.forWatchers(read), func(reply *pb.Reply) {
 		q.share.guess = max(reply.SizeVT(), q.share.guess/4*3, leastGuess)
 		f.charge(q, -charge)
 		f.lineUp(q)
 		if f.fetching--; g.feed != f {
+			return
+		}
+		if reply.LackedRoom(read.GetRead()) {
+			g.large, g.reading, q.share.guess = true, false, max(q.share.guess, largeGuess)
+			q.groups = slices.Insert(q.groups, 0, g)
 			return
 		}
 		if news := g.news(reply); news != nil {

@@ -92,6 +92,7 @@ type group struct {
 	sent     bool   // The leader has been told of it.
 	moved    bool   // Its read is under way, or waits for its turn.
 	reading  bool   // Its read has been started.
+	large    bool   // Its news has not fitted the room that a read had.
 }
 
 type watcher struct {

@@ -14,10 +14,20 @@ const (
 	maxChargeOfName, maxCharge = 4 << 20, 64 << 20
 	// A read is charged firstGuess until its name has had a reply, and never less than leastGuess.
 	firstGuess, leastGuess = 256 << 10, 32 << 10
+	// The guess may be far too low. So a read that starts beside others of its queue has room for only roomFactor times
+	// its charge. If its contents don't fit, it is made again for largeGuess, with no such limit.
+	roomFactor, largeGuess = 4, 1 << 20
 )
 
 // share is one name's part of a hub's reads. It lasts while the name has a queue in any feed.
 type share struct{ charged, guess, queues int }
+
+func (s *share) guessFor(g *group) int {
+	if g.large {
+		return max(s.guess, largeGuess)
+	}
+	return s.guess
+}
 
 // queue is the groups that wait for their reads in one feed, at the expense of one name.
 type queue struct {
@@ -95,7 +105,7 @@ func (f *feed) startReads() {
 		switch {
 		case len(q.groups) == 0 && q.charged == 0:
 			f.dropQueue(q)
-		case len(q.groups) > 0 && (q.charged == 0 || q.share.charged+q.share.guess <= maxChargeOfName):
+		case len(q.groups) > 0 && (q.charged == 0 || q.share.charged+q.share.guessFor(q.groups[0]) <= maxChargeOfName):
 			f.fetch(q, q.groups[0])
 			q.groups = q.groups[1:]
 			f.lineUp(q)

@@ -60,3 +60,54 @@ func TestOneNamesLargeReadsAreBoundedAndHoldUpNoOther(t *testing.T) {
 		must.Equal(t, len(greedy.told), watches)
 	})
 }
+
+// sizedLeader holds reads, and answers them as a shard does whose heads have some size.
+type sizedLeader struct {
+	leader
+	held []func(size int) (sent int)
+}
+
+func (l *sizedLeader) Ask(request *pb.Request, done func(*pb.Reply)) {
+	if request.GetRead() == nil {
+		l.leader.Ask(request, done)
+		return
+	}
+	l.held = append(l.held, func(size int) int {
+		reply := &pb.Reply{Head: &pb.Head{Version: 1}, Proofs: []*pb.Proof{{}, {}}, Contents: []*pb.Sealed{{Key: make([]byte, size)}}}
+		reply.FitRoom(request.GetRead())
+		done(reply)
+		return reply.SizeVT()
+	})
+}
+
+func TestSmallRepliesBuyANameNoBurstOfLargeOnes(t *testing.T) {
+	const small, watches = 100, 400
+	envtest.Run(t, func(r *envtest.Rig) {
+		l, c := new(sizedLeader), new(client)
+		hub, conn := NewHub(r.Env, l), NewConn(c, new(Count))
+		for n := range watches {
+			request := &pb.Request{Tag: uint64(n + 1), Object: fmt.Sprint(n), Call: &pb.Request_Watch{Watch: &pb.Watch{Contents: true}}}
+			hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}))
+		}
+		r.Sleep(time.Millisecond)
+		l.waiting(&pb.Reply{Followed: &pb.Followed{Token: 7, Moved: l.interests}})
+		var whole int
+		for r.Sleep(time.Millisecond); len(l.held) > 0; r.Sleep(time.Millisecond) {
+			held, size, sent := l.held, 10, 0
+			if l.held = nil; len(c.told) >= small {
+				size = 1 << 20
+			}
+			for _, answer := range held {
+				n := answer(size)
+				if sent += n; n > size {
+					whole++
+				}
+			}
+			if sent > 2*maxChargeOfName {
+				t.Errorf("%d reads at once have brought %d MiB", len(held), sent>>20)
+			}
+		}
+		must.Equal(t, len(c.told), watches)
+		must.Equal(t, whole, watches)
+	})
+}

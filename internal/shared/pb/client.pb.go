@@ -1582,8 +1582,9 @@ type Read struct {
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`       // 0 asks for the state alone
 	Contents bool                   `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
 	// After the receipts come the activation and the retirement, if there are such, of each key generation that they name.
-	Rotations     bool `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
-	Authors       bool `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"` // each receipt is followed by the statement of its author, if it has one
+	Rotations     bool   `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	Authors       bool   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"` // each receipt is followed by the statement of its author, if it has one
+	Room          uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`       // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1659,13 @@ func (x *Read) GetAuthors() bool {
 		return x.Authors
 	}
 	return false
+}
+
+func (x *Read) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
 }
 
 type Reply struct {
@@ -2390,14 +2398,15 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\x9a\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xae\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\xcb\t\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\xcb\t\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
