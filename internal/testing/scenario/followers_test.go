@@ -157,3 +157,28 @@ func TestANodeThatIsPausedUnderLoadStaysInItsGroup(t *testing.T) {
 		})
 	}
 }
+
+// Only the present leader has kept the log that the paused follower lacks.
+func TestThePreferredLeaderWaitsForAFollowerThatIsFarBehind(t *testing.T) {
+	const size = 64 << 10
+	c := newBoundedCluster(t)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = time.Millisecond })
+	c.a.kill()
+	c.awaitLeader(c.b, c.c)
+	paused := c.b
+	if c.b.replica().GetLeader() {
+		paused = c.c
+	}
+	l := c.startLoad(4, size, 20*time.Millisecond)
+	c.RunFor(4 * moment)
+	resume := paused.process.Pause()
+	c.a.start()
+	c.untilCommit(l, 3*c.sizes.Keep/size)
+	l.stopped = true
+	c.RunFor(3 * time.Second)
+	must.Equal(t, c.a.replica().GetLeader(), false)
+	left := c.watchForCopies()
+	resume()
+	c.RunUntil(patience, func() bool { return c.a.replica().GetLeader() })
+	must.Equal(t, *left, false)
+}
