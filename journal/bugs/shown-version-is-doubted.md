@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A client kept its old epoch's proof when the new epoch proved the same head, and remembered the new epoch only until it ended. A receipt that it looked up counted only for the epoch that had made it.
 
 **Fix.** The later epoch's proof of a head replaces the earlier. A running client also remembers which epoch has answered with a receipt.
-That alone left a client in doubt that had only looked the receipt up, resolved its ID or repeated its commit, and then restarted. So if such a receipt is the newest proof, the client also reads the new epoch's state.
+At first that memory even kept a later read from replacing the proof. It also left a client in doubt that had only looked the receipt up, resolved its ID or repeated its commit, and then restarted. So if such a receipt is the newest proof, the client also reads the new epoch's state.
 The verdict does not depend on that read. If it fails, a restarted client can still be told of a possible loss. The TypeScript client had both faults, and has the same fix.
 
 **Test.** `scenario.TestAVersionThatTheNewEpochHasShownIsNotDoubted`, `ledgerlock.TestAVerdictWaitsOnlyBrieflyForALaterEpochsProof`, and two tests of later epochs in `clients/typescript/test/cluster.test.ts`.
