@@ -86,6 +86,7 @@ export class Connection {
     if (!(await deadline.wait(this.#greeted)) || this.failure) return undefined;
     const request = create(RequestSchema, init);
     const large = request.call.case === "commit" && request.call.value.ciphertext.length > LARGE_BYTES;
+    this.#kept.dropSuperseded(request);
     while (!this.#kept.has(request)) {
       if (this.#sent - this.#arrived >= MOST_BACKLOG) await deadline.wait(this.#probe());
       else if (large && this.#kept.awaitsAttempt) await deadline.wait(sleep(HELD_POLL_MS));

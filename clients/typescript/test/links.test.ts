@@ -7,7 +7,8 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { type Client, stringify, verify } from "../src/index.js";
-import { HeadSchema, NodeListSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { Kept } from "../src/kept.js";
 import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
 import { Relay } from "./relay.js";
@@ -174,6 +175,17 @@ test("contents that the node has kept are not sent again", async (t) => {
   assert.ok(whole.length > 0 && whole.every((attempt) => attempt <= 3), whole.join());
   const head = await client.get("app/kept");
   assert.deepEqual(head.status === "found" && head.contents, contents);
+});
+
+test("an attempt that is sealed afresh does not wait for itself", () => {
+  const attempt = (id: string, ciphertext: Buffer): Request => create(RequestSchema, { tag: 1n, object: "a", call: { case: "commit", value: { id: Buffer.from(id), ciphertext } } });
+  const kept = new Kept();
+  kept.note(attempt("ours", ONE));
+  kept.dropSuperseded(attempt("another", randomBytes(3)));
+  kept.dropSuperseded(attempt("ours", ONE));
+  assert.ok(kept.awaitsAttempt);
+  kept.dropSuperseded(attempt("ours", randomBytes(3)));
+  assert.ok(!kept.awaitsAttempt);
 });
 
 test("an upload adds at most 8 s to the wait for a node that would report its progress", () => {

@@ -14,6 +14,8 @@ type kept struct {
 	tag  uint64
 	size int
 	hash [sha256.Size]byte
+	at   uint64 // This and the ID are those of its call.
+	id   string
 }
 
 // retries is what a connection knows of the attempts that follow those. Each has to arrive within its turn, and would not
@@ -30,9 +32,19 @@ func (c *conn) noteKept(w *Call, now time.Duration) {
 	if t.UnmarshalVTUnsafe(w.commit) != nil {
 		return
 	}
-	r.kept = append(r.kept, kept{w.request.Tag, len(t.Ciphertext), sha256.Sum256(t.Ciphertext)})
+	r.kept = append(r.kept, kept{w.request.Tag, len(t.Ciphertext), sha256.Sum256(t.Ciphertext), w.at, string(t.Id)})
 	r.kept = r.kept[max(len(r.kept)-pb.MaxKept, 0):]
 	r.expectedBy = max(r.expectedBy, now+time.Duration(w.request.TurnMs)*time.Millisecond)
+}
+
+// dropSuperseded forgets a kept ciphertext whose next attempt has been sealed afresh, as after a rotation. That would wait for itself.
+func (c *conn) dropSuperseded(w *Call) {
+	if len(c.retries.kept) == 0 || c.findKept(w) >= 0 {
+		return
+	}
+	if t := new(pb.Transaction); t.UnmarshalVTUnsafe(w.commit) == nil {
+		c.retries.kept = slices.DeleteFunc(c.retries.kept, func(k kept) bool { return k.at == w.at && k.id == string(t.Id) })
+	}
 }
 
 // findKept returns the index of a call's ciphertext among those that are kept, or else -1.

@@ -25,6 +25,7 @@ const (
 
 // send hands a request to the wire, or else queues its call.
 func (p *Pool) send(c *conn, w *Call, now time.Duration) {
+	c.dropSuperseded(w)
 	if held := c.awaitsRetry(now) && w.size > large; !held && !c.feeding && c.wire.Backlog() <= maxAhead || c.findKept(w) >= 0 {
 		p.write(c, w, now)
 		return
