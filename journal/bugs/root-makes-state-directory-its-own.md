@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** The [earlier fix](root-command-locks-program-out.md) gave away only files, and only in a directory that was the user's already.
 
 **Fix.** Each directory that root makes on the way to a state directory goes to the owner of the one that it is in. Where that is root, the user could not have made it either, unless everyone may write there.
+At first, several of root's commands at once could still keep a lower directory, since one saw it before another had given it away. On Linux a directory now gets its name only once it is the user's. That race remains on other systems, and on file systems that can't rename without replacing.
 
-**Test.** `host.TestRootLeavesTheDirectoriesThatItMakesToTheUserAbove`, which needs root.
+**Test.** `host.TestRootLeavesTheDirectoriesThatItMakesToTheUserAbove` and `host.TestRootsProcessesThatRaceLeaveEveryDirectoryToTheUser`, which need root.
 
 **Cost.** None.

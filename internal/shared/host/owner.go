@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -48,7 +49,22 @@ func makeForOwner(parent, name string) (made bool) {
 	}
 	defer root.Close()
 	owner, err := root.Stat(".")
-	if err != nil || OwnerOf(owner) == 0 || root.Mkdir(name, 0o700) != nil {
+	if err != nil || OwnerOf(owner) == 0 {
+		return false
+	}
+	// It gets its name only once it is the user's. Otherwise another of root's processes could keep what it makes inside.
+	if temporary := ".new-" + rand.Text(); makeLike(root, temporary, owner) {
+		if renameUnlessTaken(root, temporary, name) == nil {
+			return true
+		}
+		_ = root.Remove(temporary) // It is empty, and nothing looks for it.
+	}
+	return makeLike(root, name, owner)
+}
+
+// makeLike reports whether it has made a directory, which it gives to the owner of another.
+func makeLike(root *os.Root, name string, owner os.FileInfo) (made bool) {
+	if root.Mkdir(name, 0o700) != nil {
 		return false
 	}
 	if f, err := root.Open(name); err == nil {
