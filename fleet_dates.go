@@ -42,21 +42,29 @@ func (f fleetClient) LossFloor(ctx context.Context) (time.Time, error) {
 	return time.UnixMilli(reply.GetEarliestMs()), err
 }
 
-func (f fleetClient) HasNoRecord(ctx context.Context, id ID, answered func()) (bool, error) {
-	for first := uint64(0); ; {
-		search := &pb.List{SearchRollout: id[:], Prefix: []byte(proof.NoPrefix), First: first, Last: math.MaxUint64}
+func (f fleetClient) HasNoTrace(ctx context.Context, id ID, readsAll bool, answered func()) (absent, sure bool, err error) {
+	prefix := proof.NoPrefix
+	if readsAll {
+		prefix = ""
+	}
+	for first, after := uint64(0), ""; ; {
+		search := &pb.List{SearchRollout: id[:], Prefix: []byte(prefix), After: after, First: first, Last: math.MaxUint64}
 		reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: search}})
 		if err == nil {
 			err = link.StatusError(reply)
 		}
 		part := reply.GetListing()
 		if err != nil || !part.GetRolloutAbsent() || part.Last < first {
-			return false, err
+			return false, part.GetRolloutFound(), err
 		}
-		if answered(); part.Last == math.MaxUint64 {
-			return true, nil
+		switch answered(); {
+		case part.Next > after:
+			after = part.Next
+		case part.Last == math.MaxUint64:
+			return true, true, nil
+		default:
+			first, after = part.Last+1, ""
 		}
-		first = part.Last + 1
 	}
 }
 

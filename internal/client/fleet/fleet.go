@@ -46,9 +46,10 @@ type Client interface {
 	// LossFloor returns the least date of the IDs that were minted after the latest accepted loss or restore.
 	// It is long ago if there has been none.
 	LossFloor(ctx context.Context) (time.Time, error)
-	// HasNoRecord reports whether every shard has found that it holds no record of the ID, under any prefix.
+	// HasNoTrace reports whether every shard has found that it holds no record of the ID and no commit of it, under any prefix.
+	// It is not sure if a shard gave up, which none does for a profile that reads all.
 	// A node of an earlier release can't tell, and may deny the call.
-	HasNoRecord(ctx context.Context, id proof.ID, answered func()) (bool, error)
+	HasNoTrace(ctx context.Context, id proof.ID, readsAll bool, answered func()) (absent, sure bool, err error)
 	// Mark closes an ID on an object that holds marks, which the profile's own rights need not cover.
 	Mark(ctx context.Context, object string, id proof.ID) error
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.

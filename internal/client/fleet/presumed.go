@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -16,8 +17,8 @@ import (
 // No run is older than its ID, so a presumed head that is older than the ID is safe to replace. A later one may be
 // a hotfix, or the ID may just have been minted early. So dates only ever cause a refusal, and never close an ID.
 //
-// Only the absence of any record shows that no run has begun, since a run of an earlier release leaves no other trace.
-// A profile that may not read every object has the shards search for one.
+// Only the absence of any record and of any commit shows that no run has begun, since a run of the second release leaves
+// no other trace, and one of the first leaves only its commits. So the shards search for both.
 //
 // For some minutes after an accepted loss or a restore, every new ID is dated at the loss's floor, ahead of the clock.
 // A run may then be older than its ID. And a loss may take the records of any ID from before it.
@@ -64,12 +65,12 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 		return err
 	}
 	absent := len(listed) == 0
-	err = r.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
-		if absent && !r.Identity.CanRead("") {
-			if absent, err = r.Client.HasNoRecord(ctx, r.id, answered); markError(err) != nil {
-				return err
-			}
+	if absent {
+		if absent, err = r.hasNoTrace(ctx); err != nil {
+			return err
 		}
+	}
+	err = r.withIdleTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
 		r.lossFloor, err = r.Client.LossFloor(ctx)
 		return err
 	})
@@ -78,6 +79,28 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 	}
 	r.isFirst = absent && !r.id.Time().Before(r.lossFloor)
 	return r.everywhere.readListed(ctx, listed)
+}
+
+// hasNoTrace reports whether an ID, of which the profile has listed no record, certainly has no record or commit anywhere.
+// If the shards can't tell, a profile that has listed every object asks each one itself.
+func (r *run) hasNoTrace(ctx context.Context) (absent bool, err error) {
+	readsAll, sure := r.Identity.CanRead(""), false
+	err = r.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
+		absent, sure, err = r.Client.HasNoTrace(ctx, r.id, readsAll, answered)
+		return markError(err)
+	})
+	if err != nil || sure || !readsAll {
+		return absent, err
+	}
+	var committed atomic.Bool
+	err = r.sweep(maxCalls, nil).run(ctx, len(r.everywhere.heads), func(ctx context.Context, i int) error {
+		a, err := r.Client.Lookup(ctx, r.everywhere.heads[i].Object, r.id)
+		if a.State == Committed {
+			committed.Store(true)
+		}
+		return fatal(err)
+	})
+	return !committed.Load(), err
 }
 
 // notesFor returns what the run adds to the record at a prefix, from a survey that covers it.

@@ -62,7 +62,7 @@ type run struct {
 
 	// everywhere covers all that the profile may read. It is nil in a run that has nothing to commit and no waves.
 	everywhere *survey
-	isFirst    bool          // No other run has stored a record, anywhere.
+	isFirst    bool          // No other run has stored a record or committed, anywhere.
 	lossFloor  time.Time     // This is the floor of the latest loss, as of that survey.
 	due        time.Duration // This is the earliest start of the next commit, by the rate.
 

@@ -92,7 +92,7 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 		return pb.Reply_INVALID, fmt.Errorf("a prefix has at most %d bytes", proof.MaxObjectName)
 	case list.GetFirst() > list.GetLast():
 		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
-	case len(list.GetSearchRollout()) > 0:
+	case len(list.GetSearchRollout()) > 0 && len(list.GetPrefix()) > 0:
 		// With that prefix the answer has no names, from a leader of any release.
 		if string(list.GetPrefix()) != proof.NoPrefix || len(who.Write) == 0 && !who.CanRead("") {
 			return pb.Reply_DENIED, fmt.Errorf("%s may not make that search for a rollout", who)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -41,26 +40,59 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 	return listing, nil
 }
 
-// SearchRollout is List for a call that asks whether a rollout has a record. It reads every name, since a record may lie
-// under any prefix, and returns none of them. It gives up between two pages once goOn returns false.
+// SearchRollout is List for a call that asks whether a rollout has begun. It reads every name, since a record may lie
+// under any prefix, and returns none of them. It stops between two pages once goOn returns false.
+// Only a call with an empty prefix, whose caller may read every name, learns where it stopped and can go on from there.
 func (l *Ledger) SearchRollout(list *pb.List, goOn func() bool) (*pb.Listing, error) {
 	id, err := proof.IDOf(list.SearchRollout)
 	if err != nil {
 		return &pb.Listing{Last: list.Last}, nil
 	}
-	mark := proof.RolloutSegmentMark(id)
-	isRecord := func(o store.Named) bool { return o.Head.Version > 0 && strings.Contains(o.Name, mark) }
-	for after := ""; ; {
+	paged, after := len(list.Prefix) == 0, ""
+	if paged {
+		after = list.After
+	}
+	for {
 		objects, err := l.store.List("", after, maxListed)
+		found := false
+		if err == nil {
+			found, err = l.showsRollout(objects, id)
+		}
 		first, last := l.Range() // As in List, the range is read last.
 		if err != nil || list.First < first || list.First > last {
 			return nil, err
 		}
-		if found, ended := slices.ContainsFunc(objects, isRecord), len(objects) < maxListed; found || ended || !goOn() {
-			return &pb.Listing{Last: min(last, list.Last), RolloutAbsent: ended && !found}, nil
+		listing := &pb.Listing{Last: min(last, list.Last)}
+		if found || len(objects) < maxListed {
+			listing.RolloutFound, listing.RolloutAbsent = found, !found
+			return listing, nil
 		}
-		after = objects[len(objects)-1].Name
+		if after = objects[len(objects)-1].Name; !goOn() {
+			if paged {
+				listing.RolloutAbsent, listing.Next = true, after
+			}
+			return listing, nil
+		}
 	}
+}
+
+// showsRollout reports whether any of some objects holds a rollout's record, or a commit of its ID.
+// A run of the first release leaves only the commits.
+func (l *Ledger) showsRollout(objects []store.Named, id proof.ID) (bool, error) {
+	mark := proof.RolloutSegmentMark(id)
+	for i := range objects {
+		switch o := &objects[i]; {
+		case o.Head.Version == 0:
+		case strings.Contains(o.Name, mark):
+			return true, nil
+		case o.MayHave(id) && l.state.Load().owns(o.Name):
+			// The shard may have split meanwhile, and dropped the object's records.
+			if record, err := l.store.ByID(o.Name, id); record.Kind == proof.Receipt || err != nil && l.state.Load().owns(o.Name) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // IsHead reports whether the shard owns an object, and its head is a given one as of the last entry applied.

@@ -20,7 +20,7 @@ func TestASearchForARolloutReadsEveryPage(t *testing.T) {
 		s.want(&pb.Request{Object: name, Call: &pb.Request_Commit{Commit: x}}, "v1 under key 1")
 	}
 	isAbsent := func(rollout int, goOn bool) bool {
-		listing := must.Get(s.SearchRollout(&pb.List{SearchRollout: id(rollout), Last: math.MaxUint64}, func() bool { return goOn }))
+		listing := must.Get(s.SearchRollout(&pb.List{SearchRollout: id(rollout), Prefix: []byte(proof.NoPrefix), After: "zz", Last: math.MaxUint64}, func() bool { return goOn }))
 		must.Equal(t, fmt.Sprintf("%d %q", len(listing.Entries), listing.Next), `0 ""`)
 		return listing.RolloutAbsent
 	}
@@ -32,4 +32,12 @@ func TestASearchForARolloutReadsEveryPage(t *testing.T) {
 	must.Equal(t, isAbsent(1, true), false)
 	must.Equal(t, isAbsent(2, true), true)
 	must.Equal(t, isAbsent(1, false), false)
+	must.Equal(t, isAbsent(0, true), false) // This ID has commits, and no record.
+
+	paged := &pb.List{SearchRollout: id(1), Last: math.MaxUint64}
+	for _, want := range []string{"true false true", "false true false"} {
+		page := must.Get(s.SearchRollout(paged, func() bool { return false }))
+		must.Equal(t, fmt.Sprint(page.RolloutAbsent, page.RolloutFound, page.Next != ""), want)
+		paged.After = page.Next
+	}
 }

@@ -33,8 +33,9 @@ type List struct {
 	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the objects that hold the records of rollouts
 	Deleted        bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // also the objects whose heads are deletions
-	// A rollout's ID. The call then lists nothing, and asks whether any object holds a record of that rollout.
+	// A rollout's ID. The call then lists nothing, and asks whether any object holds a record of that rollout, or a commit of the ID.
 	// Any writer may ask. The prefix must be the byte 0xff, which no name has, so a leader that lacks this field lists nothing too.
+	// A client that may read every object may give an empty prefix instead. A long search then goes in pages, and is not cut short.
 	SearchRollout []byte `protobuf:"bytes,171,opt,name=search_rollout,json=searchRollout,proto3" json:"search_rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -125,7 +126,8 @@ type Listing struct {
 	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`                                     // by rising name; there may be none, even if more follow
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`                                         // where the shard's part of the range ends. The rest needs a List of its own.
 	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                           // `after` for the next page of this part; empty if there is none
-	RolloutAbsent bool                   `protobuf:"varint,171,opt,name=rollout_absent,json=rolloutAbsent,proto3" json:"rollout_absent,omitempty"` // answers search_rollout: this part has no record. It is unset if the search was cut short.
+	RolloutAbsent bool                   `protobuf:"varint,171,opt,name=rollout_absent,json=rolloutAbsent,proto3" json:"rollout_absent,omitempty"` // answers search_rollout: this part, or this page of it, has neither. It is unset if the search was cut short.
+	RolloutFound  bool                   `protobuf:"varint,172,opt,name=rollout_found,json=rolloutFound,proto3" json:"rollout_found,omitempty"`    // answers search_rollout: this part has one or the other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Listing) GetNext() string {
 func (x *Listing) GetRolloutAbsent() bool {
 	if x != nil {
 		return x.RolloutAbsent
+	}
+	return false
+}
+
+func (x *Listing) GetRolloutFound() bool {
+	if x != nil {
+		return x.RolloutFound
 	}
 	return false
 }
@@ -601,12 +610,13 @@ const file_watch_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
 	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12&\n" +
-	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\"\x91\x02\n" +
+	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\"\xb7\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x12&\n" +
-	"\x0erollout_absent\x18\xab\x01 \x01(\bR\rrolloutAbsent\x1a\x80\x01\n" +
+	"\x0erollout_absent\x18\xab\x01 \x01(\bR\rrolloutAbsent\x12$\n" +
+	"\rrollout_found\x18\xac\x01 \x01(\bR\frolloutFound\x1a\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -85,6 +85,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.Last = m.Last
 	r.Next = m.Next
 	r.RolloutAbsent = m.RolloutAbsent
+	r.RolloutFound = m.RolloutFound
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listing_Entry, len(rhs))
 		for k, v := range rhs {
@@ -320,6 +321,9 @@ func (this *Listing) EqualVT(that *Listing) bool {
 		return false
 	}
 	if this.RolloutAbsent != that.RolloutAbsent {
+		return false
+	}
+	if this.RolloutFound != that.RolloutFound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -679,6 +683,18 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RolloutFound {
+		i--
+		if m.RolloutFound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RolloutAbsent {
 		i--
@@ -1121,6 +1137,9 @@ func (m *Listing) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RolloutAbsent {
+		n += 3
+	}
+	if m.RolloutFound {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1753,6 +1772,26 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RolloutAbsent = bool(v != 0)
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolloutFound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolloutFound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3026,6 +3065,26 @@ func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RolloutAbsent = bool(v != 0)
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolloutFound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RolloutFound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -146,6 +146,21 @@ func TestARunOfTheSecondReleaseKeepsAHotfixInAnotherTopDirectory(t *testing.T) {
 	r.commits(r.writerOf("site/"), r.plan("new", "site/", "site/eu/1"), 1)
 }
 
+// The first release's command makes no record, so its run is just commits of the ID.
+func TestARunOfTheFirstReleaseKeepsAHotfixUnderAnotherPrefix(t *testing.T) {
+	r := newRegions(t)
+	must.Equal(t, get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return r.admin.Put(ctx, "depot/1", []byte("new"), withID(r.id))
+	}).Outcome, ledgerlock.Committed)
+	r.admin.putTo("depot/1", "a later version")
+	r.admin.putTo("site/eu/2", "hotfix")
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+	r.refuses(r.admin, r.plan("new", "site/"), laterThanID)
+	r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/1"), 1)
+	r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+	must.Equal(t, r.contentsOf("site/eu/2"), "hotfix")
+}
+
 // Each record lies on either shard in turn, and the region may read none of them.
 func TestARegionFindsARecordOnAnyShard(t *testing.T) {
 	c := newCluster(t, func(m *pb.ClusterMap) {

@@ -1,0 +1,37 @@
+package fleet
+
+import (
+	"context"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// olderNodes can't search for a rollout. It has the state of an ID on each object.
+type olderNodes struct {
+	Client
+	states map[string]State
+}
+
+func (olderNodes) HasNoTrace(context.Context, proof.ID, bool, func()) (absent, sure bool, err error) {
+	return false, false, nil
+}
+
+func (n olderNodes) Lookup(_ context.Context, object string, _ proof.ID) (Answer, error) {
+	return Answer{State: n.states[object]}, nil
+}
+
+func TestARunAsksEachObjectIfTheShardsCannotSearch(t *testing.T) {
+	hasNoTrace := func(who pki.Identity, state State) bool {
+		nodes := olderNodes{states: map[string]State{"eu/1": Unknown, "us/1": state}}
+		s := &survey{Fleet: Fleet{Client: nodes, Runtime: host.Real, Identity: who}, heads: []Head{{Object: "eu/1"}, {Object: "us/1"}}}
+		return must.Get((&run{survey: s, everywhere: s}).hasNoTrace(t.Context()))
+	}
+	admin, region := pki.Identity{Role: pki.Admin}, pki.Identity{Role: pki.Client, Write: []string{"eu/"}}
+	must.Equal(t, hasNoTrace(admin, Unknown), true)
+	must.Equal(t, hasNoTrace(admin, Committed), false)
+	must.Equal(t, hasNoTrace(region, Unknown), false)
+}
