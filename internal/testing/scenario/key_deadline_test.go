@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,12 +59,16 @@ func TestEarlyRestartsDoNotStopAClusterWhoseKeysRotate(t *testing.T) {
 	}
 }
 
+// A rotation would end the shard's silence too, so there must be none. Each restart sets every clock back to the start,
+// and each run is too short for a new leader to rotate keys that are not yet due.
 func TestEarlyRestartsDoNotStopAClusterThatHasItsControlGroup(t *testing.T) {
 	const period = 20 * time.Second
 	c := newClusterWithControlApart(t, period)
 	for version := 1; version <= 32; version++ {
-		c.ends(c.newClient().put(strings.Repeat("x", 9<<10)), fmt.Sprint("v", version))
+		v := c.ends(c.newClient().put(strings.Repeat("x", 9<<10)), fmt.Sprint("v", version))
+		must.Equal(t, v.Receipt.KeyGeneration, 1)
 		c.RunFor(period / 3)
+		each(slices.Concat(c.nodes, c.anchors), func(s *server) { s.Skew = -c.Now() })
 		each(c.nodes, (*server).restart)
 	}
 }
