@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Once a node has kept a refused attempt's ciphertext, the connection holds large uploads back until the next attempt has left. After a rotation that attempt is sealed afresh, so it was held too, until its turn had lapsed. The Go client had the same rule.
 
-**Fix.** In both clients, an attempt with another ciphertext ends the wait for its ID.
+**Fix.** In both clients, an attempt with another ciphertext ends the wait for its ID. In Go, a ciphertext that was never used also prolonged each later wait, so each now has its own deadline.
 
-**Test.** `link.TestAnAttemptThatIsSealedAfreshDoesNotWaitForItself`, and its namesake in `clients/typescript/test/links.test.ts`. The same TypeScript run now made 43 commits, and the slowest took 6 s.
+**Test.** `link.TestAnAttemptThatIsSealedAfreshDoesNotWaitForItself`, its namesake in `clients/typescript/test/links.test.ts`, and `link.TestACiphertextThatWasNeverUsedProlongsNoLaterWait`. The same TypeScript run now made 43 commits, and the slowest took 6 s. Through a gateway, 12 such commits and 2 time-outs became 34 to 39 commits and none.
 
 **Cost.** None was seen.

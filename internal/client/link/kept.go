@@ -11,19 +11,19 @@ import (
 // kept names a ciphertext that a connection's node has kept from a refused attempt. One later commit may leave that out.
 // If the node no longer has it, the call is told to try again, and then sends it whole.
 type kept struct {
-	tag  uint64
-	size int
-	hash [sha256.Size]byte
-	at   uint64 // This and the ID are those of its call.
-	id   string
+	tag        uint64
+	size       int
+	hash       [sha256.Size]byte
+	at         uint64 // This and the ID are those of its call.
+	id         string
+	expectedBy time.Duration // Its next attempt, if there is one, will have been made by then.
 }
 
 // retries is what a connection knows of the attempts that follow those. Each has to arrive within its turn, and would not
 // behind a large upload. So none is begun while one is expected or unanswered, and they pass all calls that are queued.
 type retries struct {
-	kept       []kept
-	expectedBy time.Duration // The attempts that are still to be made will have been by then.
-	sent       []uint64      // These are the tags of the shortened attempts. Some may have ended.
+	kept []kept
+	sent []uint64 // These are the tags of the shortened attempts. Some may have ended.
 }
 
 // noteKept takes the news that the node has kept a call's ciphertext.
@@ -32,9 +32,9 @@ func (c *conn) noteKept(w *Call, now time.Duration) {
 	if t.UnmarshalVTUnsafe(w.commit) != nil {
 		return
 	}
-	r.kept = append(r.kept, kept{w.request.Tag, len(t.Ciphertext), sha256.Sum256(t.Ciphertext), w.at, string(t.Id)})
+	expectedBy := now + time.Duration(w.request.TurnMs)*time.Millisecond
+	r.kept = append(r.kept, kept{w.request.Tag, len(t.Ciphertext), sha256.Sum256(t.Ciphertext), w.at, string(t.Id), expectedBy})
 	r.kept = r.kept[max(len(r.kept)-pb.MaxKept, 0):]
-	r.expectedBy = max(r.expectedBy, now+time.Duration(w.request.TurnMs)*time.Millisecond)
 }
 
 // dropSuperseded forgets a kept ciphertext whose next attempt has been sealed afresh, as after a rotation. That would wait for itself.
@@ -78,5 +78,5 @@ func (c *conn) awaitsRetry(now time.Duration) bool {
 		w := c.pending[tag]
 		return w == nil || now > max(w.sentAt, c.upload.movedAt)+pb.MaxTurn
 	})
-	return len(r.sent) > 0 || len(r.kept) > 0 && now < r.expectedBy
+	return len(r.sent) > 0 || slices.ContainsFunc(r.kept, func(k kept) bool { return now < k.expectedBy })
 }
