@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -108,6 +110,37 @@ func TestAHoleAnywhereInAManifestIsFilledFromItsCopy(t *testing.T) {
 		return nil
 	}))
 	r.isRefusedAndReadWhole(true)
+}
+
+func TestAManifestThatIsCutWithinARecordIsFilledFromItsCopy(t *testing.T) {
+	r, path, _ := stoppedWithItsCopy(t)
+	whole := r.read(path)
+	for at := 0; at < len(whole); { // Each record is one piece, whose header has 7 bytes.
+		end := at + 7 + int(binary.LittleEndian.Uint16(whole[at+4:]))
+		for _, cut := range []int{at + 1, at + 7, end - 1} {
+			r.overwrite(path, whole[:cut])
+			r.isRefusedAndReadWhole(cut == end-1)
+		}
+		at = end
+	}
+	r.overwrite(path, nil)
+	r.isRefusedAndReadWhole(true)
+}
+
+func TestAManifestThatIsCutBetweenRecordsLosesNoCheckpoint(t *testing.T) {
+	r, path, _ := stoppedWithItsCopy(t)
+	whole, last := r.read(path), 0
+	for at := 0; at < len(whole); at += 7 + int(binary.LittleEndian.Uint16(whole[at+4:])) {
+		last = at
+	}
+	r.overwrite(path, whole[:last])
+	s := must.Get(store.OpenReadOnly(r.config))
+	defer s.Close()
+	var broken error
+	if s.Stored().Index < 12 {
+		broken = errors.New("the store is read as it was before its last checkpoint")
+	}
+	known.Issue(t, "manifest-cut-between-records", broken)
 }
 
 func TestAManifestsCopyNeverMakesASoundStoreLookDamaged(t *testing.T) {

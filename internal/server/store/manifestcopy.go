@@ -78,9 +78,10 @@ func readManifest(files vfs.FS, path string) (data []byte, filled bool, err erro
 	} else if err != nil {
 		return nil, false, err
 	}
-	mended := bytes.Clone(data)
-	second = second[:min(len(second), len(data))] // A copy of a running directory may have caught more of it.
-	for at := 0; at+pieceHeader <= len(second); {
+	mended, at := make([]byte, max(len(data), len(second))), 0
+	copy(mended, data)
+	// A manifest that ends with a whole piece ends there, since a copy of a running directory may have caught more of its copy.
+	for at+pieceHeader <= len(second) && (at != len(data) || at == 0) {
 		rest := restOfBlock(mended, at)
 		own, other := intactPiece(rest), intactPiece(restOfBlock(second, at))
 		switch {
@@ -93,8 +94,8 @@ func readManifest(files vfs.FS, path string) (data []byte, filled bool, err erro
 		case other != nil:
 			at, filled = at+copy(rest, other), true
 		default:
-			return mended, filled, nil
+			return mended[:max(at, len(data))], filled, nil
 		}
 	}
-	return mended, filled, nil
+	return mended[:max(at, len(data))], filled || at > len(data), nil
 }
