@@ -1,6 +1,6 @@
 # A node that loses packets was late to give up its shards
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -37,9 +37,12 @@ In one more run, the lossy node deposed its healthy successor. Raft had counted 
 
 With the takeover, the scenario of 10% loss passed with 698 of 700 seeds. One was the late pre-vote. In the other the shards had moved after 0.6 s, but the node's samples showed the loss only after 3.0 s,
 and a client that was still there waited 168 ms. Random losses can always spare the samples for a while.
+`TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWithEverySeed` is expected to fail.
 
 ## Cost
 
 While the majority needs a slow leader, a follower's fruitless try holds that node's calls until the leader's next message. The tries become rarer, down to one in 64 time-outs.
 
 A node that is less than twice as slow as its peers keeps its shards by design. One with 40 fsyncs a second did so beside peers that took 32 ms, and the slowest commit took 69 ms in place of 40.
+
+Known issue: Rarely, a node that loses packets still delays its own clients' commits three seconds after the loss began. No answer is wrong. Stop such a node to move its clients at once.

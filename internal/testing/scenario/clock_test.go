@@ -87,7 +87,13 @@ func TestWrongClockIsOutvotedWhenItsNodeStartsBeforeAllElse(t *testing.T) {
 
 	each(append(c.anchors[:3:3], c.b, c.c), (*server).start)
 	c.isNow("the ID of a client that came early", must.Get(minting.wait()).Time())
-	c.RunFor(4 * moment) // The client may have learned the time from another node, before the next survey of this one.
+	// The client may have learned the time from another node. Until its next survey this one tells none, and never a wrong one.
+	for end := c.Now() + 4*moment; c.Now() < end; c.RunFor(moment / 10) {
+		if told := c.connect(applianceID, c.a).hello.GetTimeMs(); told != 0 {
+			c.isNow("the first greeting with a time", time.UnixMilli(told))
+			break
+		}
+	}
 	c.tellsTimeThrough(c.a)
 }
 

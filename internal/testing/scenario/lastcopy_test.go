@@ -72,3 +72,21 @@ func TestASalvageTakesAChildsContentsFromItsParent(t *testing.T) {
 	census := d.census(&pb.Backup{Parts: d.backUp(true).Parts[1:]})
 	must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{12, 0})
 }
+
+// Node c has the last intact copy of a version, and is down while its object moves to a new shard.
+func TestASplitStrandsNoLastCopyOnANodeThatWasDown(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	c.a.rotInLog(pieces[3])
+	c.b.rotInLog(pieces[3])
+	must.Equal(t, proof.Locate(object) >= 1<<63, true)
+	c.beginSplit()
+	c.RunFor(30 * time.Second)
+	must.Equal(t, c.a.hasJoined(2), true)
+	must.Equal(t, c.unreadable(12), 1)
+
+	c.c.start()
+	c.RunFor(30 * time.Second)
+	must.Equal(t, c.unreadable(12), 0)
+}

@@ -21,3 +21,22 @@ func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
 	}
 	known.Issue(t, "background-work-takes-most-commits", broken)
 }
+
+// firstFailure runs a script with one seed after another, from one that showed the failure when the test was written.
+func firstFailure(t *testing.T, first uint64, script func(*testing.T) error) (broken error) {
+	defer func(given uint64) { *seed = given }(*seed)
+	for *seed = first; *seed < first+400 && broken == nil; *seed++ {
+		t.Run(fmt.Sprint(*seed), func(t *testing.T) { broken = script(t) })
+	}
+	return broken
+}
+
+func TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWithEverySeed(t *testing.T) {
+	known.Issue(t, "slow-node-keeps-its-shards", firstFailure(t, 302, func(t *testing.T) error {
+		c := newSpreadCluster(t)
+		l := c.startTimedLoad(9, 80*time.Millisecond)
+		slowWays["10% loss"].apply(c.a)
+		c.RunFor(3 * time.Second)
+		return tookOver(moment, l.worstOver(time.Second))
+	}))
+}

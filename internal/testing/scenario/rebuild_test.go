@@ -46,6 +46,18 @@ func TestAFlippedBitInEveryManifestLosesNothing(t *testing.T) {
 	c.eachHasAll(40)
 }
 
+func TestAFlippedBitInEveryManifestBesideItsCopyLosesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	for i, s := range c.nodes {
+		s.rewrite(s.manifest("store/shard-1"), func(b []byte) []byte { b[len(b)*(i+1)/4] ^= 4; return b })
+	}
+	each(c.nodes, (*server).start)
+	each(c.nodes, func(s *server) { must.Equal(t, s.joins(), true) })
+	c.eachHasAll(40)
+}
+
 func TestAHoleInEveryManifestLosesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.sealedVersions(40, 1500)

@@ -103,7 +103,7 @@ func TestRevocationNeedsNoControlGroupToLast(t *testing.T) {
 	c.nodes[3].kill()
 	each(c.nodes[:3], (*server).losePower)
 	c.ends(c.newClientOn(again, c.NewDisk("state")).put("v1"), "v1")
-	c.b.deniesWithin(3 * time.Second) // It may not have saved the map.
+	c.b.deniesWithin(time.Second / 2) // It may not have saved the map, and then fetches it at once.
 }
 
 // deniesWithin checks that a node serves the revoked appliance nothing, and soon knows why.
