@@ -264,6 +264,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [intent-limit-blocks-its-own-retries](bugs/intent-limit-blocks-its-own-retries.md): At the limit of intents, their own retries were refused.
 - [interrupted-restore-skips-survivor-check](bugs/interrupted-restore-skips-survivor-check.md): Ctrl-C made `restore` skip its check for old nodes, and go on.
 - [interrupted-root-use-leaves-no-note](bugs/interrupted-root-use-leaves-no-note.md): After an interrupted `keys root use`, a restore went back to the old root key.
+- [kept-ciphertext-blocks-its-retry](bugs/kept-ciphertext-blocks-its-retry.md): A kept ciphertext took the credit that its own retry needed.
 - [kept-store-deleted-too-soon](bugs/kept-store-deleted-too-soon.md): A former replica's store was deleted while it could be the last copy.
 - [kept-store-never-mends](bugs/kept-store-never-mends.md): Damaged contents were never mended from a store that was kept after a move.
 - [killed-node-add-leaves-keys](bugs/killed-node-add-leaves-keys.md): A killed `node add` left a hidden copy of the keys.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
@@ -84,8 +85,8 @@ func (c *invocation) inDoubt(ch change) ([]*ledgerlock.Request, error) {
 
 // checkUntold is for a line with a condition. Unless it is a repeat, no earlier request's receipt is an answer to it.
 func (c *invocation) checkUntold(object string, id ledgerlock.ID) error {
-	untold, err := c.directory.SeemsUntold(c.ctx, object, id)
-	if untold || err != nil {
+	doubts, err := c.directory.Doubts(c.ctx, object)
+	if !slices.ContainsFunc(doubts, func(d intent.Doubt) bool { return d.ID == id && d.Shown }) { // Another line may have dropped it.
 		return err
 	}
 	v, err := c.Lookup(c.ctx, object, id)

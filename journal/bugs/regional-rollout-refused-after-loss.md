@@ -27,7 +27,7 @@ It is a listing with a prefix that no name has. A leader of an earlier release t
 | Take a missing mark for proof | It [overwrote a hotfix](released-rollout-hotfix-overwritten.md) after a run of the second release, which sets no mark. |
 | Drop the comparison of the IDs | It would have widened [the overwrite after a loss](regional-run-overwrites-hotfix-after-loss.md). |
 | Index the records by ID | That is a new disk format. |
-| Search in pages | A page's end would tell the caller a name that it may not read. |
+| Search in pages, for every caller | A page's end would tell the caller a name that it may not read. Only one that may read every object gets pages. |
 
 ## Test
 

@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** An intent that is marked as shown was resumed for as long as its version was the head. That is a true answer to a new change only if neither has a condition.
 
 **Fix.** Such an intent gets the answer `unknown` at once if it or the line has an expected version, or if it is a deletion.
+The first version also took an intent that another line had just dropped for a shown one, so repeats that raced printed `unknown` in place of `closed`. `e2e.TestOnlyOneOfSeveralRepeatsPrintsAnEarlierVerdict` caught that.
 
 **Test.** `e2e.TestALineWithAConditionNeverTakesAVerdictThatMayHaveBeenTold`
 

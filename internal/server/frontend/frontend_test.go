@@ -30,6 +30,7 @@ type rig struct {
 	calls    chan *frontend.Call
 	accepted chan *frontend.Conn
 	closed   atomic.Int64
+	progress atomic.Bool  // New connections want to hear of it.
 	hold     sync.RWMutex // While this is locked, a loop stops after it has passed on a call.
 }
 
@@ -66,6 +67,7 @@ func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller transpor
 			hellos := transport.NewConn(host.Real, stream, new(pb.Hello))
 			if _, err := hellos.ReceiveHello(); err == nil && hellos.Drain(ctx, 0) == nil {
 				conn := r.NewConn(stream, stream)
+				conn.WantsProgress = r.progress.Load()
 				conn.Serve()
 				r.accepted <- conn
 			}

@@ -36,8 +36,12 @@ func (l *loop) keepCiphertext(c *Conn, call *Call) {
 	if !call.slow && (t.Attempt < lateAttempt || len(t.Ciphertext) < minKept) {
 		return
 	}
-	for len(c.kept) >= pb.MaxKept || len(c.kept) > 0 && c.credit()+c.inputCharge()-len(t.Ciphertext) < l.budget.Conn/4+l.budget.Floor {
+	left := func() int { return c.credit() + c.inputCharge() - len(t.Ciphertext) }
+	for len(c.kept) >= pb.MaxKept || len(c.kept) > 0 && left() < l.budget.Conn/4+l.budget.Floor {
 		c.dropOldestKept()
+	}
+	if left() < l.budget.Floor { // The attempt that refers to it would wait for this very credit.
+		return
 	}
 	c.kept = append(c.kept, kept{call.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor})
 	c.held += len(t.Ciphertext)
