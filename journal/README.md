@@ -153,6 +153,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
+- [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child can't be accepted while the map calls it unborn.
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that is cut exactly between two records is read as an earlier state.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
