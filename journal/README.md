@@ -398,6 +398,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
+- [size-estimate-races-with-compaction](bugs/size-estimate-races-with-compaction.md): Estimating a store's size raced with its compactions.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.

@@ -8,10 +8,22 @@ import (
 func (s *Store) Size() int64 {
 	var tables uint64
 	_ = s.db.use(func(p *pebble.DB) (err error) { // A store whose size can't be read counts as empty.
-		tables, err = p.EstimateDiskUsage([]byte{0}, []byte{0xff})
+		tables, err = bytesBetween(p, []byte{0}, []byte{0xff})
 		return err
 	})
 	return int64(tables) + s.log.Size()
+}
+
+// bytesBetween estimates what the rows from one key through another take in tables.
+// Pebble's EstimateDiskUsage would race with its compactions, over the sums that both cache.
+func bytesBetween(p *pebble.DB, first, last []byte) (size uint64, _ error) {
+	levels, err := p.SSTables(pebble.WithKeyRangeFilter(first, keyAfter(last)), pebble.WithApproximateSpanBytes())
+	for _, level := range levels {
+		for i := range level {
+			size += level[i].ApproximateSpanBytes
+		}
+	}
+	return size, err
 }
 
 // Flush writes the rows that the import holds in memory, so that the disk's free space accounts for them.

@@ -86,7 +86,7 @@ func (s *Store) tooWide(p *pebble.DB, from, to position) bool {
 	if len(s.pins) > segmentsPerSweep && s.pins[segmentsPerSweep].first < to {
 		return true
 	}
-	size, err := p.EstimateDiskUsage(from.key(recordsRow), to.key(recordsRow))
+	size, err := bytesBetween(p, from.key(recordsRow), to.key(recordsRow))
 	return err != nil || size > recordBytesPerSweep
 }
 
