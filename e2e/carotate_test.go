@@ -123,6 +123,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 	oldWatch.exits(failed)
 	away.failsWith("denied", "get", "away/config")
 	stopAppliance()
+	check(t, appliance.Close()) // An idle client connects again by itself, and would hold up the next retirement.
 	busy.commits("busy/config")
 
 	// Those who come late get in with new profiles, also from the first release.

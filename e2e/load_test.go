@@ -26,6 +26,7 @@ type writer struct {
 	commits   atomic.Int64
 	committed []ledgerlock.Verdict
 	closed    []ledgerlock.Verdict
+	began     time.Time // Its latest call began then.
 }
 
 func (w *writer) contents(version int) []byte {
@@ -36,7 +37,7 @@ func (c cluster) startLoad() *load {
 	l := &load{cluster: c}
 	for i := range l.writers {
 		w := &l.writers[i]
-		w.object = fmt.Sprintf("load/%d", i)
+		w.object, w.began = fmt.Sprintf("load/%d", i), time.Now()
 		session := must(c.client().Open(patient(c.t), w.object))
 		l.running.Go(func() {
 			for !l.stopping.Load() && l.commit(w, session) {
@@ -53,13 +54,14 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
 	retiredBelow, version := l.retiredBelow.Load(), len(w.committed)+1
-	began := time.Now()
+	informed := w.began // This call's keys are chosen by the reply to the last, which may have waited for a stalled client to read it.
+	w.began = time.Now()
 	v, err := session.Commit(ctx, session.Head(), w.contents(version))
 	switch {
 	case l.t.Context().Err() != nil:
 		return false
 	case err == nil && v.Outcome == ledgerlock.Closed:
-		if !l.outwaited(w, v, time.Since(began)) {
+		if !l.outwaited(w, v, time.Since(informed)) {
 			w.closed = append(w.closed, v)
 		}
 		return true
@@ -74,7 +76,7 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	return true
 }
 
-// outwaited reports whether a call was closed because a stalled machine held it through two scheduled rotations.
+// outwaited reports whether a call was closed because a stalled machine held it, or the reply before it, through two scheduled rotations.
 func (l *load) outwaited(w *writer, v ledgerlock.Verdict, took time.Duration) bool {
 	if n := len(w.committed); n > 0 && v.Closure.KeyGeneration < w.committed[n-1].Receipt.KeyGeneration+2 {
 		return false
