@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A block of a small, new table spans nearly all names. If it is damaged, its store can't tell which of those heads it had replaced, so it can vouch for none of them.
 
-**Fix, in part.** If no peer can supply some heads or values, a rebuild or a salvage undoes a flipped bit in their block by its checksum, as it does in a manifest (`store/unflip.go`). Other damage to a block of 4 KiB passes for one flipped bit about once in 100,000 times, so this is the last resort.
+**Fix, in part.** If no peer can supply some heads or values, a rebuild or a salvage undoes a flipped bit in their block by its checksum, and takes the rows [if a peer confirms them](undone-bit-gives-wrong-head.md) (`store/unflip.go`).
 
 **What is left.** We weighed reading each table alone, and taking each head's newest row from any replica. That is wrong if a session was opened on an object in a span of entries that is in a damaged block on every replica: it leaves no record, so nothing shows that a row is missing. Such a span can't be ruled out without knowing which entries each table covers. Pebble clears the sequence numbers that would tell, in the tables that it has compacted. So it was not built.
 

@@ -100,7 +100,8 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 	return all, nil
 }
 
-// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit. If it can't, it returns that failure.
+// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit, if a peer
+// then agrees. If it can't, it returns that failure.
 func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
@@ -109,17 +110,25 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 		Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
 		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.LastKept()}},
 	}
-	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
-		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
-		return moved
-	}) {
+	ask := func(take func(store.Patch) ([]*pb.Transfer_Row, bool)) bool {
+		return r.askForPatch(ctx, request, func(source answer) (moved bool) {
+			rows, moved = take(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
+			return moved
+		})
+	}
+	if ask(own.TakePatch) {
 		return rows, nil
 	}
-	if rows, moved := own.NextUnflipped(transferFrame); moved {
-		r.Logger.Warn("undid a flipped bit among heads or values that no peer could supply")
-		return rows, nil
+	guess := own.Guess(transferFrame)
+	if guess == nil {
+		return nil, failure
 	}
-	return nil, failure
+	request.Progress.Patch.Undone = guess.Undone
+	if !ask(func(p store.Patch) ([]*pb.Transfer_Row, bool) { return own.TakeAgreed(p, guess) }) {
+		return nil, failure
+	}
+	r.Logger.Warn("undid a flipped bit among heads or values, and a peer has confirmed the result")
+	return rows, nil
 }
 
 // nextPositioned returns some more contents or records. Contents that no peer has become placeholders.
@@ -163,7 +172,13 @@ func (r *Replica) askForPatch(ctx context.Context, request *pb.TransferRequest, 
 }
 
 // servePatch answers gatherNamed from a store, and the log that follows it. It sends no rows if it can't vouch for any.
-func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store, t *tail) error {
+func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store, t *tail) (err error) {
+	if len(want.Undone) > 0 {
+		if s, err = s.Unflipped(want.Undone); err != nil {
+			return err
+		}
+		defer s.Close()
+	}
 	snapshot, err := s.Snapshot(0)
 	if err != nil {
 		return err

@@ -76,8 +76,7 @@ type db struct {
 
 	snapshots sync.Map // The keys are the open snapshots.
 
-	unflipping atomic.Int32 // While this is above 0, reads of tables undo a flipped bit.
-	ranges     atomic.Pointer[tableRanges]
+	ranges atomic.Pointer[tableRanges]
 
 	unreadable []byte // The scrub's last step met an I/O error after this key. Otherwise it is nil.
 
@@ -100,7 +99,7 @@ func openDB(c Config) (*db, error) {
 	}
 	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}, sparing: holdAll(files, names)}
 	options := &pebble.Options{
-		FS: pacedFS{bufferedFS{unflippingFS{d.sparing, &d.unflipping}}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FS: pacedFS{bufferedFS{d.sparing}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
 		FormatMajorVersion: pebbleFormat,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,

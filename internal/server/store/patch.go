@@ -85,9 +85,17 @@ func (s *Snapshot) NamedFrom() []byte { return s.spans[0].from }
 
 // TakePatch goes on with a patch that starts at NamedFrom, as far as its rows are certain. It returns those, and whether it has moved on.
 func (s *Snapshot) TakePatch(p Patch) (rows []*pb.Transfer_Row, moved bool) {
-	span := &s.spans[0]
-	if p.Patch == nil || bytes.Compare(p.Until, span.to) > 0 {
+	rows, until := s.complete(p)
+	if !s.moveTo(until) {
 		return nil, false
+	}
+	return rows, true
+}
+
+// complete returns a patch's rows, with the empty ones filled in, as far as the key until which that can be done.
+func (s *Snapshot) complete(p Patch) (rows []*pb.Transfer_Row, until []byte) {
+	if p.Patch == nil || bytes.Compare(p.Until, s.spans[0].to) > 0 {
+		return nil, nil
 	}
 	forward := sync.OnceValue(func() map[string][]byte { return s.bringForward(p.Patch) })
 	for _, row := range p.Rows {
@@ -101,21 +109,26 @@ func (s *Snapshot) TakePatch(p Patch) (rows []*pb.Transfer_Row, moved bool) {
 				row.Value, known = forward()[string(row.Key)]
 			}
 			if !known {
-				p.Until = row.Key
-				break
+				return rows, row.Key
 			}
 		}
 		if len(row.Value) > 0 { // Otherwise it did not exist yet.
 			rows = append(rows, row)
 		}
 	}
-	if bytes.Compare(p.Until, span.from) <= 0 {
-		return nil, false
+	return rows, p.Until
+}
+
+// moveTo has the heads and values go on at a key, and reports whether that is further on.
+func (s *Snapshot) moveTo(key []byte) bool {
+	span := &s.spans[0]
+	if bytes.Compare(key, span.from) <= 0 {
+		return false
 	}
-	if span.from = p.Until; bytes.Equal(span.from, span.to) {
+	if span.from = key; bytes.Equal(span.from, span.to) {
 		s.spans = s.spans[1:]
 	}
-	return rows, true
+	return true
 }
 
 // SplitAfter reports whether a split has begun or ended after an entry. The store may then lack heads that it had at that entry.

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -117,35 +117,65 @@ func TestAHeadThatIsBroughtForwardKeepsItsLiveBytes(t *testing.T) {
 	must.Equal(t, maps.Equal(namedRows(r.Store, peer.Store, map[string]uint64{"o": 0}), want), true)
 }
 
+// garbled returns a store, open for reading, in which the bytes from some offset to a row on have been XORed with others.
+func garbled(t *testing.T, row string, offset int, change ...byte) *store.Store {
+	r := storedInSmallBlocks(t, 10)
+	r.crash()
+	for _, path := range r.files(".sst") {
+		if data := r.read(path); bytes.Contains(data, []byte(row)) {
+			rest := data[bytes.Index(data, []byte(row))+offset:]
+			subtle.XORBytes(rest, rest, change)
+			r.overwrite(path, data)
+		}
+	}
+	r.config.FS = r.fs
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	return r.Store
+}
+
+// agreedRows reads a store's heads and values, with the guesses that a peer confirms. It returns nil if those don't do.
+func agreedRows(own, peer *store.Store) map[string]string {
+	ours, all := must.Get(own.Snapshot(0)), map[string]string{}
+	for ours.SkipToNamed(); !ours.Done(); {
+		rows, err := ours.Next(200)
+		if err != nil {
+			guess := ours.Guess(300)
+			if guess == nil {
+				return nil
+			}
+			view := must.Get(peer.Unflipped(guess.Undone))
+			more, moved := ours.TakeAgreed(must.Get(must.Get(view.Snapshot(0)).Patch(ours.NamedFrom(), ours.Index, store.Changes{}, 200)), guess)
+			must.Do(view.Close())
+			if rows = append(rows, more...); !moved {
+				return nil
+			}
+		}
+		for _, row := range rows {
+			all[string(row.Key)] = string(row.Value)
+		}
+	}
+	return all
+}
+
 func TestOneFlippedBitAmongTheHeadsIsUndoneAndNoMore(t *testing.T) {
 	twin := storedInSmallBlocks(t, 10)
 	want := namedRows(twin.Store, twin.Store, nil)
-	row := []byte(want["hobject-2"])
+	row := want["hobject-2"]
+	peer := garbled(t, row, 9, 1)
 	for offset := -4; offset < len(row)+12; offset += 3 { // This takes in the key, and the block's trailer.
-		for _, bits := range []byte{0b100, 0b101} {
-			r := storedInSmallBlocks(t, 10)
-			r.crash()
-			for _, path := range r.files(".sst") {
-				if data := r.read(path); bytes.Contains(data, row) {
-					data[bytes.Index(data, row)+offset] ^= bits
-					r.overwrite(path, data)
-				}
-			}
-			r.config.FS = r.fs
-			r.Store = must.Get(store.OpenReadOnly(r.config))
-			own, got := must.Get(r.Snapshot(0)), map[string]string{}
-			own.SkipToNamed()
-			for moved := true; moved && !own.Done(); {
-				var rows []*pb.Transfer_Row
-				rows, moved = own.NextUnflipped(200)
-				for _, row := range rows {
-					must.Equal(t, string(row.Value), want[string(row.Key)])
-					got[string(row.Key)] = string(row.Value)
-				}
-			}
-			must.Equal(t, own.Done() && maps.Equal(got, want), bits == 0b100)
-		}
+		must.Equal(t, maps.Equal(agreedRows(garbled(t, row, offset, 0b100), peer), want), true)
+		must.Equal(t, agreedRows(garbled(t, row, offset, 0b101), peer) == nil, true)
 	}
+}
+
+func TestAGuessThatAPeerContradictsIsNotTaken(t *testing.T) {
+	twin := storedInSmallBlocks(t, 10)
+	row := namedRows(twin.Store, twin.Store, nil)["hobject-2"]
+	flipped, misleading := garbled(t, row, 9, 1), garbled(t, row, 12, 0xf1, 0x76, 0xec, 0x05) // A CRC-32C takes that for the next bit.
+	must.Equal(t, agreedRows(flipped, misleading) == nil, true)
+	must.Equal(t, agreedRows(misleading, flipped) == nil, true)
+	must.Equal(t, agreedRows(misleading, misleading) == nil, true)
+	must.Equal(t, namedRows(misleading, misleading, nil) == nil, true) // No guess has stayed in its cache.
 }
 
 // Dropped contents have no row, so a look-up of them meets the damaged block of a head's contents.

@@ -13,7 +13,7 @@ import (
 // OpenReadOnly opens a store for snapshots, scrubs and Contents only. It writes nothing and pins nothing, so it works on
 // a read-only disk. It also reads as little as it can, so it opens many a store that Open finds damaged.
 func OpenReadOnly(c Config) (*Store, error) {
-	tune := c.Tune
+	given, tune := c, c.Tune
 	c.FS, c.Tune = locklessFS{mendedFS{sectorFS{c.FS}}}, func(o *pebble.Options) {
 		if tune != nil {
 			tune(o)
@@ -24,7 +24,7 @@ func OpenReadOnly(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
+	s := &Store{db: d, config: given, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
 	err = d.use(func(p *pebble.DB) (err error) {
 		if err = checkSequenceReadOnly(p); err == nil {
 			s.stored, err = s.lastEntry(p)

@@ -16,6 +16,7 @@ import (
 // Store is an open store.
 type Store struct {
 	db         *db
+	config     Config // This is what it was opened with.
 	readOnly   bool
 	bulk       int
 	maxObjects int
@@ -48,7 +49,7 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, log: c.Log, bulk: c.Bulk, maxObjects: cmp.Or(c.Objects, defaultObjects), elapsed: c.Elapsed}
+	s := &Store{db: d, config: c, log: c.Log, bulk: c.Bulk, maxObjects: cmp.Or(c.Objects, defaultObjects), elapsed: c.Elapsed}
 	if err = d.use(s.loadSeed); err == nil {
 		err = s.load()
 	}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math/bits"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,25 +19,101 @@ import (
 // A damaged block of a small table hides every head in its range, and that may be nearly all names. If each replica has one,
 // none can vouch for any of those heads. A checksum can then still tell which bit has flipped, if that is all.
 //
-// It is the last resort, and only for heads and values: other damage to a block of 4 KiB passes for one flipped bit
-// about once in 100,000 times, where it passes for none once in four billion.
+// That is only a guess: other damage to a block of 4 KiB passes for one flipped bit about once in 100,000 times.
+// So a guessed row counts only if a peer, whose damage is different, arrives at the very same row from its own disk.
+// Guesses are made in a second view of a store, so that no other reader, cache or compaction ever sees one.
 
-// largeBlock is the size in bytes from which a block is left as it is, since that risk grows with its size.
+// largeBlock is the size in bytes from which a block is left as it is, since the search for the bit takes long.
 const largeBlock = 32 << 10
 
-// NextUnflipped is Next for the heads and values, with a flipped bit in any block undone. It reports whether it has moved on.
-func (s *Snapshot) NextUnflipped(size int) (rows []*pb.Transfer_Row, moved bool) {
-	s.store.db.unflipping.Add(1)
-	defer s.store.db.unflipping.Add(-1)
-	from := s.NamedFrom()
-	rows, _ = s.Next(size) // The next read meets any error again.
-	return rows, s.Done() || !slices.Equal(from, s.NamedFrom())
+// Unflipped opens a second view of a store for reading, with a flipped bit undone in any block,
+// but for the damage that the asker of a patch has undone. That would mislead both alike.
+func (s *Store) Unflipped(askers []uint64) (*Store, error) {
+	return s.viewThrough(&unflipper{askers: askers})
 }
 
-// unflippingFS undoes a flipped bit in each block that it reads, while a counter is above 0. Pebble reads one whole block at a time.
+func (s *Store) viewThrough(u *unflipper) (*Store, error) {
+	c := s.config
+	c.FS = unflippingFS{c.FS, u}
+	view, err := OpenReadOnly(c)
+	if err == nil && view.Stored() != s.Stored() {
+		return nil, errors.Join(errors.New("its last entry is in doubt, or has just changed"), view.Close())
+	}
+	return view, err
+}
+
+// Guess is what a snapshot's next heads or values are, if no block of theirs has more damage than a flipped bit.
+type Guess struct {
+	patch Patch
+	// Undone is what a peer has to pass to Unflipped.
+	Undone []uint64
+}
+
+// Guess returns about size bytes of rows from NamedFrom on, or nil if undoing a bit does not help.
+func (s *Snapshot) Guess(size int) *Guess {
+	u := new(unflipper)
+	view, err := s.store.viewThrough(u)
+	if err != nil {
+		return nil
+	}
+	defer view.Close() // This closes its snapshot too.
+	snapshot, err := view.Snapshot(0)
+	if err != nil || snapshot.Point != s.Point {
+		return nil
+	}
+	patch, err := snapshot.Patch(s.NamedFrom(), s.Index, Changes{}, size)
+	if err != nil || bytes.Equal(patch.Until, s.NamedFrom()) {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return &Guess{patch, slices.Clone(u.undone)}
+}
+
+// TakeAgreed is TakePatch for one from a peer's Unflipped view. It takes nothing unless the rows are those of the guess.
+func (s *Snapshot) TakeAgreed(p Patch, g *Guess) (rows []*pb.Transfer_Row, moved bool) {
+	rows, until := s.complete(p)
+	if bytes.Compare(g.patch.Until, until) < 0 {
+		until = g.patch.Until
+	}
+	beyond := func(row *pb.Transfer_Row) bool { return bytes.Compare(row.Key, until) >= 0 }
+	rows = slices.DeleteFunc(rows, beyond)
+	if !slices.EqualFunc(rows, slices.DeleteFunc(slices.Clone(g.patch.Rows), beyond), (*pb.Transfer_Row).EqualVT) || !s.moveTo(until) {
+		return nil, false
+	}
+	return rows, true
+}
+
+// unflipper undoes the flipped bits of one view.
+type unflipper struct {
+	askers []uint64 // Damage with one of these fingerprints stays.
+	mu     sync.Mutex
+	undone []uint64 // These are the fingerprints of the damage that it has undone.
+}
+
+// fingerprintOf is the same for the same damage to blocks that end with the same rows. Their starts may differ in Pebble's sequence numbers.
+func fingerprintOf(data []byte, difference uint32) uint64 {
+	const lastRow = 64
+	return uint64(difference)<<32 | uint64(Checksum(data[max(len(data)-lastRow, 0):]))
+}
+
+func (u *unflipper) unflip(data, checksum []byte) {
+	difference := checksumDifference(data, binary.LittleEndian.Uint32(checksum))
+	damage := fingerprintOf(data, difference)
+	if difference == 0 || slices.Contains(u.askers, damage) || !unflipBy(data, difference) && !unflipChecksum(data, checksum) {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !slices.Contains(u.undone, damage) {
+		u.undone = append(u.undone, damage)
+	}
+}
+
+// unflippingFS undoes a flipped bit in each block that it reads. Pebble reads one whole block at a time.
 type unflippingFS struct {
 	vfs.FS
-	on *atomic.Int32
+	*unflipper
 }
 
 func (fs unflippingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -43,32 +121,31 @@ func (fs unflippingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, erro
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
 	}
-	return unflippingTable{f, fs.on}, nil
+	return unflippingTable{f, fs.unflipper}, nil
 }
 
 type unflippingTable struct {
 	vfs.File
-	on *atomic.Int32
+	*unflipper
 }
 
 func (t unflippingTable) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := t.File.ReadAt(b, offset)
-	if err == nil && t.on.Load() > 0 && n > block.TrailerLen && n < largeBlock {
-		unflipBlock(b[:n-crc32.Size], b[n-crc32.Size:n])
+	if err == nil && n > block.TrailerLen && n < largeBlock {
+		t.unflip(b[:n-crc32.Size], b[n-crc32.Size:n])
 	}
 	return n, err
 }
 
-func unflipBlock(data, checksum []byte) {
-	stored := binary.LittleEndian.Uint32(checksum)
-	if difference := checksumDifference(data, stored); difference == 0 || unflipBy(data, difference) {
-		return
-	}
+// unflipChecksum flips the bit of a stored checksum that keeps it from matching some data, if there is one.
+func unflipChecksum(data, checksum []byte) bool {
 	for bit := range 32 {
-		if checksumDifference(data, stored^1<<bit) == 0 {
-			binary.LittleEndian.PutUint32(checksum, stored^1<<bit)
+		if other := binary.LittleEndian.Uint32(checksum) ^ 1<<bit; checksumDifference(data, other) == 0 {
+			binary.LittleEndian.PutUint32(checksum, other)
+			return true
 		}
 	}
+	return false
 }
 
 // checksumDifference compares the checksum of some bytes with one that Pebble has stored.

@@ -597,13 +597,15 @@ func (x *Progress) GetPatch() *Patch {
 // Patch is a range of keys, for a replica that can't read those rows in its own store.
 // A row of the answer is empty unless it is known to be the same in both stores.
 type Patch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`                           // in the request
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                        // the entry that the sender's store is at
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                          // in the request: that entry's
-	LastKept      uint64                 `protobuf:"fixed64,6,opt,name=last_kept,json=lastKept,proto3" json:"last_kept,omitempty"` // in the request: the last hash that the sender's store has kept after its splits, or 0 if that is not known
-	Until         []byte                 `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`                         // in the answer: it has every row before this key
-	Earlier       []*Patch_Earlier       `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`                           // in the request
+	Index    uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                        // the entry that the sender's store is at
+	Term     uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                          // in the request: that entry's
+	LastKept uint64                 `protobuf:"fixed64,6,opt,name=last_kept,json=lastKept,proto3" json:"last_kept,omitempty"` // in the request: the last hash that the sender's store has kept after its splits, or 0 if that is not known
+	// In a request for rows with flipped bits undone: the fingerprints of the damage that the sender has undone in its own store.
+	Undone        []uint64         `protobuf:"fixed64,7,rep,packed,name=undone,proto3" json:"undone,omitempty"`
+	Until         []byte           `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"` // in the answer: it has every row before this key
+	Earlier       []*Patch_Earlier `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *Patch) GetLastKept() uint64 {
 		return x.LastKept
 	}
 	return 0
+}
+
+func (x *Patch) GetUndone() []uint64 {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 func (x *Patch) GetUntil() []byte {
@@ -927,12 +936,13 @@ const file_storage_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
 	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12(\n" +
-	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\xeb\x02\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\x83\x03\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlast_kept\x18\x06 \x01(\x06R\blastKept\x12\x14\n" +
+	"\tlast_kept\x18\x06 \x01(\x06R\blastKept\x12\x16\n" +
+	"\x06undone\x18\a \x03(\x06R\x06undone\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\fR\x05until\x123\n" +
 	"\aearlier\x18\x05 \x03(\v2\x19.ledgerlock.Patch.EarlierR\aearlier\x1a\x80\x01\n" +
 	"\aEarlier\x12\x10\n" +

@@ -1,6 +1,9 @@
 package scenario
 
 import (
+	"bytes"
+	"crypto/subtle"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,13 @@ import (
 
 // damageThreeTables stops the nodes, and damages a head in another table on each. The two newer tables have one block, which spans all names.
 func (c *sites) damageThreeTables(bits byte) {
+	c.stopWithThreeTables()
+	for i, s := range c.nodes {
+		s.flipInStore(c.headRow([]int{17, 14, 15}[i]), bits)
+	}
+}
+
+func (c *sites) stopWithThreeTables() {
 	each(c.nodes, func(s *server) {
 		s.tune = func(*pebble.Options) {}
 		s.restart()
@@ -24,9 +34,55 @@ func (c *sites) damageThreeTables(bits byte) {
 		c.RunFor(30 * time.Second)
 	}
 	each(c.nodes, (*server).kill)
-	for i, s := range c.nodes {
-		s.flipInStore(c.headRow([]int{17, 14, 15}[i]), bits)
+}
+
+// garbleAsOneBit changes four bytes of a piece, in a way that changes a CRC-32C just as flipping the bit after them does.
+func (s *server) garbleAsOneBit(piece []byte) {
+	for _, name := range must.Get(s.store.List("store/shard-1")) {
+		if strings.HasSuffix(name, ".sst") {
+			s.rewrite(name, func(b []byte) []byte {
+				if at := bytes.Index(b, piece); at >= 0 {
+					subtle.XORBytes(b[at:], b[at:], []byte{0xf1, 0x76, 0xec, 0x05})
+				}
+				return b
+			})
+		}
 	}
+}
+
+// extendsTrueHead starts the nodes, and reports whether an object takes a commit. That must follow its last receipt.
+func (c *sites) extendsTrueHead(i int) bool {
+	each(c.nodes, (*server).start)
+	c.RunFor(time.Minute)
+	v, _ := c.beginPut(c.newClient(), i).wait()
+	if v.Receipt != nil {
+		must.Equal(c.t, v.Receipt.Previous, c.verdicts[i].Receipt.Hash)
+	}
+	return v.Receipt != nil
+}
+
+func TestWiderDamageThatPassesForAFlippedBitGivesNoWrongHead(t *testing.T) {
+	t.Run("two others agree", func(t *testing.T) {
+		c := newSites(t)
+		c.stopWithThreeTables()
+		c.a.garbleAsOneBit(c.headRow(17))
+		c.b.flipInStore(c.headRow(14), 1)
+		c.c.flipInStore(c.headRow(15), 1)
+		must.Equal(t, c.extendsTrueHead(17), true)
+	})
+	t.Run("all are garbled alike", func(t *testing.T) {
+		c := newSites(t)
+		c.stopWithThreeTables()
+		each(c.nodes, func(s *server) { s.garbleAsOneBit(c.headRow(17)) })
+		c.extendsTrueHead(17)
+	})
+	t.Run("the last disk", func(t *testing.T) {
+		c := newSites(t)
+		c.stopWithThreeTables()
+		c.a.garbleAsOneBit(c.headRow(17))
+		c.b.data, c.c.data = c.empty(), c.empty()
+		c.extendsTrueHead(17)
+	})
 }
 
 func TestAFlippedBitInAnotherTableOfHeadsOnEveryReplicaLosesNothing(t *testing.T) {
