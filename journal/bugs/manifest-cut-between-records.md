@@ -1,13 +1,15 @@
-# A manifest that is cut exactly between two records is read as an earlier state
+# A manifest that was cut between two records, or deleted, ignored its copy
 
-Status: open
+Status: fixed
 
-**Found by:** the fix of [a manifest that is cut within a record](short-manifest-ignores-its-copy.md).
+**Found by:** The fix of [a manifest that is cut within a record](short-manifest-ignores-its-copy.md).
 
-**Cause.** A copy of a running directory can also have a manifest that is shorter than its second copy. There the shorter one is right, since the later tables may be missing.
+**How it showed.** With every replica's manifest cut exactly between two records, the stores were read as of an earlier checkpoint. With the manifests deleted, they were not read at all.
 
-**What is left to try.** A reader could take the longer one if all of its tables are there.
+**Cause.** A copy of a running directory can also have a manifest that is shorter than its second copy. There the shorter one is right, since the later tables may be missing. So the shorter one always counted.
 
-**Test.** `store.TestAManifestThatIsCutBetweenRecordsLosesNoCheckpoint`
+**Fix.** A reader takes the copy if that goes further and every table that it lists is there, at its full size (`store/mended.go`). Such a store is not opened for writing, so it is replaced or rebuilt. The scrub finds a cut too.
 
-Known issue: If the file that lists a store's tables is truncated exactly between two of its records on every replica of a shard, the shard may refuse service, and a salvage then reaches only an earlier state. Its tables are kept. One sound replica is enough to avoid it.
+**Test.** `scenario.TestEveryManifestMayBeCutBetweenRecordsOrDeleted`, `store.TestAManifestThatIsCutBetweenRecordsLosesNoCheckpoint`, `TestADeletedManifestIsReadFromItsCopy`, `TestAScrubFindsAManifestThatIsCutBetweenRecords` and `TestAManifestsCopyDoesNotCountWhereItsTablesAreUnfinished`.
+
+**Cost.** A copy of a running directory that has caught a whole checkpoint but for its record in the manifest is replaced like a damaged store.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The reader cut the copy to the manifest's length, and then took the manifest's end for a torn one.
 
-**Fix.** If the manifest is empty, or ends within a piece that the copy has whole, the rest comes from the copy. A torn write can't look like that, since the copy gets a record only after its sync. [A cut between two records](manifest-cut-between-records.md) is still open.
+**Fix.** If the manifest is empty, or ends within a piece that the copy has whole, the rest comes from the copy. A torn write can't look like that, since the copy gets a record only after its sync. [A cut between two records](manifest-cut-between-records.md) was fixed later.
 
 **Test.** `store.TestAManifestThatIsCutWithinARecordIsFilledFromItsCopy`
 

@@ -127,7 +127,7 @@ func openDB(c Config) (*db, error) {
 	options.EnsureDefaults()
 	d.options, d.dir = options, c.Dir
 	if !options.ReadOnly {
-		if err := checkManifest(files, c.Dir, names); err != nil {
+		if err := checkAgainstCopy(c, files, names); err != nil {
 			return nil, classify(err)
 		}
 	}

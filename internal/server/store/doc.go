@@ -6,7 +6,7 @@
 //
 //	keys.go, db.go, buffer.go            the rows, and Pebble under them
 //	manifest.go, unlisted.go, sector.go  damage to Pebble's own files, and bad sectors
-//	manifestcopy.go                      a second copy of Pebble's list of tables
+//	manifestcopy.go, mended.go           a second copy of Pebble's list of tables, and reading a store whose list is damaged
 //	compaction.go                        pacing Pebble's compactions
 //	full.go                              waiting for room on a full disk
 //	objects.go, cache.go, cached.go      the objects in memory

@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -46,6 +45,8 @@ func lastWith(names []string, prefix string) (last string) {
 	return last
 }
 
+var errShorterThanCopy = corrupt("its manifest is shorter than its copy")
+
 // checkManifest fails if Pebble would take damage to the files of a directory for an earlier state.
 func checkManifest(files vfs.FS, dir string, names []string) error {
 	marker := lastWith(names, manifestMarker)
@@ -56,12 +57,15 @@ func checkManifest(files vfs.FS, dir string, names []string) error {
 		return nil
 	}
 	name := marker[strings.LastIndexByte(marker, '.')+1:]
-	data, filled, err := readManifest(files, files.PathJoin(dir, name))
+	m, err := readManifest(files, files.PathJoin(dir, name))
 	if errors.Is(err, fs.ErrNotExist) { // Pebble reports that at an open. In a running store it has just begun another.
 		return nil
 	}
-	if _, damaged := mendManifest(data); (damaged || filled) && err == nil {
+	if _, damaged := mendManifest(m.data); damaged || m.filled {
 		return corrupt(name + " has a damaged record")
+	}
+	if m.longer != nil {
+		return errShorterThanCopy
 	}
 	return err
 }
@@ -144,44 +148,6 @@ func recordFollows(data []byte, bad int) bool {
 		}
 	}
 	return false
-}
-
-// mendedFS shows a reader the manifests with their holes filled and their flipped bits undone, and the markers that are missing.
-type mendedFS struct{ vfs.FS }
-
-func (m mendedFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !strings.HasPrefix(m.PathBase(path), manifestPrefix) {
-		return m.FS.Open(path, opts...)
-	}
-	data, _, err := readManifest(m.FS, path)
-	if err != nil {
-		return nil, err
-	}
-	mendManifest(data)
-	return vfs.NewMemFile(data), nil
-}
-
-// List takes the newest manifest that was finished. Such a one starts with a list of tables, and has at least one change to that.
-func (m mendedFS) List(dir string) ([]string, error) {
-	names, err := m.FS.List(dir)
-	if err != nil {
-		return nil, err
-	}
-	if lastWith(names, formatMarker) == "" {
-		names = append(names, fmt.Sprintf("%s000001.%s", formatMarker, pebbleFormat))
-	}
-	for left := slices.Clone(names); lastWith(names, manifestMarker) == "" && lastWith(left, manifestPrefix) != ""; {
-		newest := lastWith(left, manifestPrefix)
-		data, _, err := readManifest(m.FS, m.PathJoin(dir, newest))
-		if err != nil {
-			return nil, err
-		}
-		if records, _ := mendManifest(data); records >= 2 {
-			names = append(names, manifestMarker+"000001."+newest)
-		}
-		left = slices.DeleteFunc(left, func(name string) bool { return name == newest })
-	}
-	return names, nil
 }
 
 // optionlessFS shows Pebble an empty file in place of the options that it saved at the last open. They come from the code,

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -14,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -127,20 +127,65 @@ func TestAManifestThatIsCutWithinARecordIsFilledFromItsCopy(t *testing.T) {
 	r.isRefusedAndReadWhole(true)
 }
 
+// recordStarts returns the offsets of a manifest's records. Each is one piece, whose header has 7 bytes.
+func recordStarts(manifest []byte) (starts []int) {
+	for at := 0; at < len(manifest); at += 7 + int(binary.LittleEndian.Uint16(manifest[at+4:])) {
+		starts = append(starts, at)
+	}
+	return starts
+}
+
 func TestAManifestThatIsCutBetweenRecordsLosesNoCheckpoint(t *testing.T) {
 	r, path, _ := stoppedWithItsCopy(t)
-	whole, last := r.read(path), 0
-	for at := 0; at < len(whole); at += 7 + int(binary.LittleEndian.Uint16(whole[at+4:])) {
-		last = at
+	whole := r.read(path)
+	for _, at := range recordStarts(whole) {
+		r.overwrite(path, whole[:at])
+		r.isRefusedAndReadWhole(true)
 	}
-	r.overwrite(path, whole[:last])
-	s := must.Get(store.OpenReadOnly(r.config))
-	defer s.Close()
-	var broken error
-	if s.Stored().Index < 12 {
-		broken = errors.New("the store is read as it was before its last checkpoint")
+}
+
+func TestADeletedManifestIsReadFromItsCopy(t *testing.T) {
+	for _, withMarker := range []bool{false, true} {
+		r, _, _ := stoppedWithItsCopy(t)
+		for _, path := range r.files("MANIFEST") {
+			if withMarker || !strings.Contains(path, "marker") {
+				must.Do(r.fs.Remove(path))
+			}
+		}
+		r.isRefusedAndReadWhole(true)
 	}
-	known.Issue(t, "manifest-cut-between-records", broken)
+}
+
+// The directory was copied while it took a checkpoint: first the tables, then the manifest, and then the manifest's copy.
+func TestAManifestsCopyDoesNotCountWhereItsTablesAreUnfinished(t *testing.T) {
+	for _, missing := range []bool{false, true} {
+		r, path, _ := stoppedWithItsCopy(t)
+		whole, newest := r.read(path), slices.Max(r.files(".sst"))
+		r.overwrite(path, whole[:slices.Max(recordStarts(whole))])
+		if r.overwrite(newest, r.read(newest)[:100]); missing {
+			must.Do(r.fs.Remove(newest))
+		}
+		s := must.Get(store.OpenReadOnly(r.config))
+		must.Equal(t, s.Stored().Index, 8)
+		must.Do(errors.Join(s.Close(), r.open()))
+		r.holds(8)
+	}
+}
+
+// The damage raises a table's first key, so that a look-up would pass that table over.
+func TestWiderDamageToAManifestThatPassesForAFlippedBitHidesNoRow(t *testing.T) {
+	r, path, second := stoppedWithItsCopy(t)
+	must.Do(r.fs.Remove(second))
+	manifest := r.read(path)
+	name := manifest[bytes.LastIndex(manifest, []byte("applied")):]
+	subtle.XORBytes(name, name, []byte{0xf1, 0x76, 0xec, 0x05}) // This changes a CRC-32C just as flipping the next bit does.
+	r.overwrite(path, manifest)
+	s, err := store.OpenReadOnly(r.config)
+	if err == nil {
+		defer s.Close()
+		t.Fatalf("the store opens at entry %d, with the value %v", s.Stored().Index, must.Get(s.Value("applied")))
+	}
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
 }
 
 func TestAManifestsCopyNeverMakesASoundStoreLookDamaged(t *testing.T) {
@@ -221,6 +266,14 @@ func TestAScrubReadsTheManifest(t *testing.T) {
 	manifest := r.read(r.manifest())
 	manifest[20] ^= 1
 	r.overwrite(r.manifest(), manifest)
+	_, err := r.Scrub(1 << 30)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+}
+
+func TestAScrubFindsAManifestThatIsCutBetweenRecords(t *testing.T) {
+	r := storedThrough(t, 12)
+	manifest := r.read(r.manifest())
+	r.overwrite(r.manifest(), manifest[:slices.Max(recordStarts(manifest))])
 	_, err := r.Scrub(1 << 30)
 	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
 }

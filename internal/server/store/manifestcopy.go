@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"os"
 	"strings"
 	"syscall"
 
@@ -70,32 +71,52 @@ func (m *copiedManifest) Sync() error {
 	return nil
 }
 
-// readManifest returns a manifest, with the damaged pieces that its copy has intact put right, and reports whether there were any.
-func readManifest(files vfs.FS, path string) (data []byte, filled bool, err error) {
+// manifestFile is what has been read of a manifest and its copy.
+type manifestFile struct {
+	data   []byte // This is the manifest, with the damaged pieces that its copy has intact put right.
+	filled bool   // There were such pieces.
+	// longer is set if the copy goes on where the manifest ends with a whole piece, or if the manifest is gone. That is damage,
+	// unless a copy of a running directory has caught the two at different times. Only the tables can tell.
+	longer []byte
+}
+
+func readManifest(files vfs.FS, path string) (m manifestFile, err error) {
 	second, _ := readFile(files, copyOf(files, path)) // This comes first, since the manifest may be growing.
-	if data, err = readFile(files, path); errors.Is(err, syscall.EIO) && errors.Is(err, ErrCorrupt) && len(second) > 0 {
-		return second, true, nil // The manifest has a bad sector.
-	} else if err != nil {
-		return nil, false, err
+	data, err := readFile(files, path)
+	switch {
+	case errors.Is(err, syscall.EIO) && errors.Is(err, ErrCorrupt) && len(second) > 0: // The manifest has a bad sector.
+		return manifestFile{data: second, filled: true}, nil
+	case errors.Is(err, os.ErrNotExist):
+		return manifestFile{longer: second}, err
+	case err != nil:
+		return m, err
 	}
+	m.data, m.filled = fillManifest(data, second, len(data) == 0)
+	if longer, _ := fillManifest(data, second, true); len(longer) > len(m.data) {
+		m.longer = longer
+	}
+	return m, nil
+}
+
+// fillManifest takes from a copy the pieces that are damaged. It goes on beyond a manifest that ends with a whole piece only if told to.
+func fillManifest(data, second []byte, goOn bool) (_ []byte, filled bool) {
 	mended, at := make([]byte, max(len(data), len(second))), 0
 	copy(mended, data)
-	// A manifest that ends with a whole piece ends there, since a copy of a running directory may have caught more of its copy.
-	for at+pieceHeader <= len(second) && (at != len(data) || at == 0) {
+	for at+pieceHeader <= len(second) && (at != len(data) || goOn) {
 		rest := restOfBlock(mended, at)
 		own, other := intactPiece(rest), intactPiece(restOfBlock(second, at))
 		switch {
 		case len(rest) < pieceHeader: // This is padding.
 			at += len(rest)
 		case own != nil && other != nil && !bytes.Equal(own, other): // An earlier release has written another manifest of this name.
-			return data, false, nil
+			return data, false
 		case own != nil:
 			at += len(own)
 		case other != nil:
 			at, filled = at+copy(rest, other), true
 		default:
-			return mended[:max(at, len(data))], filled, nil
+			return mended[:max(at, len(data))], filled
 		}
 	}
-	return mended[:max(at, len(data))], filled || at > len(data), nil
+	return mended[:max(at, len(data))], filled || at > len(data)
 }

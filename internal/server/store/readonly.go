@@ -13,18 +13,11 @@ import (
 // OpenReadOnly opens a store for snapshots, scrubs and Contents only. It writes nothing and pins nothing, so it works on
 // a read-only disk. It also reads as little as it can, so it opens many a store that Open finds damaged.
 func OpenReadOnly(c Config) (*Store, error) {
-	given, tune := c, c.Tune
-	c.FS, c.Tune = locklessFS{mendedFS{sectorFS{c.FS}}}, func(o *pebble.Options) {
-		if tune != nil {
-			tune(o)
-		}
-		o.ReadOnly, o.DisableConsistencyCheck, o.DisableAutomaticCompactions = true, true, true
-	}
-	d, err := openDB(c)
+	d, err := openMended(c)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, config: given, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
+	s := &Store{db: d, config: c, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
 	err = d.use(func(p *pebble.DB) (err error) {
 		if err = checkSequenceReadOnly(p); err == nil {
 			s.stored, err = s.lastEntry(p)
@@ -65,12 +58,17 @@ func (s *Store) lastEntry(r pebble.Reader) (Point, error) {
 // A reader would otherwise see only the rows whose numbers a compaction has cleared, which are of no one time.
 func checkSequenceReadOnly(p *pebble.DB) error {
 	const firstSequence = 10 // This is Pebble's first sequence number.
-	snapshot := p.NewSnapshot()
-	defer snapshot.Close()
-	if m := p.Metrics(); m.Snapshots.EarliestSeqNum <= firstSequence && m.Total().TablesCount > 0 {
+	if nextSequence(p) <= firstSequence && p.Metrics().Total().TablesCount > 0 {
 		return corrupt("its manifest is cut short")
 	}
 	return nil
+}
+
+// nextSequence is the sequence number below which rows are visible, in a database that has no snapshot.
+func nextSequence(p *pebble.DB) pebble.SeqNum {
+	snapshot := p.NewSnapshot()
+	defer snapshot.Close()
+	return p.Metrics().Snapshots.EarliestSeqNum
 }
 
 // locklessFS lets Pebble do without its lock file. The node has locked the whole data directory,
