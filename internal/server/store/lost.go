@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Contents that can't be read must not hold up a sweep, a repair or a salvage of all the rest. So their row can hold
+// Contents that can't be read must not hold up a repair or a salvage of all the rest. So their row can hold
 // a placeholder: a zero byte, with which no request starts, and then their size and CRC-32C. If those are not known,
 // a size of 0 and the binding of their receipt follow.
 // Reading it is an error, like reading the damage itself, and Mend replaces it when a copy turns up.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,7 +38,7 @@ func (s *Store) unpinReleased() {
 		return
 	}
 	for _, released := range s.released {
-		if len(s.pins) == 0 || released.segment.Compare(s.pins[0].segment) < 0 {
+		if !slices.ContainsFunc(s.pins, func(p pin) bool { return p.segment == released.segment }) {
 			s.log.Unpin(released.segment)
 		}
 	}

@@ -91,8 +91,9 @@ func (s *Store) tooWide(p *pebble.DB, from, to position) bool {
 }
 
 // affordable returns how far a sweep may go toward a position, if all the contents that it may copy are to fit in a size.
-func affordable(p *pebble.DB, to position, size int64) (position, error) {
-	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
+// Those that earlier sweeps could not read don't count, since they would keep it from ever making room.
+func affordable(p *pebble.DB, from, to position, size int64) (position, error) {
+	err := scan(p, from.key(pointersRow), to.key(pointersRow), func(key, row []byte) error {
 		ps, err := parsePointers(positionIn(key), row)
 		for _, one := range ps.list {
 			size -= int64(one.size)
@@ -110,7 +111,7 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	var due sweepRange
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		if due, err = s.due(p, r, advice.Confirmed); err == nil && due.from < due.to && advice.Scarce {
-			due.to, err = affordable(p, due.to, advice.Room)
+			due.to, err = affordable(p, due.from, due.to, advice.Room)
 		}
 		return err
 	})
@@ -121,29 +122,35 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 		return s.dropSplitOff(from)
 	}
 	s.needsReclaim = s.needsReclaim || due.late || advice.Urgent
-	done := 0
-	for done < len(s.pins) && s.pins[done].last < to {
-		done++
-	}
-	err = s.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
-		for _, pin := range s.pins[:done] {
-			_ = b.Delete(pin.key(), nil)
-		}
+	var unread []wal.SegmentID
+	done := func(p pin) bool { return p.last < to && !slices.Contains(unread, p.segment) }
+	err = s.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) (err error) {
 		_ = b.DeleteRange([]byte{markRow}, to.key(markRow), nil) // The last mark always stays.
 		setPosition(b, sweptRow, to)
-		return s.dropReplaced(p, b, from, to)
+		unread, err = s.dropReplaced(p, b, from, to)
+		for _, pin := range s.pins {
+			if done(pin) {
+				_ = b.Delete(pin.key(), nil)
+			}
+		}
+		return err
 	})
 	if err != nil {
 		return false, err
 	}
-	s.released, s.pins = append(s.released, s.pins[:done]...), slices.Delete(s.pins, 0, done)
+	for _, pin := range s.pins {
+		if done(pin) {
+			s.released = append(s.released, pin)
+		}
+	}
+	s.pins = slices.DeleteFunc(s.pins, done)
 	return true, nil
 }
 
 // dropReplaced drops the contents that the receipts in a range replace. Each object's last contents
-// in the range stay, and move into Pebble, so that no pointer is left there.
-func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) error {
-	stays := map[position]bool{}
+// in the range stay, and move into Pebble, so that no pointer is left there. It returns the segments in which some could not be read.
+func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (unread []wal.SegmentID, _ error) {
+	stays, gone := map[position]bool{}, map[position]bool{}
 	err := scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
 		return eachRecord(key, row, func(r *Found) {
 			if r.Kind != proof.Receipt {
@@ -151,12 +158,13 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) e
 			}
 			stays[r.position] = true
 			if delete(stays, r.previous); r.previous != 0 && r.previous < from {
+				gone[r.previous] = true
 				_ = b.Delete(r.previous.key(contentsRow), nil)
 			}
 		})
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	err = scan(p, from.key(contentsRow), to.key(contentsRow), func(key, _ []byte) error {
 		if stays[positionIn(key)] {
@@ -165,15 +173,20 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) e
 		return b.Delete(key, nil)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// Every segment before the range is released too. The first release could leave pointers there, in a split's child.
+	// Earlier sweeps leave pointers before the range to what they could not read. The first release could leave others, in a split's child.
 	_ = b.DeleteRange([]byte{pointersRow}, to.key(pointersRow), nil)
-	return s.copyPointed(p, to, func(at position) bool { return at < from || stays[at] })
+	err = s.copyPointed(p, to, func(at position) bool { return at < from && !gone[at] || stays[at] }, func(key []byte, left pointers) {
+		_ = b.Set(key, left.appendTo(nil), nil)
+		unread = append(unread, left.segment)
+	})
+	return slices.Compact(unread), err
 }
 
 // copyPointed gives contents in the log a row of their own too. That changes no answer, so it need not be atomic.
-func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) bool) error {
+// Those that it can't read keep their pointers, since the disk may read them again, and no replica may have another copy.
+func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) bool, keep func(key []byte, left pointers)) error {
 	b := p.NewBatch()
 	defer b.Close()
 	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
@@ -183,9 +196,21 @@ func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) boo
 			}
 			b.Reset()
 		}
-		return readPointedOrLost(s.log, key, row, wanted, func(at position, request []byte) {
-			_ = b.Set(at.key(contentsRow), request, nil)
+		var unread Positions
+		err := readPointedOrLost(s.log, key, row, wanted, func(at position, request []byte) {
+			if isPlaceholder(request) {
+				unread |= bitOf(at)
+			} else {
+				_ = b.Set(at.key(contentsRow), request, nil)
+			}
 		})
+		if err != nil || unread == 0 {
+			return err
+		}
+		left, err := parsePointers(positionIn(key), row)
+		left.list = slices.DeleteFunc(left.list, func(p pointer) bool { return unread&bitOf(p.position) == 0 })
+		keep(key, left)
+		return err
 	})
 	if err != nil {
 		return err
