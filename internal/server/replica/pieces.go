@@ -77,6 +77,13 @@ func (r *Replica) fragments() []*wal.Record {
 	return r.Log.wal.Fragments(r.shard)
 }
 
+// findOverlooked adds to the fragments what a start could not read.
+func (r *Replica) findOverlooked() {
+	if err := r.Log.wal.FindOverlooked(r.promise); err != nil {
+		r.Logger.Warn("cannot search the older segments of the log", "error", err)
+	}
+}
+
 // ownPieces lists the entries after an index that follow a state of the replica's store, or that its disk has left.
 func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Entry {
 	_, entries, _ := r.tail.after(stored)
@@ -110,6 +117,7 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 	if r.promise.Stamp == nil || r.opens { // A store that is aside comes back first.
 		return false, nil
 	}
+	r.findOverlooked()
 	stored, all := r.store.Load().Stored(), pieces{}
 	all.add(r.ownPieces(stored, stored.Index))
 	var stores, asides []storeSource

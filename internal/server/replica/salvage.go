@@ -31,6 +31,9 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (
 		}
 	}
 	r.store.Store(s)
+	if former == nil {
+		r.findOverlooked()
+	}
 	r.loadLog(disk)
 	if err := r.noteInitialized(); r.hidesMembers(err) {
 		r.initialized.Store(true)

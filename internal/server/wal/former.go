@@ -73,7 +73,7 @@ func (l *Log) untilLastWrite(ids []SegmentID, is func(*pb.Promise) bool) ([]Segm
 
 // readIfPresent is readSegment for a segment that may have been collected meanwhile.
 func (l *Log) readIfPresent(id SegmentID, visit func(b batch, afterGap bool) bool) error {
-	if err := readSegment(l.dir, id, visit); !errors.Is(err, fs.ErrNotExist) {
+	if err := l.readSegment(id, visit); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -61,6 +61,7 @@ func (l *Log) ForgetFragments(shard uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.fragments, shard)
+	l.searched[shard] = true
 }
 
 // Segments lists the log's segments, oldest first.

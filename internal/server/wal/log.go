@@ -37,6 +37,7 @@ type Log struct {
 	fragments map[uint32][]*Record
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
 	current map[uint32]bool
+	overlooked
 }
 
 type segment struct {
@@ -48,7 +49,7 @@ type segment struct {
 }
 
 func newLog(dir host.Dir, segmentSize int) *Log {
-	return &Log{dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}}
+	return &Log{dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, overlooked: overlooked{searched: map[uint32]bool{}}}
 }
 
 // Write makes records durable, with one fsync. After an error the log can only be closed.
@@ -206,6 +207,7 @@ func (l *Log) Drop(shard uint32) {
 	delete(l.promises, shard)
 	delete(l.stored, shard)
 	delete(l.fragments, shard)
+	l.searched[shard] = true
 	for _, s := range l.segments {
 		delete(s.highest, shard)
 	}

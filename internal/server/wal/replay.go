@@ -32,7 +32,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 			continue
 		}
 		damaged, first := false, true
-		err := readSegment(dir, s.id, func(b batch, afterGap bool) bool {
+		err := l.readSegment(s.id, func(b batch, afterGap bool) bool {
 			if afterGap {
 				damaged = true
 				found.gap()
@@ -55,7 +55,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 			return nil, nil, err
 		}
 	}
-	l.fragments = found.fragments
+	l.fragments, l.opened, l.openedInPart = found.fragments, l.Segments(), l.ioErrors.Load() > 0
 	return l, logs, dir.SyncDir()
 }
 

@@ -45,8 +45,8 @@ func (p Place) Plus(n int) Place { return Place{p.Segment, p.Offset + int64(n)} 
 
 // readSegment passes on a segment's intact batches, while visit returns true, and says which follow damage.
 // It also makes them durable: the process that wrote the last one may have died before it did.
-func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) bool) error {
-	f, err := dir.Open(id.String())
+func (l *Log) readSegment(id SegmentID, visit func(b batch, afterGap bool) bool) error {
+	f, err := l.dir.Open(id.String())
 	if err != nil {
 		return err
 	}
@@ -59,6 +59,9 @@ func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) 
 			more = visit(b, afterGap)
 			at, afterGap = at.Plus(wholeBlocks(length)), false
 		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // EIO means a bad sector.
+			if errors.Is(failure, syscall.EIO) {
+				l.ioErrors.Add(1)
+			}
 			at, err = skipDamage(f, size, at)
 			afterGap = true
 		default:
@@ -66,7 +69,7 @@ func readSegment(dir host.Dir, id SegmentID, visit func(b batch, afterGap bool) 
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s/%s: %w", dir, id, err)
+		return fmt.Errorf("%s/%s: %w", l.dir, id, err)
 	}
 	return f.Sync()
 }

@@ -174,6 +174,9 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 	if h.direct || offset < 0 {
 		return 0, h.fail("read", h.name, syscall.EINVAL)
 	}
+	if h.disk.Unreadable {
+		return 0, h.fail("read", h.name, syscall.EIO)
+	}
 	visible := h.file.visible
 	n := int(min(int64(len(b)), max(0, visible.size-offset)))
 	h.disk.ChargeRead(n)

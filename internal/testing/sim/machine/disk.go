@@ -35,6 +35,8 @@ type Disk struct {
 	OnRead func(at time.Duration)
 	// FailNext makes the next write or sync fail.
 	FailNext Failure
+	// Unreadable fails every read with an I/O error, though no byte is damaged.
+	Unreadable bool
 	// Full fails whatever needs more space.
 	Full bool
 	// OnSync, if set, is called by the task that syncs: as it begins to wait, and once its writes are durable.
