@@ -248,3 +248,40 @@ func damageDeletions(t *testing.T, missing bool) {
 	}
 	must.Equal(t, sent, "contents 1 1, contents 2 1, contents 0 2, contents 3 2, ")
 }
+
+// An iterator starts by reading the first block of every table that may overlap another.
+func TestADamagedTableHidesNoEarlierRecords(t *testing.T) {
+	records := func(s *store.Store) (found int, _ error) {
+		own := must.Get(s.Snapshot(0))
+		for own.PastDamage = true; !own.AtNamed(); {
+			rows, err := own.Next(1 << 20)
+			for _, row := range rows {
+				if row.Key[0] == 'r' {
+					found++
+				}
+			}
+			if err != nil {
+				return found, err
+			}
+		}
+		return found, nil
+	}
+	r := newRig(t, 0)
+	r.apply(5)
+	r.checkpoint()
+	want, before := must.Get(records(r.Store)), r.files(".sst")
+	r.restart() // The next records get a table of their own, in another level.
+	r.apply(12)
+	r.checkpoint()
+	must.Do(r.Close())
+	for _, path := range r.files(".sst") {
+		if data := r.read(path); !slices.Contains(before, path) && bytes.Contains(data[:200], []byte("r\x00\x00\x00\x00\x00")) {
+			clear(data[:16])
+			r.overwrite(path, data)
+		}
+	}
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	got, err := records(r.Store)
+	must.Equal(t, store.IsDamage(err), true)
+	must.Equal(t, got, want)
+}

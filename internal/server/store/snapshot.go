@@ -104,7 +104,7 @@ func (s *Snapshot) nextContentsOrLost(p *pebble.DB, f *frame, end position) (dou
 	}
 	f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) >= s.contents })
 	next := end
-	err = scan(s.snapshot, s.contents.key(recordsRow), end.key(recordsRow), func(key, row []byte) (err error) {
+	err = s.scanRecords(s.contents, end, func(key, row []byte) (err error) {
 		next = positionIn(key) + chunkRecords
 		doubted, err = s.readChunkOrLost(p, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) })
 		return cmp.Or(err, errStop)
@@ -162,7 +162,7 @@ func (s *Snapshot) nextContents(f *frame, end position) (err error) {
 }
 
 func (s *Snapshot) nextRecords(f *frame, end position) error {
-	err := scan(s.snapshot, s.records.key(recordsRow), end.key(recordsRow), func(key, row []byte) error {
+	err := s.scanRecords(s.records, end, func(key, row []byte) error {
 		if f.room <= 0 {
 			end = positionIn(key)
 			return errStop
@@ -175,6 +175,28 @@ func (s *Snapshot) nextRecords(f *frame, end position) error {
 		s.records = end
 	}
 	return err
+}
+
+// scanRecords is scan for the rows of records. Pebble reads ahead into tables that begin later, so damage there can end a scan early.
+// It then goes on in shorter ranges, and fails only if the very next row can't be read.
+func (s *Snapshot) scanRecords(from, end position, visit func(key, row []byte) error) error {
+	for span := end - from; from < end; {
+		limit, ended := from+min(span, end-from), false
+		err := scan(s.snapshot, from.key(recordsRow), limit.key(recordsRow), func(key, row []byte) error {
+			err := visit(key, row)
+			from, ended = positionIn(key)+chunkRecords, err != nil
+			return err
+		})
+		switch {
+		case ended, err != nil && (!IsDamage(err) || span == chunkRecords):
+			return err
+		case err != nil:
+			span = chunkRecords
+		default:
+			from, span = limit, 2*span
+		}
+	}
+	return nil
 }
 
 func (s *Snapshot) nextNamed(f *frame) error {
