@@ -115,8 +115,8 @@ func TestASalvageReadsAStoreThatIsAsideOnAReadOnlyDisk(t *testing.T) {
 	}
 
 	check(t, c.Kill("node-1"))
-	for _, manifest := range must(filepath.Glob(filepath.Join(store+".damaged", "MANIFEST-*"))) {
-		check(t, os.Remove(manifest))
+	for _, manifests := range []string{"MANIFEST-*", "manifest-copy-*"} {
+		c.each(must(filepath.Glob(filepath.Join(store+".damaged", manifests))), os.Remove)
 	}
 	check(t, c.Restart("node-1", wrapper...))
 	if salvage := admin.run(ok, "backup", "create", t.TempDir(), "--salvage"); salvage.says("NOT READ", "node-1's store that is aside", "incomplete").said("intact") {

@@ -47,6 +47,14 @@ func (s *server) manifest(dir string) string {
 	return slices.Max(slices.DeleteFunc(must.Get(s.store.List(dir)), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
 }
 
+// loseManifest moves a stopped node's manifest away, and its copy too, so that the store can't be read. It returns the manifest's name.
+func (s *server) loseManifest(to string) string {
+	name := s.manifest("store/shard-1")
+	s.move("store/shard-1/"+name, to)
+	s.move("store/shard-1/"+strings.Replace(name, "MANIFEST", "manifest-copy", 1), "gone-copy")
+	return name
+}
+
 // move durably renames a file or a directory of a stopped node's stores.
 func (s *server) move(from, to string) {
 	must.Do(s.store.Rename(from, to))
@@ -307,7 +315,7 @@ func TestAcceptingALossDeletesNoStoreAndNoSegment(t *testing.T) {
 	c.sealedVersions(12, 14<<10)
 	c.a.kill()
 	segments := c.a.disk.Names() // The store may point into these, and into none that a later start begins.
-	c.a.move("store/shard-1/"+c.a.manifest("store/shard-1"), "gone")
+	c.a.loseManifest("gone")
 	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
 	c.a.start()
 	c.refuses()

@@ -184,8 +184,7 @@ func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
 	}
 	c.a.kill()
-	manifest := c.a.manifest("store/shard-1")
-	c.a.move("store/shard-1/"+manifest, "manifest")
+	manifest := c.a.loseManifest("manifest")
 	c.b.restore(c.empty())
 	c.c.restore(c.empty())
 	c.a.restart()
