@@ -222,6 +222,25 @@ func TestALineNeverGuessesAboutTheIntentOfALineWithAnID(t *testing.T) {
 	d.commit(unknown, "replaced").says("may have been told")
 }
 
+// The first line has no ID. Its caller follows the advice to retry with the one that it prints, and is told on another machine.
+func TestALineNeverGuessesAboutAnIntentThatWasRetriedByItsID(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	id := d.doubt(true, "a")
+	d.doubt(true, "a", "--id", id)
+	d.cluster.admin().run(ok, "resolve", "a", id)
+	d.put("a", "later")
+	d.commit(unknown, "a").says("may have been told")
+	d.commit(ok, "a", "--id", id).commits(id, 1)
+	d.commit(ok, "a")
+	d.isAt("a", 3)
+
+	// While its version is the head, the plain line still resumes it.
+	id = d.doubt(false, "b")
+	d.doubt(true, "b", "--id", id)
+	d.commit(ok, "b").commits(id, 1)
+}
+
 func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

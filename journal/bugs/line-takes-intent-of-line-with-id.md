@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The intent looked like that of a line that ended untold. But a caller with an ID can learn its verdict anywhere.
 
-**Fix.** Such an intent is marked as shown from the start, and keeps its mark when it is sent again. A line then resumes it only where a repeat and a new change have the same answer. Giving it another owner would have been simpler, but the second release's manual lets a line without an ID resume it, and that line would have committed twice.
+**Fix.** Such an intent is marked as shown from the start, and keeps its mark when it is sent again. The first fix missed an intent that began without an ID, and was then retried with `--id`. That retry now marks it too. A line then resumes it only where a repeat and a new change have the same answer. Giving it another owner would have been simpler, but the second release's manual lets a line without an ID resume it, and that line would have committed twice.
 
-**Test.** `e2e.TestALineNeverGuessesAboutTheIntentOfALineWithAnID`
+**Test.** `e2e.TestALineNeverGuessesAboutTheIntentOfALineWithAnID` and `e2e.TestALineNeverGuessesAboutAnIntentThatWasRetriedByItsID`
 
 **Cost.** The line without an ID prints `unknown` until the other has been told, or `reconcile` has run.

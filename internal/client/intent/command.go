@@ -25,7 +25,7 @@ func (d *Directory) Hold() {
 	d.holding = true
 }
 
-// NoteNamed says that the command's caller has chosen its ID, and so may learn the verdict anywhere. A new intent is then shown from the start.
+// NoteNamed says that the command's caller has chosen its ID, and so may learn the verdict anywhere. Any intent that it saves is then marked as shown.
 func (d *Directory) NoteNamed() {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -79,7 +79,7 @@ func (d *Directory) isAnothers(l label) bool {
 func (d *Directory) labelFor(k key, other bool) label {
 	l := label{owner: d.caller(), shown: d.named}
 	if old, found := d.state.intents[k]; found {
-		l.owner, l.shown = old.owner, old.shown
+		l.owner, l.shown = old.owner, old.shown || d.named
 	} else if other {
 		l.owner = Other
 	}
