@@ -16,11 +16,12 @@ import (
 type expiring struct {
 	transport.Network
 	expired bool
+	only    string // If this is set, no other node thinks so.
 }
 
 func (n *expiring) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	stream, err := n.Network.Dial(ctx, address, role, timeout)
-	if err == nil && n.expired {
+	if err == nil && n.expired && (n.only == "" || n.only == address) {
 		stream = refusedStream{stream}
 	}
 	return stream, err
@@ -44,5 +45,33 @@ func TestSilentConnectionHidesNoExpiredCertificate(t *testing.T) {
 			_, err := c.Head(s.within(5*time.Second), object)
 			s.is(err, transport.ErrCertificate)
 		}
+	})
+}
+
+// One node's clock is wrong, and the others are overloaded for a while.
+func TestOneNodesRefusalEndsNoCallOnASilentConnection(t *testing.T) {
+	play(t, func(s *stage) {
+		network := &expiring{Network: s.network}
+		s.network = network
+		c := s.client()
+		s.put(c, "a")
+		s.script = func(node string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if network.only = "node-1"; node == network.only {
+				network.only = "node-2"
+			}
+			return decide()
+		}
+		s.put(c, "b")
+		network.expired = true
+		until := s.Now() + time.Minute
+		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			s.sleep(until - s.Now())
+			return decide()
+		}
+		_, err := c.Head(s.within(45*time.Second), object)
+		s.is(err, context.DeadlineExceeded)
+		s.is(err, transport.ErrCertificate)
+		_, err = c.Head(s.within(time.Minute), object)
+		s.is(err, nil)
 	})
 }

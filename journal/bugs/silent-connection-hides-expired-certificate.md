@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** A client leaves a silent node only for one that answers a ping. The refusal of such a trial ended only the calls that had no connection.
 
-**Fix.** Once every address has failed, and one for good, the silent connection is closed, and its calls end with that reason.
+**Fix.** Once every address has failed, and the silent node's own or most of the profile's for good, the silent connection is closed, and its calls end with that reason.
+The first fix did so after any refusal, so one node with a wrong clock ended the calls to others that were only slow. Those calls now wait, and name the refusal if their time runs out.
 
-**Test.** `ledgerlock.TestSilentConnectionHidesNoExpiredCertificate`.
+**Test.** `ledgerlock.TestSilentConnectionHidesNoExpiredCertificate` and `ledgerlock.TestOneNodesRefusalEndsNoCallOnASilentConnection`.
 
 **Cost.** None.

@@ -37,6 +37,7 @@ type search struct {
 	refusalTook       time.Duration // The last dial that failed before its time-out took this long, as after a slow name lookup.
 	failure           error         // This is the latest.
 	refused           error         // This is the latest that would only be repeated.
+	refusers          []string      // These stable addresses have failed in that way.
 
 	// These count since a node last served it.
 	moves    int
@@ -162,7 +163,9 @@ func (s *search) failed(now time.Duration, address string, awaited bool, err err
 		s.nextDial = min(s.nextDial, now+Backoff(s.failures-len(s.stable)+1))
 	}
 	if refused = refusal(address, err); refused != nil {
-		s.refused = refused
+		if s.refused = refused; !slices.Contains(s.refusers, address) {
+			s.refusers = append(s.refusers, address)
+		}
 	}
 	if s.refused == nil || s.failures < len(s.stable) || !s.triedLearned() {
 		return nil
@@ -180,7 +183,7 @@ func (s *search) triedLearned() bool {
 // succeeded says that a node has greeted the client.
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
-	s.refusalTook = 0
+	s.refusalTook, s.refusers = 0, nil
 }
 
 // stop ends the dials under way.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -35,11 +37,7 @@ func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
 		p.search.succeeded()
 		p.checkHome(c)
 	case wanted:
-		// A node that refuses this client has answered too, and the calls on the silent connection must hear why.
-		if silent := p.main; refused != nil && silent != nil && errors.Is(silent.doubt, errSilent) {
-			silent.failAll(refused, true)
-			p.drop(silent, errSilent)
-		}
+		p.passOnRefusal(refused)
 		p.afterFailure(refused)
 		fallthrough
 	default:
@@ -47,4 +45,18 @@ func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
 	}
 	p.act()
 	return true
+}
+
+// passOnRefusal tells the calls on a silent connection that a trial was refused. Their node may only be slow, and the other
+// may be wrong. So they end at once only if their own node refuses the client, or most do, and otherwise when their time is up.
+func (p *Pool) passOnRefusal(refused error) {
+	silent, s := p.main, &p.search
+	if refused == nil || silent == nil || !errors.Is(silent.doubt, errSilent) {
+		return
+	}
+	silent.trouble = fmt.Errorf("%w, and another: %w", errSilent, refused)
+	if slices.Contains(s.refusers, silent.address) || 2*len(s.refusers) > len(s.stable) {
+		silent.failAll(refused, true)
+		p.drop(silent, errSilent)
+	}
 }
