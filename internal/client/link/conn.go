@@ -83,6 +83,10 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.stream.at.Store(int64(now))
+	transport.OnBytes(stream, func() {
+		c.stream.at.Store(int64(p.rt.Elapsed()))
+		c.arrival.notePart(c.heardAt())
+	})
 	hello.ReportsProgress = true
 	c.wire = transport.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
@@ -185,7 +189,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		p.forwarded(reply.Route, now)
 	}
 	if reply.Receiving {
-		c.upload.movedAt = now
+		c.noteReport(now)
 	}
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK

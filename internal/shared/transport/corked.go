@@ -13,6 +13,8 @@ type corked struct {
 	turn turn
 	// polled takes the place of Conn once a poller has the connection.
 	polled io.ReadWriter
+	// onBytes, if set, is called after each read that has brought something.
+	onBytes func()
 
 	mu       sync.Mutex // TLS may also write from its Read.
 	gathered *[]byte
@@ -24,7 +26,11 @@ func (c *corked) Read(p []byte) (int, error) {
 	}
 	c.turn.pause()
 	defer c.turn.resume()
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.onBytes != nil {
+		c.onBytes()
+	}
+	return n, err
 }
 
 func (c *corked) Write(p []byte) (int, error) {

@@ -17,6 +17,14 @@ type progress struct {
 // OnPart has Receive call fn whenever a part of a frame has arrived, and the rest has not. It is for the receiver.
 func (c *Conn) OnPart(fn func()) { c.onPart = fn }
 
+// OnBytes has a dialed stream's Read call fn whenever bytes arrive, if the stream holds them back until a TLS record is whole.
+// That can take seconds on a slow link. It comes before the first Read.
+func OnBytes(s Stream, fn func()) {
+	if records, ok := s.(interface{ OnBytes(func()) }); ok {
+		records.OnBytes(fn)
+	}
+}
+
 func (c *Conn) moved() { c.movedAt.Store(int64(c.rt.Elapsed())) }
 
 // partReader reads the body of a frame for io.ReadFull.

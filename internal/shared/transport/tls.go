@@ -129,6 +129,8 @@ type tlsStream struct {
 
 func (s *tlsStream) Distant() bool { return s.distant }
 
+func (s *tlsStream) OnBytes(fn func()) { s.raw.onBytes = fn }
+
 func (s *tlsStream) Peer() pki.Identity { return s.peer }
 
 // Close skips TLS's closing alert, which could wait on a dead peer. Frames carry their own lengths.

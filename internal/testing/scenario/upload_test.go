@@ -102,39 +102,51 @@ func TestAttemptIsSentWholeIfItsCiphertextIsNoLongerKept(t *testing.T) {
 
 // A near writer changes each of the objects every second, and the link takes 14 s or more for all the contents.
 func TestSeveralPutsOnASlowLinkGetTheirTurns(t *testing.T) {
-	for _, test := range []struct{ puts, size, rate, uploads int }{
+	for _, test := range []slowPuts{
 		{3, 128 << 10, 18 << 10, 1},
 		{5, proof.MaxContents, 80 << 10, 1},
 		{20, 8 << 10, 10 << 10, 3}, // These may be too quick to count as slow until they have lost their turns.
 	} {
-		t.Run(fmt.Sprint(test.puts, " of ", test.size), func(t *testing.T) {
-			c := newCluster(t)
-			writer := func(name string) *client {
-				return c.newClientOf([]string{"a"}, pki.Identity{Role: pki.Client, Name: name, Write: []string{"slow/"}}, c.NewDisk("state"))
+		t.Run(fmt.Sprint(test.puts, " of ", test.size), test.run)
+	}
+}
+
+type slowPuts struct{ puts, size, rate, uploads int }
+
+func (test slowPuts) run(t *testing.T) {
+	c := newCluster(t)
+	writer := func(name string) *client {
+		return c.newClientOf([]string{"a"}, pki.Identity{Role: pki.Client, Name: name, Write: []string{"slow/"}}, c.NewDisk("state"))
+	}
+	k, near := writer("slow"), writer("near")
+	k.Delay = 100 * time.Millisecond
+	k.limitRate(test.rate)
+	get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, "slow/0") })
+	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
+	done := 0
+	for i := range test.puts {
+		name := fmt.Sprint("slow/", i)
+		near.process.Go(func() {
+			for ctx := near.process.Context(); host.Sleep(ctx, near.process, time.Second); {
+				_, _ = near.Put(ctx, name, nil)
 			}
-			k, near := writer("slow"), writer("near")
-			k.Delay = 100 * time.Millisecond
-			k.limitRate(test.rate)
-			get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, "slow/0") })
-			sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == k.process })
-			done := 0
-			for i := range test.puts {
-				name := fmt.Sprint("slow/", i)
-				near.process.Go(func() {
-					for ctx := near.process.Context(); host.Sleep(ctx, near.process, time.Second); {
-						_, _ = near.Put(ctx, name, nil)
-					}
-				})
-				k.process.Go(func() {
-					if committed(k.Put(k.process.Context(), name, make([]byte, test.size))) == nil {
-						done++
-					}
-				})
-			}
-			most := test.puts * (test.uploads*test.size + 8<<10)
-			c.RunUntil(time.Duration(most/test.rate+10)*time.Second, func() bool { return done == test.puts })
-			must.Equal(t, done, test.puts)
-			must.Equal(t, *sent <= most, true)
 		})
+		k.process.Go(func() {
+			if committed(k.Put(k.process.Context(), name, make([]byte, test.size))) == nil {
+				done++
+			}
+		})
+	}
+	most := test.puts * (test.uploads*test.size + 8<<10)
+	c.RunUntil(time.Duration(most/test.rate+10)*time.Second, func() bool { return done == test.puts })
+	must.Equal(t, done, test.puts)
+	must.Equal(t, *sent <= most, true)
+}
+
+// The link delivers 16 KiB at a time, as a buffering proxy does. So the node's reports of progress are far apart, and twice as far between two requests.
+func TestUploadsThatArriveInBurstsKeepTheirConnection(t *testing.T) {
+	defer func(given uint64) { *seed = given }(*seed)
+	for _, *seed = range []uint64{4, 9, 16, 31} {
+		t.Run(fmt.Sprint(*seed), slowPuts{3, 128 << 10, 18 << 10, 1}.run)
 	}
 }
