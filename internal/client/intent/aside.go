@@ -30,6 +30,7 @@ const (
 type aside struct {
 	names   []string
 	records []byte
+	damaged bool // A file is written whole and is never empty, so none can be torn.
 }
 
 // readAside comes before a read of the log, which has the records of any file that has been removed by then.
@@ -48,12 +49,14 @@ func readAside(dir host.Dir) (a aside, _ error) {
 		} else if err != nil {
 			return aside{}, err
 		}
+		intact := 0
 		scan(records, func(k kind, object string, fields []byte) {
+			intact += recordOverhead + len(object) + len(fields)
 			if k == kindSettled || k == kindLeft || k == kindHeads {
 				a.records = appendRecord(a.records, k, object, fields)
 			}
 		})
-		a.names = append(a.names, name)
+		a.names, a.damaged = append(a.names, name), a.damaged || intact == 0 || intact < len(records)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil

@@ -3,6 +3,8 @@ package intent
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -13,12 +15,15 @@ import (
 // maxTorn is more than the size of any record.
 const maxTorn = 2 * proof.MaxContents
 
-// scanPastDamage is scan, and marks the intents whose drop may be among the bytes that are skipped.
+// scanPastDamage is scan, and marks the intents whose drop or label may be among the bytes that are skipped.
 func (d *Directory) scanPastDamage(data []byte, apply func(kind, string, []byte)) (end int) {
 	scan(data, func(k kind, object string, fields []byte) {
 		start := cap(data) - cap(fields) - len(object) - recordOverhead
 		d.doubt(data[end:start], false)
-		apply(k, object, fields)
+		unlabelled := k == kindIntent && start > end && len(fields) > idSize
+		if apply(k, object, fields); unlabelled { // Its label would have come just before it.
+			d.state.leave(key{object, proof.ID(fields)}, label{shown: true})
+		}
 		end = start + recordOverhead + len(object) + len(fields)
 	})
 	d.doubt(data[end:], true)
@@ -38,11 +43,26 @@ func (d *Directory) doubt(skipped []byte, last bool) {
 	ends := its == kindSettled || its == kindLeft
 	for k, v := range d.state.intents {
 		named := bytes.Contains(skipped, k.id[:])
+		resent := k == d.state.announced.key && d.state.announced.shown // The new label is intact, and the intent after it is not.
 		rest := len(skipped) - recordOverhead - len(k.object) - idSize
 		fits := rest == 0 || rest == labelSize
-		if d.calls.open[k] == 0 && (single && (ends || named || fits) || cutShort && ends && named || !single && !cutShort) {
+		if d.calls.open[k] == 0 && (resent || single && (ends || named || fits) || cutShort && ends && named || !single && !cutShort) {
 			v.shown = true
 			d.state.intents[k] = v
+		}
+	}
+}
+
+// doubtAside adds a mark for each intent to the records that were set aside, if one of their files is damaged.
+// The marks must reach the log with them, since the file is then removed. It comes after a read of the log.
+func (d *Directory) doubtAside() {
+	a := &d.log.aside
+	if !a.damaged {
+		return
+	}
+	for _, k := range slices.SortedFunc(maps.Keys(d.state.intents), compareKeys) {
+		if d.calls.open[k] == 0 {
+			a.records = change{key: k, saved: saved{label: label{shown: true}}, left: true}.appendTo(a.records)
 		}
 	}
 }

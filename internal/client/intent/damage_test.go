@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -56,4 +57,71 @@ func TestAnIntentWhoseDropIsDamagedDoesNotSeemUntold(t *testing.T) {
 			}
 		})
 	}
+}
+
+// flip changes one bit of a file.
+func flip(t *testing.T, dir host.Dir, name string, at int) {
+	data, err := host.ReadFile(dir, name)
+	check(t, err)
+	data[at] ^= 4
+	check(t, host.WriteFile(dir, name, data))
+}
+
+// seemsUntoldToAnyone asks before and after a write, which moves and rewrites what is damaged.
+func seemsUntoldToAnyone(t *testing.T, p *machine.Process, disk *machine.Disk, id proof.ID) bool {
+	d := open(p, disk)
+	before, err := d.SeemsUntold(ctx, object, id)
+	d.Begin(object, proof.ID{1: 9})
+	check(t, errors.Join(err, d.Save(ctx, object, proof.ID{1: 9}, request(9, 5)), d.Close()))
+	d = open(p, disk)
+	after, err := d.SeemsUntold(ctx, object, id)
+	check(t, err)
+	if later, err := d.SeemsUntold(ctx, object, proof.ID{1: 9}); !later {
+		t.Errorf("a later intent is marked too: %v", err)
+	}
+	return before || after
+}
+
+func TestAnIntentWhoseLabelIsDamagedDoesNotSeemUntold(t *testing.T) {
+	k := key{object, proof.ID{1: 1, 15: 1}}
+	labelled := func(l label) []byte {
+		return change{key: k, saved: saved{request: request(1, 5), label: l}}.appendTo(nil)
+	}
+	named := labelled(label{owner: Command, shown: true})
+	for name, test := range map[string]struct{ before, damaged []byte }{
+		"with an ID":         {nil, named},
+		"of the gateway":     {nil, labelled(label{owner: Other})},
+		"retried with an ID": {labelled(label{owner: Command}), named},
+	} {
+		w := machine.NewWorld(t, 1)
+		run(t, w, func(p *machine.Process) {
+			for at := range test.damaged {
+				disk := w.NewDisk("state")
+				log := slices.Concat(appendHeader(nil, Format, open(p, disk).cluster, 1), test.before, test.damaged)
+				check(t, host.WriteFile(p.Dir(disk), fileName, log))
+				if flip(t, p.Dir(disk), fileName, headerSize+len(test.before)+at); seemsUntoldToAnyone(t, p, disk, k.id) {
+					t.Errorf("one %s does after damage to byte %d", name, at)
+				}
+			}
+		})
+	}
+}
+
+func TestAnIntentWhoseDropIsDamagedAsideDoesNotSeemUntold(t *testing.T) {
+	const name = asidePrefix + "1" + asideSuffix
+	told := proof.ID{1: 1, 15: 1}
+	drop := appendRecord(nil, kindSettled, object, told[:])
+	w := machine.NewWorld(t, 1)
+	run(t, w, func(p *machine.Process) {
+		disk := w.NewDisk("state")
+		d := open(p, disk)
+		check(t, errors.Join(d.Save(ctx, object, told, request(1, 5)), d.Close()))
+		for at := range drop {
+			flipped, cut := disk.Copy(), disk.Copy()
+			check(t, errors.Join(host.WriteFile(p.Dir(flipped), name, drop), host.WriteFile(p.Dir(cut), name, drop[:at])))
+			if flip(t, p.Dir(flipped), name, at); seemsUntoldToAnyone(t, p, flipped, told) || seemsUntoldToAnyone(t, p, cut, told) {
+				t.Errorf("it does after a flip or a cut at byte %d", at)
+			}
+		}
+	})
 }

@@ -44,6 +44,7 @@ func (d *Directory) read() error {
 	intact := d.scanPastDamage(tail, apply)
 	d.trim()
 	d.addSpelled()
+	d.doubtAside()
 	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
 		d.sweep()
 		for _, c := range d.queue {
