@@ -59,7 +59,7 @@ func rangeToSplit(path string, last uint64) (uint64, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	dir, err := host.OpenDir(filepath.Dir(path))
+	dir, err := host.OpenUsersDir(filepath.Dir(path))
 	if err != nil {
 		return 0, err
 	}

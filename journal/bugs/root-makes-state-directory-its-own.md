@@ -10,7 +10,8 @@ Status: fixed
 
 **Fix.** Each directory that root makes on the way to a state directory goes to the owner of the one that it is in. Where that is root, the user could not have made it either, unless everyone may write there.
 At first, several of root's commands at once could still keep a lower directory, since one saw it before another had given it away. On Linux a directory now gets its name only once it is the user's. That race remains on other systems, and on file systems that can't rename without replacing.
+Independent testing then found that the agent, which makes its own folders, had been left out. It now gives those and its record away too, and `shard split` its directory.
 
-**Test.** `host.TestRootLeavesTheDirectoriesThatItMakesToTheUserAbove` and `host.TestRootsProcessesThatRaceLeaveEveryDirectoryToTheUser`, which need root.
+**Test.** `host.TestRootLeavesTheDirectoriesThatItMakesToTheUserAbove`, `host.TestRootsProcessesThatRaceLeaveEveryDirectoryToTheUser` and `agent.TestRootsAgentLeavesItsRecordsToTheUserAbove`, which need root.
 
 **Cost.** None.

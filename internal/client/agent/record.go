@@ -60,7 +60,7 @@ func openRecords(stateDir string, t target) (*records, error) {
 
 func lockRecords(path, file string) (*records, error) {
 	r := &records{path: path}
-	dir, err := host.OpenDir(r.path)
+	dir, err := host.OpenUsersDir(r.path)
 	if err == nil {
 		r.lock, err = dir.Lock()
 	}
@@ -143,10 +143,14 @@ func (r *records) save(next record) error {
 		return nil
 	}
 	r.seen = nil
-	data, _ := json.Marshal(next)    // The record has no field that can fail to encode.
-	dir, err := host.OpenDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
+	data, _ := json.Marshal(next)         // The record has no field that can fail to encode.
+	dir, err := host.OpenUsersDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
 	if err == nil {
-		err = host.WriteFile(dir, recordName, append(withChecksum(data[:len(data)-1]), '\n'))
+		err = host.Replace(dir, recordName, recordName+".tmp", func(f host.File) error {
+			host.LeaveToOwner(dir, f, ".")
+			_, err := f.WriteAt(append(withChecksum(data[:len(data)-1]), '\n'), 0)
+			return err
+		})
 	}
 	if err == nil {
 		r.saved = next
