@@ -42,13 +42,13 @@ func (f fleetClient) LossFloor(ctx context.Context) (time.Time, error) {
 	return time.UnixMilli(reply.GetEarliestMs()), err
 }
 
-func (f fleetClient) HasNoTrace(ctx context.Context, id ID, readsAll bool, answered func()) (absent, sure bool, err error) {
+func (f fleetClient) HasNoTrace(ctx context.Context, id ID, beforeMillis int64, readsAll bool, answered func()) (absent, sure bool, err error) {
 	prefix := proof.NoPrefix
 	if readsAll {
 		prefix = ""
 	}
 	for first, after := uint64(0), ""; ; {
-		search := &pb.List{SearchRollout: id[:], Prefix: []byte(prefix), After: after, First: first, Last: math.MaxUint64}
+		search := &pb.List{SearchRollout: id[:], SearchBeforeMs: beforeMillis, Prefix: []byte(prefix), After: after, First: first, Last: math.MaxUint64}
 		reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_List{List: search}})
 		if err == nil {
 			err = link.StatusError(reply)

@@ -49,7 +49,8 @@ type Client interface {
 	// HasNoTrace reports whether every shard has found that it holds no record of the ID and no commit of it, under any prefix.
 	// It is not sure if a shard gave up, which none does for a profile that reads all.
 	// A node of an earlier release can't tell, and may deny the call.
-	HasNoTrace(ctx context.Context, id proof.ID, readsAll bool, answered func()) (absent, sure bool, err error)
+	// If beforeMillis is set, only what was committed before then counts.
+	HasNoTrace(ctx context.Context, id proof.ID, beforeMillis int64, readsAll bool, answered func()) (absent, sure bool, err error)
 	// Mark closes an ID on an object that holds marks, which the profile's own rights need not cover.
 	Mark(ctx context.Context, object string, id proof.ID) error
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.

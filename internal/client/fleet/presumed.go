@@ -22,6 +22,9 @@ import (
 //
 // For some minutes after an accepted loss or a restore, every new ID is dated at the loss's floor, ahead of the clock.
 // A run may then be older than its ID. And a loss may take the records of any ID from before it.
+//
+// A run of an earlier release is older than its ID too, if a fast clock minted that. So the shards also search
+// for a record or a commit that is older than a presumed head.
 
 const (
 	// floorLead is more than a loss puts the date of new IDs ahead of the clock.
@@ -84,12 +87,8 @@ func (r *run) lookEverywhere(ctx context.Context) (err error) {
 // hasNoTrace reports whether an ID, of which the profile has listed no record, certainly has no record or commit anywhere.
 // If the shards can't tell, a profile that has listed every object asks each one itself.
 func (r *run) hasNoTrace(ctx context.Context) (absent bool, err error) {
-	readsAll, sure := r.Identity.CanRead(""), false
-	err = r.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
-		absent, sure, err = r.Client.HasNoTrace(ctx, r.id, readsAll, answered)
-		return markError(err)
-	})
-	if err != nil || sure || !readsAll {
+	absent, sure, err := r.search(ctx, 0)
+	if err != nil || sure || !r.Identity.CanRead("") {
 		return absent, err
 	}
 	var committed atomic.Bool
@@ -101,6 +100,14 @@ func (r *run) hasNoTrace(ctx context.Context) (absent bool, err error) {
 		return fatal(err)
 	})
 	return !committed.Load(), err
+}
+
+func (r *run) search(ctx context.Context, beforeMillis int64) (absent, sure bool, err error) {
+	err = r.withIdleTimeout(ctx, func(ctx context.Context, answered func()) (err error) {
+		absent, sure, err = r.Client.HasNoTrace(ctx, r.id, beforeMillis, r.Identity.CanRead(""), answered)
+		return markError(err)
+	})
+	return absent, sure, err
 }
 
 // notesFor returns what the run adds to the record at a prefix, from a survey that covers it.
@@ -160,18 +167,42 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 	if len(objects) == 0 {
 		return nil, nil
 	}
-	start := r.earliestStart()
+	start, older := r.earliestStart(), make([]int64, len(objects))
 	err := r.sweep(maxCalls, nil).run(ctx, len(objects), func(ctx context.Context, i int) error {
 		receipt, err := r.Client.Receipt(ctx, objects[i], r.head(objects[i]))
 		// The leader's clock may have been slow, so the date of the head's ID counts too.
 		if err == nil && receipt.TimeMillis <= start.UnixMilli() && receipt.ID.Time().Before(start) {
-			objects[i] = ""
+			older[i] = receipt.TimeMillis
 		} else if errors.Is(err, ErrDropped) {
 			return nil
 		}
 		return err
 	})
-	return slices.DeleteFunc(objects, func(object string) bool { return object == "" }), err
+	if err == nil {
+		err = r.keepOlderThanAnyRun(ctx, older)
+	}
+	var later []string
+	for i, object := range objects {
+		if older[i] == 0 {
+			later = append(later, object)
+		}
+	}
+	return later, err
+}
+
+// keepOlderThanAnyRun takes the times of the heads that are older than the ID, and zeroes those that a run may have come before.
+func (r *run) keepOlderThanAnyRun(ctx context.Context, times []int64) error {
+	earliest, newest := r.id.Time().Add(-floorLead).UnixMilli(), slices.Max(times)
+	if newest <= earliest {
+		return nil
+	}
+	absent, sure, err := r.search(ctx, newest)
+	for i, at := range times {
+		if sure && !absent && at > earliest {
+			times[i] = 0
+		}
+	}
+	return err
 }
 
 // earliestStart returns a time before which no run began.

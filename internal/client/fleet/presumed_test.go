@@ -2,11 +2,14 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -16,7 +19,7 @@ type olderNodes struct {
 	states map[string]State
 }
 
-func (olderNodes) HasNoTrace(context.Context, proof.ID, bool, func()) (absent, sure bool, err error) {
+func (olderNodes) HasNoTrace(context.Context, proof.ID, int64, bool, func()) (absent, sure bool, err error) {
 	return false, false, nil
 }
 
@@ -34,4 +37,17 @@ func TestARunAsksEachObjectIfTheShardsCannotSearch(t *testing.T) {
 	must.Equal(t, hasNoTrace(admin, Unknown), true)
 	must.Equal(t, hasNoTrace(admin, Committed), false)
 	must.Equal(t, hasNoTrace(region, Unknown), false)
+}
+
+// An earlier release has run the ID a minute before its date, and a hotfix has followed.
+func TestARunKeepsAHotfixFromBeforeTheIDsDateIfTheShardsCannotSearch(t *testing.T) {
+	date := time.UnixMilli(1 << 41)
+	s := &survey{Fleet: Fleet{Client: olderNodes{}, Runtime: host.Real}, id: proof.NewID(date)}
+	hotfix := []int64{date.Add(-time.Second).UnixMilli()}
+	must.Do((&run{survey: s}).keepOlderThanAnyRun(t.Context(), hotfix))
+	var broken error
+	if hotfix[0] != 0 {
+		broken = errors.New("the hotfix counts as older than any run")
+	}
+	known.Issue(t, "old-run-of-fast-id-overwrites-hotfix", broken)
 }

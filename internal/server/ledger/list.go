@@ -56,7 +56,7 @@ func (l *Ledger) SearchRollout(list *pb.List, goOn func() bool) (*pb.Listing, er
 		objects, err := l.store.List("", after, maxListed)
 		found := false
 		if err == nil {
-			found, err = l.showsRollout(objects, id)
+			found, err = l.showsRollout(objects, id, list.SearchBeforeMs)
 		}
 		first, last := l.Range() // As in List, the range is read last.
 		if err != nil || list.First < first || list.First > last {
@@ -77,19 +77,27 @@ func (l *Ledger) SearchRollout(list *pb.List, goOn func() bool) (*pb.Listing, er
 }
 
 // showsRollout reports whether any of some objects holds a rollout's record, or a commit of its ID.
-// A run of the first release leaves only the commits.
-func (l *Ledger) showsRollout(objects []store.Named, id proof.ID) (bool, error) {
+// A run of the first release leaves only the commits. If beforeMillis is set, only what is older counts.
+func (l *Ledger) showsRollout(objects []store.Named, id proof.ID, beforeMillis int64) (bool, error) {
 	mark := proof.RolloutSegmentMark(id)
 	for i := range objects {
-		switch o := &objects[i]; {
+		var record store.Found
+		var err error
+		o := &objects[i]
+		switch isSegment := strings.Contains(o.Name, mark); {
 		case o.Head.Version == 0:
-		case strings.Contains(o.Name, mark):
+		case isSegment && beforeMillis == 0:
 			return true, nil
+		case isSegment && l.state.Load().owns(o.Name):
+			record, err = l.store.ByVersion(o.Name, 1)
 		case o.MayHave(id) && l.state.Load().owns(o.Name):
-			// The shard may have split meanwhile, and dropped the object's records.
-			if record, err := l.store.ByID(o.Name, id); record.Kind == proof.Receipt || err != nil && l.state.Load().owns(o.Name) {
-				return err == nil, err
-			}
+			record, err = l.store.ByID(o.Name, id)
+		}
+		if err != nil && l.state.Load().owns(o.Name) { // The shard may have split meanwhile, and dropped the object's records.
+			return false, err
+		}
+		if err == nil && record.Kind == proof.Receipt && (beforeMillis == 0 || record.TimeMillis < beforeMillis) {
+			return true, nil
 		}
 	}
 	return false, nil

@@ -36,9 +36,10 @@ type List struct {
 	// A rollout's ID. The call then lists nothing, and asks whether any object holds a record of that rollout, or a commit of the ID.
 	// Any writer may ask. The prefix must be the byte 0xff, which no name has, so a leader that lacks this field lists nothing too.
 	// A client that may read every object may give an empty prefix instead. A long search then goes in pages, and is not cut short.
-	SearchRollout []byte `protobuf:"bytes,171,opt,name=search_rollout,json=searchRollout,proto3" json:"search_rollout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SearchRollout  []byte `protobuf:"bytes,171,opt,name=search_rollout,json=searchRollout,proto3" json:"search_rollout,omitempty"`
+	SearchBeforeMs int64  `protobuf:"varint,172,opt,name=search_before_ms,json=searchBeforeMs,proto3" json:"search_before_ms,omitempty"` // If this is set, the search counts only what was committed before that time.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
@@ -118,6 +119,13 @@ func (x *List) GetSearchRollout() []byte {
 		return x.SearchRollout
 	}
 	return nil
+}
+
+func (x *List) GetSearchBeforeMs() int64 {
+	if x != nil {
+		return x.SearchBeforeMs
+	}
+	return 0
 }
 
 // Listing answers a List. It is not signed.
@@ -602,7 +610,7 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\xcb\x01\n" +
+	"ledgerlock\"\xf6\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -610,7 +618,8 @@ const file_watch_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
 	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12&\n" +
-	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\"\xb7\x02\n" +
+	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\x12)\n" +
+	"\x10search_before_ms\x18\xac\x01 \x01(\x03R\x0esearchBeforeMs\"\xb7\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +

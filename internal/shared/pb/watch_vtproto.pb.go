@@ -31,6 +31,7 @@ func (m *List) CloneVT() *List {
 	r.Last = m.Last
 	r.RolloutRecords = m.RolloutRecords
 	r.Deleted = m.Deleted
+	r.SearchBeforeMs = m.SearchBeforeMs
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -248,6 +249,9 @@ func (this *List) EqualVT(that *List) bool {
 		return false
 	}
 	if string(this.SearchRollout) != string(that.SearchRollout) {
+		return false
+	}
+	if this.SearchBeforeMs != that.SearchBeforeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -522,6 +526,13 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SearchBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SearchBeforeMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.SearchRollout) > 0 {
 		i -= len(m.SearchRollout)
@@ -1086,6 +1097,9 @@ func (m *List) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SearchBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SearchBeforeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1450,6 +1464,25 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 				m.SearchRollout = []byte{}
 			}
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchBeforeMs", wireType)
+			}
+			m.SearchBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2738,6 +2771,25 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SearchRollout = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchBeforeMs", wireType)
+			}
+			m.SearchBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

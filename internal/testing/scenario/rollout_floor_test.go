@@ -161,6 +161,30 @@ func TestARunOfTheFirstReleaseKeepsAHotfixUnderAnotherPrefix(t *testing.T) {
 	must.Equal(t, r.contentsOf("site/eu/2"), "hotfix")
 }
 
+// Earlier releases don't wait for an ID's date. The first leaves only commits, and the second a record that the region can't read.
+func TestAnEarlierReleasesRunOfAnIDFromAFastClockKeepsAHotfix(t *testing.T) {
+	for _, trace := range []string{"commit", "record"} {
+		r := newRegions(t)
+		r.id = proof.NewID(r.id.Time().Add(time.Minute))
+		if trace == "record" {
+			r.admin.putTo("depot/"+proof.RolloutSegmentMark(r.id)+"0", "a segment")
+		} else {
+			get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+				return r.admin.Put(ctx, "depot/1", []byte("new"), withID(r.id))
+			})
+		}
+		r.RunFor(time.Second)
+		r.admin.putTo("site/eu/2", "hotfix")
+		r.RunFor(70 * time.Second)
+		if r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID); trace == "commit" {
+			r.refuses(r.admin, r.plan("new", "site/"), laterThanID)
+		}
+		r.commits(r.eu, r.plan("new", "site/eu/", "site/eu/1"), 1)
+		r.refuses(r.eu, r.plan("new", "site/eu/"), laterThanID)
+		must.Equal(t, r.contentsOf("site/eu/2"), "hotfix")
+	}
+}
+
 // Each record lies on either shard in turn, and the region may read none of them.
 func TestARegionFindsARecordOnAnyShard(t *testing.T) {
 	c := newCluster(t, func(m *pb.ClusterMap) {
