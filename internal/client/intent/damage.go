@@ -15,6 +15,9 @@ import (
 // maxTorn is more than the size of any record.
 const maxTorn = 2 * proof.MaxContents
 
+// checksumSize is how much of a record's start tells it from any other.
+const checksumSize = 4
+
 // scanPastDamage is scan, and marks the intents whose drop or label may be among the bytes that are skipped.
 func (d *Directory) scanPastDamage(data []byte, apply func(kind, string, []byte)) (end int) {
 	scan(data, func(k kind, object string, fields []byte) {
@@ -27,7 +30,21 @@ func (d *Directory) scanPastDamage(data []byte, apply func(kind, string, []byte)
 		end = start + recordOverhead + len(object) + len(fields)
 	})
 	d.doubt(data[end:], true)
+	d.doubtBegunDrop(data[end:])
 	return end
+}
+
+// doubtBegunDrop marks the intent whose drop a torn end begins, even if that is cut before its ID.
+func (d *Directory) doubtBegunDrop(torn []byte) {
+	if len(torn) < checksumSize {
+		return
+	}
+	var drop []byte
+	for k := range d.state.intents {
+		if drop = appendRecord(drop[:0], kindSettled, k.object, k.id[:]); bytes.HasPrefix(drop, torn) && d.calls.open[k] == 0 {
+			d.state.leave(k, label{shown: true})
+		}
+	}
 }
 
 // doubt takes skipped bytes. They may hide anything, unless they look like one record, or at the log's end like

@@ -40,6 +40,11 @@ func TestAnIntentWhoseDropIsDamagedDoesNotSeemUntold(t *testing.T) {
 					t.Errorf("it does after damage to byte %d, with %d bytes behind", at, len(after))
 				}
 			}
+			for at := checksumSize; at < len(drop) && after == nil; at++ {
+				if seemsUntold(drop[:at]) {
+					t.Errorf("it does after a cut at byte %d", at)
+				}
+			}
 			for _, filler := range []byte{0, 0xa5, 0xff} {
 				for _, width := range []int{4, 16, 64} {
 					for at := range len(other) + len(drop) {
