@@ -192,7 +192,7 @@ func (r *run) laterThanID(ctx context.Context) ([]string, error) {
 
 // keepOlderThanAnyRun takes the times of the heads that are older than the ID, and zeroes those that a run may have come before.
 func (r *run) keepOlderThanAnyRun(ctx context.Context, times []int64) error {
-	earliest, newest := r.id.Time().Add(-floorLead).UnixMilli(), slices.Max(times)
+	earliest, newest := r.id.Time().UnixMilli()-floorLead.Milliseconds(), slices.Max(times)
 	if newest <= earliest {
 		return nil
 	}
