@@ -194,6 +194,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [agent-report-stays-lost](bugs/agent-report-stays-lost.md): A running agent never repeated a report that a loss took.
 - [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
+- [all-slow-test-counts-noise](bugs/all-slow-test-counts-noise.md): The test of slow anchors counted the disks' chance as a fault.
 - [anchor-exits-on-unreadable-witness](bugs/anchor-exits-on-unreadable-witness.md): An anchor with a bad sector in its witness file never started.
 - [any-abort-stops-other-regions](bugs/any-abort-stops-other-regions.md): Any writer could stop other regions' runs with the mark of an abort.
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.

@@ -3,6 +3,7 @@
 Status: fixed
 
 **Found by:** the simulator, seed 1424, and seed 12 of `TestShortRetentionsBesideBackupsAndRepairs`. It showed once [smaller ciphertexts were kept](concurrent-slow-puts-starve.md).
+`TestRepairAcrossTwoChangesOfMembers` met it too, with `-first 5`: the blocked writer held its object's turn, so another writer timed out.
 
 **How it showed.** With no fault, a `Put` never ended. Each shortened attempt waited 3 s, by when the key had rotated.
 

@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** That seed was required to give that error for that one version, and to pass every other check. Later changes have given it another course, so no seed has an exception now. Excusing the error wherever something has rotted was rejected, since it would hide a node that deletes a last copy. So another seed can still meet this, and must then be traced in the same way.
 
+Seed 301468 met it later. One node got an older log beside its current store, which pointed into a part of the log that was then gone. It rejoined, and left those contents to be mended in the background.
+The other two nodes were wiped within 80 ms of its opening that store, before it had mended them.
+
 **Test.** `sim.TestSeeds`.
 
 **Cost.** None.

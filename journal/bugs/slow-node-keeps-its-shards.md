@@ -37,7 +37,8 @@ In one more run, the lossy node deposed its healthy successor. Raft had counted 
 
 With the takeover, the scenario of 10% loss passed with 698 of 700 seeds. One was the late pre-vote. In the other the shards had moved after 0.6 s, but the node's samples showed the loss only after 3.0 s,
 and a client that was still there waited 168 ms. Random losses can always spare the samples for a while.
-`TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWithEverySeed` is expected to fail.
+`TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWhicheverAreLost` scripts such losses, and is expected to fail. It showed the delay with each of 60 seeds.
+It replaces a search of 400 seeds, which would have found no failure after many an unrelated change.
 
 ## Cost
 

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// Each of these limits is missed in only some runs. So a test looks until it is missed, for long enough that any seed shows it.
-
+// This limit is missed in only some runs. So the test looks until it is missed, for long enough that any seed shows it.
 func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
 	var broken error
 	for try := 0; try < 30 && broken == nil; try++ {
@@ -22,21 +23,16 @@ func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
 	known.Issue(t, "background-work-takes-most-commits", broken)
 }
 
-// firstFailure runs a script with one seed after another, from one that showed the failure when the test was written.
-func firstFailure(t *testing.T, first uint64, script func(*testing.T) error) (broken error) {
-	defer func(given uint64) { *seed = given }(*seed)
-	for *seed = first; *seed < first+400 && broken == nil; *seed++ {
-		t.Run(fmt.Sprint(*seed), func(t *testing.T) { broken = script(t) })
+// By chance, three seconds of losses can spare every packet by which a node measures itself. Here they do, and strike only its answers to clients.
+func TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWhicheverAreLost(t *testing.T) {
+	const resentAfter = 200 * time.Millisecond
+	c := newSpreadCluster(t)
+	l := c.startTimedLoad(9, 80*time.Millisecond)
+	for at := time.Duration(0); at < 4*time.Second; at += 3 * resentAfter {
+		c.After(at, func() {
+			c.After(resentAfter, c.holdPipes(func(p *machine.Pipe) bool { return p.From == c.a.process && p.To.Identity.Role == pki.Client }))
+		})
 	}
-	return broken
-}
-
-func TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWithEverySeed(t *testing.T) {
-	known.Issue(t, "slow-node-keeps-its-shards", firstFailure(t, 302, func(t *testing.T) error {
-		c := newSpreadCluster(t)
-		l := c.startTimedLoad(9, 80*time.Millisecond)
-		slowWays["10% loss"].apply(c.a)
-		c.RunFor(3 * time.Second)
-		return tookOver(moment, l.worstOver(time.Second))
-	}))
+	c.RunFor(3 * time.Second)
+	known.Issue(t, "slow-node-keeps-its-shards", tookOver(moment, l.worstOver(time.Second)))
 }
