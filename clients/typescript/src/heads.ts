@@ -59,7 +59,7 @@ export class Heads {
 
   #load(object: string): Proven | undefined {
     try {
-      const proven = this.#trust.verify(fromBinary(ProofSchema, readFileSync(this.#path(object))));
+      const proven = this.#trust.verify(fromBinary(ProofSchema, readFileSync(this.#path(object))), { saved: true });
       return proven.statement.object === object ? proven : undefined;
     } catch {
       return undefined; // A missing or torn file is a lost head, which makes no verdict wrong.

@@ -51,12 +51,15 @@ export class Trust {
     return this.#ca.subjectAltName?.split(", ").includes(entry) ?? false;
   }
 
-  /** Verifies a proof in exported form. The caller checks that its statement is the one it asked for. */
-  verify(proof: Proof): Proven {
+  /**
+   * Verifies a proof in exported form. The caller checks that its statement is the one it asked for.
+   * The signer of a saved one has been checked already, perhaps against a former CA.
+   */
+  verify(proof: Proof, { saved = false } = {}): Proven {
     check(proof.format === 1, "the proof has an unknown format");
     check(certificateId(proof.certificate) === proof.signer, "the proof lacks its signer's certificate");
     const signer = new X509Certificate(proof.certificate);
-    this.checkCertificate(signer, "signer");
+    if (!saved) this.checkCertificate(signer, "signer");
     check(equal(merkleRoot(proof), proof.root), "the proof's path doesn't lead to its root");
     const signed = concat("ledgerlock/1/root\0", unsigned(4, proof.leaves), proof.root);
     check(verify(null, signed, signer.publicKey, proof.signature), "the proof's signature is wrong");

@@ -103,6 +103,27 @@ test("takes the listed keys of a CA that has replaced another", async (t) => {
   }, VerificationError);
 });
 
+test("a proof whose signer the present CA doesn't list still shows a loss", async (t) => {
+  const [old, restored, backup, state] = [new Cluster(), new Cluster(), newPath(), newPath()];
+  t.after(() => old.stop());
+  await old.start("--nodes", "1", "--anchors", "1");
+  const client = await openClient(t, old.profile, state);
+  expectOutcome(await client.commit("app/a", ONE), "committed");
+  await old.run(["backup", "create", backup]);
+  expectOutcome(await client.commit("app/a", TWO), "committed");
+  client.close();
+  await old.stop();
+
+  const restore = ["restore", "--from", backup, "--dir", restored.directory, "--root-keys", join(old.directory, "node-1", "root-keys")];
+  const plan = (await old.run([...restore, "--json"], 1)).toString();
+  await old.run([...restore, "--confirm", /after-\w+/.exec(plan)?.[0] ?? ""]);
+  t.after(() => restored.stop());
+  await restored.start();
+  await restored.run(["keys", "ca", "rotate"]);
+  await restored.run(["renew", restored.profile]);
+  await assert.rejects((await openClient(t, restored.profile, state)).get("app/a"), { name: "LossError", seenVersion: 2n });
+});
+
 test("commits on any head, and on an expected version", async (t) => {
   const client = await openClient(t, cluster.profile);
   const object = "app/caf\u00e9 <&> \u{1f512}";
