@@ -34,8 +34,8 @@ type server struct {
 	disk    *machine.Disk
 	process *machine.Process
 	err     error
-	// badReads is how many more times the witness file can't be read.
-	badReads int
+	// badReads is how many more times each file can't be read.
+	badReads map[string]int
 }
 
 func newRig(t *testing.T, anchors int) *rig {
@@ -67,7 +67,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 	s.disk, s.err = disk, nil
 	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.Name}, func(p *machine.Process) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
-			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), &s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
+			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 		})
 	})
 	r.RunFor(10 * time.Millisecond)

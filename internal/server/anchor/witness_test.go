@@ -1,6 +1,7 @@
 package anchor_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -193,15 +194,15 @@ func TestAFullDiskDoesNotStopAnAnchor(t *testing.T) {
 	r.life(1, 2)
 }
 
-// badSector fails some reads of the witness file.
+// badSector fails some reads of some files.
 type badSector struct {
 	host.Dir
-	left *int
+	left map[string]int
 }
 
 func (d badSector) Open(name string) (host.File, error) {
-	if name == "witness" && *d.left > 0 {
-		*d.left--
+	if d.left[name] > 0 {
+		d.left[name]--
 		return nil, syscall.EIO
 	}
 	return d.Dir.Open(name)
@@ -211,7 +212,7 @@ func TestAnUnreadableWitnessCountsAsACopy(t *testing.T) {
 	r := newWitnessedRig(t, 3)
 	restart := func(badReads int, anchors ...*server) {
 		for _, s := range anchors {
-			s.badReads = badReads
+			s.badReads = map[string]int{"witness": badReads}
 			r.restart(s, s.disk)
 			must.Equal(t, s.err, nil)
 		}
@@ -220,4 +221,27 @@ func TestAnUnreadableWitnessCountsAsACopy(t *testing.T) {
 	r.life(1, 2)
 	restart(100, r.anchors[:2]...)
 	r.waits("anchor-0, anchor-1 run on copies")
+}
+
+func TestAnUnreadableFileOfRecordsCountsAsDamaged(t *testing.T) {
+	for _, name := range []string{"promises-0", "promises-1"} {
+		r := newWitnessedRig(t, 3)
+		r.life(1, 2)
+		for i, s := range r.anchors {
+			s.badReads = map[string]int{name: []int{100, 1, 1}[i]}
+			r.restart(s, s.disk)
+			must.Equal(t, s.err, nil)
+		}
+		r.life(2, 3)
+	}
+}
+
+func TestAnAnchorThatCanReadNoRecordsKeepsThem(t *testing.T) {
+	r := newWitnessedRig(t, 1)
+	s := r.anchors[0]
+	s.badReads = map[string]int{"promises-0": 2, "promises-1": 2}
+	r.restart(s, s.disk)
+	must.Equal(t, errors.Is(s.err, syscall.EIO), true)
+	r.restart(s, s.disk)
+	r.life(1, 2)
 }
