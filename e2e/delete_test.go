@@ -202,7 +202,7 @@ func TestAuthorsAndDeletionInAClusterOfTheFirstRelease(t *testing.T) {
 	switchTo(must(local.Binary()), c.Nodes()...)
 
 	deletion := admin.run(ok, "delete", site.object, "--json").verdict("committed")
-	admin.run(ok, "finish-upgrade")
+	admin.run(ok, "finish-upgrade").says("No node runs the first release")
 	admin.run(ok, "log", site.object, "--json").shows("", "admin", "admin deleted")
 	if again := must(c.client().Lookup(patient(t), site.object, must(ledgerlock.ParseID(first.ID)))); !slices.Equal(again.Statement(), statement) {
 		t.Errorf("the first release's receipt has changed: %v", again)

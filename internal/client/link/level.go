@@ -10,7 +10,7 @@ import (
 
 // RequireLevel puts a feature level in use, unless it is already, or else names the nodes that stand in the way.
 // An admin's command calls it before it uses anything that older nodes would ignore, or apply differently.
-// Once it has succeeded, no node can go back to an older release.
+// Once it has succeeded, no node can go back to a release that lacks the level.
 func (p *Pool) RequireLevel(ctx context.Context, level uint32) error {
 	for {
 		m, err := p.ChangeMap(ctx, new(pb.MapChange))
