@@ -31,6 +31,7 @@ type copier struct {
 	lentTo   *uint64
 	// If remakeBeyond is set, only a store with damaged heads is copied, and only if the result reaches beyond this entry.
 	remakeBeyond *uint64
+	replaced     bool // This is set whenever a copy has replaced the file.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
@@ -119,6 +120,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if err != nil {
 		return nil, err
 	}
+	c.replaced = true
 	if s := ledger.StateIn(values); s != nil && part.Shard.Parent != 0 && s.First < part.Shard.First {
 		return nil, failed(errors.New("its store is from before the split"))
 	} else if s != nil && s.Last < part.Shard.Last {

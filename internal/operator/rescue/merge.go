@@ -20,13 +20,17 @@ func (c *copier) copyMerged(ctx context.Context, source offer, others *mender, e
 		if err != nil {
 			return nil, err
 		}
-		if _, err = verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) }); err == nil {
+		_, err = verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) })
+		narrowed := c.lentTo != nil || c.lastKept == math.MaxUint64
+		if err == nil && (narrowed || end.heads == nil) { // A child's records would pass the check, with heads remade from them.
 			return saved, nil
 		}
-		if c.lentTo != nil || c.lastKept == math.MaxUint64 {
+		if narrowed {
 			return nil, sourceError{fmt.Errorf("%s: %w", source, err)}
 		}
-		c.lentTo = new(c.lastKept)
+		if c.lentTo = new(c.lastKept); end.heads != nil {
+			end.heads.Remaker = store.NewRemaker()
+		}
 	}
 }
 

@@ -28,13 +28,10 @@ type remaking struct {
 
 // remakeHeads tries for a part that reaches beyond an entry. It returns nil unless that passes every check, and says whether it has replaced the file.
 func (s *search) remakeHeads(ctx context.Context, now view, copies []offer, beyond uint64) (_ *pb.Part, replaced bool) {
-	s.lenders, s.remakeBeyond = copies, &beyond
+	s.lenders, s.remakeBeyond, s.replaced = copies, &beyond, false
 	saved, err := s.salvageBest(ctx, now, copies, true)
 	if s.lenders, s.remakeBeyond = nil, nil; err != nil {
-		return nil, false
-	}
-	if _, err = verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: checking its remade heads", saved.Shard.Id)) }); err != nil {
-		return nil, true
+		return nil, s.replaced
 	}
 	return saved, true
 }

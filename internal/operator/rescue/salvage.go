@@ -37,7 +37,7 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 	offers = slices.Clone(offers)
 	for _, node := range v.Map.Nodes {
 		offered := slices.ContainsFunc(offers, func(o offer) bool { return o.node.Id == node.Id })
-		if !offered && !v.answers(node.Id) {
+		if !offered && !v.answers(node.Id) && !a.reaches(ctx, node) {
 			continue
 		}
 		if !offered && shard.MemberOn(node.Id) == nil { // A node that waits for its anchors has yet to delete a replica that has moved.
@@ -58,6 +58,20 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 	})
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Commit, a.Commit) })
 	return offers
+}
+
+// reaches reports whether the admin can reach a node that its peers can't. It spends no second time-out on one that it has failed to.
+func (a *Admin) reaches(ctx context.Context, node *pb.NodeInfo) bool {
+	if a.unreached[node.Id] != nil {
+		return false
+	}
+	p, err := a.dial(ctx, node, pb.Hello_TRANSFER)
+	if a.unreached[node.Id] = err; err != nil {
+		a.Progress(node.Name + " can't be reached")
+		return false
+	}
+	p.close()
+	return true
 }
 
 // offersFrom asks a node for its stores of a shard, by a run of their numbers. One that it is slow to offer counts as unreadable,
@@ -208,7 +222,7 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 		if end.entries, end.recorded = remains.Committed(); c.remakeBeyond != nil {
 			end.heads, err = c.surveyHeads(ctx, o, end.entries)
 		}
-		if others := c.newMender(now, shard.Id, copies, o); c.lenders != nil && c.remakeBeyond == nil {
+		if others := c.newMender(now, shard.Id, copies, o); err == nil && c.lenders != nil {
 			saved, err = c.copyMerged(ctx, o, others, end)
 		} else if err == nil {
 			saved, err = c.copyFrom(ctx, o, o.Commit, others, end)
