@@ -3,7 +3,9 @@ package store_test
 import (
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -17,6 +19,7 @@ func (r *rig) sweepWhileUnreadable(through uint64) {
 		must.Do(host.WriteFile(r.logDir, name, nil))
 	}
 	r.restart()
+	must.Do(r.log.Write(r.starts, []*wal.Record{{Kind: wal.Reset, Promise: new(pb.Promise)}})) // A log deletes nothing before its first write.
 	r.sweepAll()
 	for _, name := range must.Get(r.logDir.List()) {
 		if data, had := segments[name]; had {
