@@ -12,8 +12,11 @@ With 150 objects the copy was too short for a writer to notice, and the damaged 
 **What was tried.** With such damage ignored, the replica kept its store. But Pebble repeats the compaction at once: the idle node used 140% of a core, against its peer's 5%, and after 100 checkpoints it had 751 tables, against 178.
 An hour of that under load may cost more than the copy, so we took it out again. A fix has to pace those compactions, and bound the tables that pile up.
 
-**Test.** `store.TestAStoreTakesWritesAfterACompactionHasMetDamage` is expected to fail.
+**Fix, in part.** If the quorum needs the store, the replica opens it again without compactions, and rejoins with its own log (`replica/damage.go`). The store is then replaced like one in which a scrub has found damage.
+Each look-up reads more tables meanwhile, so it is given up after about 128 checkpoints.
 
-**Cost.** None.
+**Test.** `scenario.TestAStoreThatCannotBeCompactedStaysWhileTheQuorumNeedsIt`. `store.TestAStoreTakesWritesAfterACompactionHasMetDamage` gets through 100 checkpoints, and is expected to fail before 200.
 
-Known issue: If a compaction meets a damaged block, the replica sets its store aside at its next checkpoint, even while another replica is down. The shard then has no quorum until that store has been copied from a peer. Bring back or replace a node that is down without delay.
+**Cost.** The replica leaves its group for as long as its store takes to open. Its slower look-ups were not measured.
+
+Known issue: A replica whose compactions meet a damaged block keeps its store for about 128 checkpoints while another replica is down. It then sets the store aside, and the shard has no quorum until that has been copied from a peer. Bring back or replace a node that is down without delay.

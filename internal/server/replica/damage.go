@@ -89,8 +89,24 @@ func (r *Replica) holdSegments() {
 	r.holding = true
 }
 
-func (r *Replica) openInPlace() error {
-	s, err := store.Open(r.Store)
+// reopenUncompacted takes a store whose compactions have met damage back to its last checkpoint, and goes on without them.
+// It is then replaced like one in which a scrub has found damage: once the quorum can spare it.
+func (r *Replica) reopenUncompacted(cause error) error {
+	r.Logger.Error("going on without compactions, since they meet damage and the quorum needs this store", "error", cause)
+	r.Close()
+	c := r.Store
+	c.Uncompacted = true
+	if err := r.openAs(c); err != nil {
+		return r.orReplace(err)
+	}
+	r.note(r.store.Load(), cause, false)
+	return nil
+}
+
+func (r *Replica) openInPlace() error { return r.openAs(r.Store) }
+
+func (r *Replica) openAs(c store.Config) error {
+	s, err := store.Open(c)
 	if err != nil {
 		return fmt.Errorf("cannot open %s: %w", r.Store.Dir, err)
 	}

@@ -209,6 +209,10 @@ func (r *Replica) Run(ctx context.Context) error {
 			return nil
 		case err == nil:
 		case errors.As(err, &behind):
+		case errors.Is(err, store.ErrCorrupt) && r.store.Load().CannotCompact() && r.keepsQuorum():
+			if err := r.reopenUncompacted(err); err != nil {
+				return err
+			}
 		case errors.Is(err, store.ErrCorrupt):
 			if err := r.putAside(err, true); err != nil {
 				return err

@@ -43,6 +43,9 @@ func (s *Store) Saving() bool {
 func (s *Store) save(t *table) error {
 	sizeHint := 32*t.records.count + 128*len(t.states)
 	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
+		if err := s.checkUncompacted(p); err != nil {
+			return err
+		}
 		copies := s.writeTable(b, t)
 		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
 			return err

@@ -18,6 +18,8 @@ const (
 	compactionStep = 512 << 10
 	// maxSublevels is where compactions stop resting, since each look-up reads a table of every sublevel.
 	maxSublevels = 16
+	// maxUncompacted is the most sublevels with which a store goes on that can't be compacted. Each checkpoint adds one or two.
+	maxUncompacted = 128
 )
 
 // compactions paces those of one store.
@@ -47,6 +49,25 @@ func (d *db) compact(p *pebble.DB, from, to []byte) error {
 // review finds whether compactions have fallen behind, or the disk needs the space that they free.
 func (c *compactions) review(p *pebble.DB, advice Advice) {
 	c.behind.Store(advice.Urgent || p.Metrics().Levels[0].Sublevels > maxSublevels)
+}
+
+// CannotCompact reports whether Pebble's own work has met damage. It would try that again for ever, and no checkpoint succeeds
+// until the store has been opened again as Uncompacted.
+func (s *Store) CannotCompact() bool {
+	select {
+	case <-s.db.failed:
+		return errors.Is(s.db.failure, ErrCorrupt) && !s.config.Uncompacted
+	default:
+		return false
+	}
+}
+
+// checkUncompacted fails once the tables of such a store have piled up.
+func (s *Store) checkUncompacted(p *pebble.DB) error {
+	if s.config.Uncompacted && p.Metrics().Levels[0].Sublevels >= maxUncompacted {
+		return corrupt("it can't be compacted, and has too many tables")
+	}
+	return nil
 }
 
 type pacedFS struct {

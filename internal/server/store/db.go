@@ -60,6 +60,8 @@ type Config struct {
 	Elapsed func() time.Duration // This reads the monotonic clock.
 	// Rest holds a compaction back after a step of some length. It may be nil.
 	Rest func(busy time.Duration)
+	// Uncompacted is for a store whose compactions have met damage. It makes none, and takes checkpoints until its tables are too many.
+	Uncompacted bool
 }
 
 // db is Pebble without a log of its own: what is written is durable once flush returns.
@@ -122,6 +124,7 @@ func openDB(c Config) (*db, error) {
 	if c.Tune != nil {
 		c.Tune(options)
 	}
+	options.DisableAutomaticCompactions = options.DisableAutomaticCompactions || c.Uncompacted
 	// Only from these statistics does Pebble know that a few small deletions would free much space.
 	options.DisableTableStats = options.DisableAutomaticCompactions
 	options.EnsureDefaults()
