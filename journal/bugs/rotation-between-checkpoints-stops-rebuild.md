@@ -6,7 +6,7 @@ Status: open
 
 **How it showed.** One store had made a checkpoint after a key rotation, and the other two had not. The first head was damaged in that one, and the values in the others. The shard never served again, and its salvage was `EMPTY`.
 
-**Cause.** There were three, and a single flipped bit among heads or values is now undone in any case.
+**Cause.** There were three, and a single flipped bit among heads or values is now undone, if a receipt or a peer confirms that.
 
 - A request without an object, such as a rotation, was taken to change the object with the empty name. Nothing could vouch for that, so no earlier store could patch the first block of heads.
 - An earlier store vouched for no value once a request in between had changed any.
@@ -23,4 +23,4 @@ So if the later store has lost records that no other has, each store lacks somet
 
 **Cost.** None without damage.
 
-Known issue: A shard refuses service if its newest store has damage among the records that only it has, while every other store has more than a flipped bit in a head or value that has changed since its checkpoint. Nothing is deleted, and one undamaged store avoids it. A salvage then takes what it can, and names the rest.
+Known issue: A shard refuses service if its newest store has damage among the records that only it has, while every other store has damage in a head or value that has changed since its checkpoint, unless that is a flipped bit which a receipt or a peer confirms. Nothing is deleted, and one undamaged store avoids it. A salvage then takes what it can, and names the rest.

@@ -11,11 +11,12 @@ Random damage to a block of 4 KiB does that about once in 100,000 times.
 A bit in a manifest was undone with the same trust, and a wrong range of keys then hid a table's rows.
 
 **Fix.** Bits are undone in a second view of the store. The rows count only if a peer gets the very same ones from its own disk, and its damage is not the same (`store/unflip.go`).
+They also count if the bit lies in a head, and that head's receipt shows that it was indeed wrong. The checksum then vouches for the rest of the block as it always does.
 A manifest in which a bit was undone counts only if each table that it lists is there, with that size and within those keys (`store/mended.go`). That matters only where its copy lacks the record.
 
 **Wrong guess.** We first told the same damage by the checksum's error alone. That is also the same for two different heads at the same place in their blocks, so those replicas refused to confirm each other.
 
-**Test.** `scenario.TestWiderDamageThatPassesForAFlippedBitGivesNoWrongHead`, `store.TestAGuessThatAPeerContradictsIsNotTaken` and `store.TestWiderDamageToAManifestThatPassesForAFlippedBitHidesNoRow`.
+**Test.** `scenario.TestWiderDamageThatPassesForAFlippedBitGivesNoWrongHead`, `store.TestAGuessThatAPeerContradictsIsNotTaken`, `store.TestAReceiptConfirmsOnlyABitThatHadFlipped` and `store.TestWiderDamageToAManifestThatPassesForAFlippedBitHidesNoRow`.
 
-**Cost.** A flipped bit among the heads or values of a shard's last store, or the same bit on every replica, is not undone. The shard refuses service, and a salvage remakes the heads from their records.
+**Cost.** A flipped bit that neither a receipt nor a peer confirms is not undone, such as one in a name in a shard's last store. The shard refuses service, and a salvage remakes the heads from their records. [Values can't be remade](last-store-damaged-salvages-nothing.md).
 A request for a patch has one more field.

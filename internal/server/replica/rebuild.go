@@ -100,8 +100,8 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 	return all, nil
 }
 
-// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit, if a peer
-// then agrees. If it can't, it returns that failure.
+// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit, if a receipt
+// or a peer confirms that. If it can't, it returns that failure.
 func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
@@ -124,10 +124,11 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 		return nil, failure
 	}
 	request.Progress.Patch.Undone = guess.Undone
-	if !ask(func(p store.Patch) ([]*pb.Transfer_Row, bool) { return own.TakeAgreed(p, guess) }) {
+	rows, moved := own.TakeConfirmed(guess)
+	if !moved && !ask(func(p store.Patch) ([]*pb.Transfer_Row, bool) { return own.TakeAgreed(p, guess) }) {
 		return nil, failure
 	}
-	r.Logger.Warn("undid a flipped bit among heads or values, and a peer has confirmed the result")
+	r.Logger.Warn("undid a flipped bit among heads or values, which a receipt or a peer has confirmed")
 	return rows, nil
 }
 

@@ -23,6 +23,6 @@
 //	dropped.go, noted.go                 damaged contents that peers have dropped, and those to look for after a start
 //	aside.go, readonly.go                damaged stores, and reading them
 //	patch.go, forward.go                 filling their gaps from a peer's
-//	unflip.go, hidden.go                 undoing a flipped bit if a peer agrees, and contents below a damaged table
+//	unflip.go, hidden.go                 undoing a flipped bit if that is confirmed, and contents below a damaged table
 //	check.go                             verifying a backup's rows
 package store

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -165,6 +166,34 @@ func TestOneFlippedBitAmongTheHeadsIsUndoneAndNoMore(t *testing.T) {
 	for offset := -4; offset < len(row)+12; offset += 3 { // This takes in the key, and the block's trailer.
 		must.Equal(t, maps.Equal(agreedRows(garbled(t, row, offset, 0b100), peer), want), true)
 		must.Equal(t, agreedRows(garbled(t, row, offset, 0b101), peer) == nil, true)
+	}
+}
+
+func TestAReceiptConfirmsOnlyABitThatHadFlipped(t *testing.T) {
+	twin := storedInSmallBlocks(t, 10)
+	want := namedRows(twin.Store, twin.Store, nil)
+	row, hash := want["hobject-2"], must.Get(twin.Object("object-2")).Head.Hash
+	inHash := strings.Index(row, string(hash[:]))
+	confirmed := func(offset int, change ...byte) bool {
+		own := must.Get(garbled(t, row, offset, change...).Snapshot(0))
+		own.SkipToNamed()
+		_, err := own.Next(1 << 20)
+		must.Equal(t, store.IsDamage(err), true)
+		guess := own.Guess(1 << 20)
+		if guess == nil {
+			return false
+		}
+		rows, moved := own.TakeConfirmed(guess)
+		for _, row := range rows {
+			must.Equal(t, string(row.Value), want[string(row.Key)])
+		}
+		return moved
+	}
+	for offset := 0; offset < len(row); offset += 2 {
+		if !confirmed(offset, 1) && inHash <= offset && offset < inHash+len(hash) {
+			t.Errorf("a bit of byte %d is not confirmed", offset)
+		}
+		must.Equal(t, confirmed(offset, 0xf1, 0x76, 0xec, 0x05), false)
 	}
 }
 

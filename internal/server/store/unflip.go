@@ -14,13 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A damaged block of a small table hides every head in its range, and that may be nearly all names. If each replica has one,
 // none can vouch for any of those heads. A checksum can then still tell which bit has flipped, if that is all.
 //
 // That is only a guess: other damage to a block of 4 KiB passes for one flipped bit about once in 100,000 times.
-// So a guessed row counts only if a peer, whose damage is different, arrives at the very same row from its own disk.
+// So a guessed row counts only if a peer, whose damage is different, arrives at the very same row from its own disk,
+// or if a receipt shows that the bit was indeed wrong. The block's checksum then vouches for the rest, as it does in any block.
 // Guesses are made in a second view of a store, so that no other reader, cache or compaction ever sees one.
 
 // largeBlock is the size in bytes from which a block is left as it is, since the search for the bit takes long.
@@ -45,6 +47,7 @@ func (s *Store) viewThrough(u *unflipper) (*Store, error) {
 // Guess is what a snapshot's next heads or values are, if no block of theirs has more damage than a flipped bit.
 type Guess struct {
 	patch Patch
+	bits  []undoneBit
 	// Undone is what a peer has to pass to Unflipped.
 	Undone []uint64
 }
@@ -67,7 +70,7 @@ func (s *Snapshot) Guess(size int) *Guess {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return &Guess{patch, slices.Clone(u.undone)}
+	return &Guess{patch, slices.Clone(u.bits), slices.Clone(u.undone)}
 }
 
 // TakeAgreed is TakePatch for one from a peer's Unflipped view. It takes nothing unless the rows are those of the guess.
@@ -84,11 +87,49 @@ func (s *Snapshot) TakeAgreed(p Patch, g *Guess) (rows []*pb.Transfer_Row, moved
 	return rows, true
 }
 
+// TakeConfirmed goes on with a guess, if each bit that it has undone lies in a head, and is now as that head's receipt has it.
+func (s *Snapshot) TakeConfirmed(g *Guess) (rows []*pb.Transfer_Row, moved bool) {
+	for _, bit := range g.bits {
+		if !slices.ContainsFunc(g.patch.Rows, func(row *pb.Transfer_Row) bool { return bit.liesIn(row.Value) && s.confirms(row, bit) }) {
+			return nil, false
+		}
+	}
+	return s.TakePatch(g.patch)
+}
+
+// confirms reports whether a bit lies in the hash of a row's receipt, or in all that this receipt would have made of the row.
+func (s *Snapshot) confirms(row *pb.Transfer_Row, bit undoneBit) bool {
+	name := string(row.Key[1:])
+	guessed, err := parseObject(name, namedValue(row.Value))
+	if err != nil || row.Key[0] != objectRow {
+		return false
+	}
+	receipt, err := s.store.read(guessed.headAt)
+	if err != nil || receipt.Kind != proof.Receipt || receipt.Object != name {
+		return false
+	}
+	var o Object
+	o.follow(&receipt.Statement, guessed.headAt)
+	return bit.liesIn(o.Head.Hash[:]) || bit.liesIn(o.appendTo(binary.AppendUvarint(nil, guessed.headAt.index())))
+}
+
+// undoneBit is a block as it has been mended, and the offset of the byte that was changed. For a bit of the checksum, that is the block's end.
+type undoneBit struct {
+	block []byte
+	at    int
+}
+
+// liesIn reports whether the block has some bytes in a place that includes the bit.
+func (b undoneBit) liesIn(part []byte) bool {
+	return len(part) > 0 && bytes.Contains(b.block[max(b.at-len(part)+1, 0):min(b.at+len(part), len(b.block))], part)
+}
+
 // unflipper undoes the flipped bits of one view.
 type unflipper struct {
 	askers []uint64 // Damage with one of these fingerprints stays.
 	mu     sync.Mutex
 	undone []uint64 // These are the fingerprints of the damage that it has undone.
+	bits   []undoneBit
 }
 
 // fingerprintOf is the same for the same damage to blocks that end with the same rows. Their starts may differ in Pebble's sequence numbers.
@@ -100,14 +141,22 @@ func fingerprintOf(data []byte, difference uint32) uint64 {
 func (u *unflipper) unflip(data, checksum []byte) {
 	difference := checksumDifference(data, binary.LittleEndian.Uint32(checksum))
 	damage := fingerprintOf(data, difference)
-	if difference == 0 || slices.Contains(u.askers, damage) || !unflipBy(data, difference) && !unflipChecksum(data, checksum) {
+	if difference == 0 || slices.Contains(u.askers, damage) {
 		return
+	}
+	before, at := bytes.Clone(data), 0
+	if !unflipBy(data, difference) && !unflipChecksum(data, checksum) {
+		return
+	}
+	for at < len(data) && data[at] == before[at] {
+		at++
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !slices.Contains(u.undone, damage) {
 		u.undone = append(u.undone, damage)
 	}
+	u.bits = append(u.bits, undoneBit{bytes.Clone(data), at})
 }
 
 // unflippingFS undoes a flipped bit in each block that it reads. Pebble reads one whole block at a time.

@@ -96,6 +96,32 @@ func TestAFlippedBitInAnotherTableOfHeadsOnEveryReplicaLosesNothing(t *testing.T
 	}
 }
 
+// No receipt has the names, so only a peer can confirm those bits.
+func TestAFlippedBitInANameInAnotherTableOnEveryReplicaLosesNothing(t *testing.T) {
+	c := newSites(t)
+	c.stopWithThreeTables()
+	for i, s := range c.nodes {
+		head := c.headRow([]int{17, 14, 15}[i])
+		for _, name := range s.tables("store/shard-1") {
+			s.rewrite(name, func(b []byte) []byte {
+				if bytes.Contains(b, head) {
+					b[bytes.Index(b, []byte(object))] ^= 1
+				}
+				return b
+			})
+		}
+	}
+	each(c.nodes, (*server).start)
+	c.recovers()
+}
+
+func TestAFlippedBitInAHeadOfTheLastStoreLosesNothing(t *testing.T) {
+	c := newSites(t)
+	c.damageThreeTables(1)
+	c.b.data, c.c.data = c.empty(), c.empty()
+	must.Equal(t, c.extendsTrueHead(17), true)
+}
+
 func TestASalvageUndoesAFlippedBitInHeadsThatNoCopyCanVouchFor(t *testing.T) {
 	c := newSites(t)
 	c.damageThreeTables(1)
