@@ -153,6 +153,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
+- [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged record or value in a shard's last store makes a salvage take nothing.
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child can't be accepted while the map calls it unborn.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
@@ -387,6 +388,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
 - [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
 - [salvage-restores-given-up-root-key](bugs/salvage-restores-given-up-root-key.md): A restore from a salvage went back to a root key that had been given up.
+- [salvage-skips-cut-off-node](bugs/salvage-skips-cut-off-node.md): A salvage did not ask a node that only its peers could not reach.
 - [salvage-skips-silent-node-unflagged](bugs/salvage-skips-silent-node-unflagged.md): A salvage passed over a silent node, and flagged nothing.
 - [salvage-skips-unreadable-stores](bugs/salvage-skips-unreadable-stores.md): A salvage neither read nor named a store that was kept as unreadable.
 - [salvage-stops-at-log-damage-unflagged](bugs/salvage-stops-at-log-damage-unflagged.md): A salvage stopped at damage in a log, and called itself intact.

@@ -22,7 +22,9 @@ func TestAStoreTakesWritesAfterACompactionHasMetDamage(t *testing.T) {
 	files, key, value := vfs.NewMem(), namedKey(valueRow, "v"), []byte(rand.Text())
 	c := Config{
 		FS: files, Dir: "shard", Logger: slog.New(slog.DiscardHandler), Log: new(wal.Log).Pins(0), Elapsed: host.Real.Elapsed,
-		Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize, o.Levels[0].BlockSize = true, 1<<20, 1 },
+		Tune: func(o *pebble.Options) {
+			o.DisableAutomaticCompactions, o.MemTableSize, o.Levels[0].BlockSize = true, 1<<20, 1
+		},
 	}
 	s := must.Get(Open(c))
 	checkpoint := func(value []byte) error {
