@@ -44,7 +44,8 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 	f, copies := newFiller(saved, census.Gaps), c.withAsides(ctx, now, shard, c.offers(ctx, now.Map, shard))
 	unread := c.searchLogs(ctx, shard.Id, copies, census.Gaps, f)
 	for _, ancestor := range now.Map.Shards {
-		if ancestor.Last < shard.First && shard.First <= ancestor.AsMade().Last && len(f.found) < len(census.Gaps) {
+		gaveRange := ancestor.Last < shard.First && shard.First <= ancestor.AsMade().Last || shard.Unborn && ancestor.Id == shard.Parent
+		if gaveRange && len(f.found) < len(census.Gaps) {
 			unread = append(unread, c.searchAncestor(ctx, now, ancestor, census.Gaps, f)...)
 		}
 	}

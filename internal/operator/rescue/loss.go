@@ -71,6 +71,11 @@ func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
 				"Restore the cluster instead, which makes room", err)
 		}
+		if p.endSplit != nil { // The plan is then made again, for the newer map.
+			if m, err := a.pool.ChangeMap(ctx, p.endSplit); err != nil && m.GetVersion() <= p.endSplit.GetIfVersion() {
+				return nil, err
+			}
+		}
 		if m, err = a.pool.ChangeMap(ctx, p.change); err == nil || m.GetVersion() <= p.change.GetIfVersion() {
 			return p, err
 		}

@@ -28,7 +28,9 @@ type Plan struct {
 
 	dir    host.Dir
 	change *pb.MapChange
-	copied map[uint32]uint64 // This holds the bytes that each new replica last had.
+	// endSplit has to come before that change if the map still calls the shard unborn (unborn.go). Otherwise it is nil.
+	endSplit *pb.MapChange
+	copied   map[uint32]uint64 // This holds the bytes that each new replica last had.
 }
 
 // Replica is what is known of one of the lost shard's.
@@ -76,8 +78,8 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		return nil, fmt.Errorf("there is no shard %d", shard)
 	case v.shard(shard).GetServing():
 		return nil, fmt.Errorf("shard %d serves, so it knows of no loss", shard)
-	case lost.GetUnborn():
-		return nil, fmt.Errorf("shard %d is still being split from shard %d", shard, lost.Parent)
+	case lost.GetUnborn() && !v.shard(lost.Parent).GetServing():
+		return nil, fmt.Errorf("shard %d is still being split from shard %d, which does not serve either", shard, lost.Parent)
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
@@ -112,6 +114,12 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	if err := a.mustNotServe(ctx, offers, ending...); err != nil {
 		return nil, err
+	}
+	if lost.Unborn {
+		if err := a.checkUnborn(ctx, v, lost, p); err != nil {
+			return nil, err
+		}
+		p.endSplit = &pb.MapChange{IfVersion: &v.Map.Version, Settle: &pb.MapChange_Settle{Shard: shard, Version: lost.Version}}
 	}
 	if offers = a.withAsides(ctx, v, lost, offers); len(offers) > 0 {
 		p.Promised = offers[0].Commit // It may be a former replica's.

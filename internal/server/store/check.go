@@ -84,6 +84,9 @@ func NoteValue(values map[string][]byte, row *pb.Transfer_Row) {
 	}
 }
 
+// IsOfObject reports whether a row has a head, a record or contents, and not one of the state machine's own values.
+func IsOfObject(row *pb.Transfer_Row) bool { return len(row.Key) > 0 && row.Key[0] != valueRow }
+
 type checker struct {
 	Census
 	ends     map[string]*chainEnd
