@@ -57,3 +57,21 @@ func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
 	check(t, os.WriteFile(known, fmt.Appendf(nil, "development = true\n[[node]]\naddress = %q\n[[anchor]]\naddress = %q\n", ports.Addresses[1], ports.Addresses[0]), 0o600))
 	admin.run(failed, append(restore, "--topology", known)...).says("stop anchor-2 for good")
 }
+
+// Neither the backup nor the profile has the anchors' new addresses, and no command of the admin's has changed the map.
+func TestARestoreFindsAnchorsThatWereMovedOffline(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backup := c.admin(), t.TempDir()
+	admin.run(ok, "backup", "create", backup)
+	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
+	c.move()
+	admin.run(failed, restore...).says("stop anchor-1, anchor-2, anchor-3, node-1 for good")
+
+	// A status tells an admin whose profile was changed by hand.
+	check(t, os.RemoveAll(c.Path("ca.register")))
+	admin.run(failed, restore...).says("stop node-1 for good")
+	admin.run(ok, "status")
+	check(t, c.Stop("node-1"))
+	admin.run(failed, restore...).says("stop anchor-1, anchor-2, anchor-3 for good")
+}

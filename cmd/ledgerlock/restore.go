@@ -74,7 +74,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				if layout.topology != "" { // It may be the old cluster's, and know of a move.
 					planned = t.ClusterMap()
 				}
-				if names := rescuer.Survivors(c.ctx, r.Backup, r.LastSeen, planned); c.ctx.Err() != nil {
+				if names := rescuer.Survivors(c.ctx, r.Backup, r.LastSeen, r.Noted, planned); c.ctx.Err() != nil {
 					return context.Cause(c.ctx)
 				} else if len(names) > 0 {
 					return fmt.Errorf("machines of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",

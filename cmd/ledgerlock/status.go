@@ -3,12 +3,14 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -34,6 +36,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 			if err != nil {
 				return err
 			}
+			f.noteAddresses(status)
 			report := struct {
 				Healthy bool `json:"healthy"`
 				*admin.Status
@@ -48,6 +51,23 @@ It exits 0 only if every shard serves and every replica has joined.`,
 		})
 	}
 	return cmd
+}
+
+// noteAddresses lets a later restore look for the machines where they are now. The status stands even if they can't be noted.
+func (f *clientFlags) noteAddresses(s *admin.Status) {
+	if info, err := os.Stat(f.profile); err != nil || !info.Mode().IsRegular() {
+		return // A pipe can't be read twice.
+	}
+	var nodes, anchors []string
+	for _, n := range s.Nodes {
+		nodes = append(nodes, n.Address)
+	}
+	for _, a := range s.Anchors {
+		anchors = append(anchors, a.Address)
+	}
+	if p, err := f.loadProfile(); err == nil {
+		_ = enrolment.NoteAddresses(p, nodes, anchors)
+	}
 }
 
 func describeStatus(s *admin.Status) string {

@@ -108,6 +108,8 @@ type Restore struct {
 	Censuses []rescue.Census // There is one for each of the backup's parts.
 	// LastSeen has the machines as the admin last saw them. They may have moved or been added since the backup.
 	LastSeen *pb.ClusterMap
+	// Noted has the addresses that a status has shown the admin, or that it has moved machines to.
+	Noted *pb.ClusterMap
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
@@ -172,6 +174,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		return nil, err
 	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {
+		return nil, err
+	}
+	if r.Noted, err = r.registrar.Addresses(); err != nil {
 		return nil, err
 	}
 	settings := r.Backup.Map.Settings
