@@ -83,7 +83,7 @@ func (r *resizing) splitNext(m *pb.ClusterMap, s *pb.ShardInfo) (done bool, _ er
 	if slices.ContainsFunc(m.Shards, (*pb.ShardInfo).GetUnborn) {
 		return false, nil
 	}
-	if s == nil || !s.Settled() {
+	if s == nil || !s.Settled() || control.Held(m, s) {
 		return s == nil, nil
 	}
 	// It names the map's version, so that a request that is sent twice splits once.

@@ -248,7 +248,7 @@ func (d draft) split(id uint32) error {
 		return nil
 	case parent == nil:
 		return fmt.Errorf("there is no shard %d", id)
-	case !parent.Settled() || held(d.ClusterMap, parent):
+	case !parent.Settled() || Held(d.ClusterMap, parent):
 		return fmt.Errorf("shard %d is being moved or made: split it once that is done", id)
 	case parent.First == parent.Last:
 		return fmt.Errorf("shard %d has a single hash", id)
@@ -295,7 +295,7 @@ func (d draft) checkRanges() error {
 	return nil
 }
 
-// held reports whether a shard starts a new epoch, and may not serve yet.
-func held(m *pb.ClusterMap, s *pb.ShardInfo) bool {
+// Held reports whether a shard starts a new epoch, and may not serve yet.
+func Held(m *pb.ClusterMap, s *pb.ShardInfo) bool {
 	return s.Loss != nil && ReleaseOf(m, s.Id) == nil
 }

@@ -42,7 +42,7 @@ func Plan(m *pb.ClusterMap, health func(node uint32) Health) *pb.MapChange {
 	for _, s := range p.Shards {
 		if p.count(s, 1); s.Unborn {
 			p.pinned[s.Id], p.pinned[s.Parent] = true, true
-		} else if held(m, s) {
+		} else if Held(m, s) {
 			p.pinned[s.Id] = true
 		}
 	}

@@ -135,7 +135,7 @@ func (s *Scheduler) everywhere(m *pb.ClusterMap, generation, revision uint64) (a
 	for _, shard := range m.Shards[1:] {
 		installed := s.answerOf(shard)
 		has := installed.GetKeyGeneration() >= max(generation, 1) && installed.GetRevision() >= revision
-		if has && shard.First <= covered && !held(m, shard) {
+		if has && shard.First <= covered && !Held(m, shard) {
 			covered, all = max(covered, installed.LastOwned+1), all || installed.LastOwned == math.MaxUint64
 		}
 	}
