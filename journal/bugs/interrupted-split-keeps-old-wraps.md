@@ -10,9 +10,11 @@ Status: open
 
 **What has been fixed.** `restore` and `accept-loss` take those keys out of the rows that they send to the new shard, so every release stores the same. That covers each split that had reached the source's store, and a cluster that has such a row from an earlier loss.
 
-**Why the rest has not.** If the split is still in the part's log, each replica makes the row by applying that entry. Dropping it, as the epoch begins or on a later entry, makes this release store something else than the earlier ones for that entry. That needs a new feature level.
+If the split is still in the part's log, each replica makes the row by applying that entry. So a node also takes the keys out of every copy that it sends: no later backup has them, and nor has a replica that was moved, or wiped as the steps after a leak say.
+
+**Why the rest has not.** The replicas that applied the entry still have the row. Dropping it, as the epoch begins or on a later entry, makes this release store something else than the earlier ones for that entry. That needs a new feature level.
 No entry that they know will do: they ignore the report once the child is forgotten, and a report added to the log would give up a range that the new shard may own.
 
-**Test.** `scenario.TestANewEpochTakesNoKeysOfASplitThatHadNotEnded` failed before. `ledger.TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot` is expected to fail.
+**Test.** `scenario.TestANewEpochTakesNoKeysOfASplitThatHadNotEnded` and `scenario.TestNoCopyOfANewEpochHasTheKeysOfASplitInItsLog` failed before. `ledger.TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot` is expected to fail.
 
-Known issue: If a shard goes on from a salvage that was taken during its split, before its next checkpoint, it keeps the keys of that moment under that moment's root key, even after `keys root use`. With a later backup or disk, that root key opens the contents of two key generations. Restore from a backup that was taken while no shard was splitting.
+Known issue: If a shard goes on from a salvage that was taken during its split, before its next checkpoint, its first replicas keep two key generations under that moment's root key, even after `keys root use`. Backups don't have them. After a leak, wipe each node's `data/` in turn, as the manual says.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -193,7 +194,7 @@ func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
 // readForNewEpoch reads a frame of a part that another shard goes on from.
 func readForNewEpoch(r *backup.Reader, frame *pb.Transfer) error {
 	err := r.Read(frame)
-	store.Disinherit(frame.Rows)
+	store.Disinherit(frame.Rows, math.MaxUint32)
 	return err
 }
 

@@ -95,6 +95,7 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 				rows, failure = snapshot.Narrow(r.patchNamed(ctx, snapshot.Snapshot, failure))
 				frame.Rows = append(frame.Rows, rows...)
 			}
+			store.Disinherit(frame.Rows, r.shard)
 			if frame.Damaged = failure != nil; frame.Damaged {
 				return errors.Join(failure, sendLast(conn, frame))
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,12 +68,17 @@ func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64,
 	})
 }
 
-// Disinherit takes the children's first values out of the split snapshots among some rows, from which a new epoch is to start.
-// No child inherits from that, so it would keep their keys under an old root key for good.
-func Disinherit(rows []*pb.Transfer_Row) {
+// Disinherit takes the first values out of the split snapshots among a shard's rows, if their children are older than that shard.
+// Those are of splits that a loss has ended. No child inherits them, so they would keep keys under an old root key for good.
+func Disinherit(rows []*pb.Transfer_Row, shard uint32) {
+	prefix := namedKey(valueRow, splitSnapshotPrefix)
 	for _, row := range rows {
+		name, found := bytes.CutPrefix(row.Key, prefix)
+		if !found {
+			continue
+		}
 		b := new(pb.Bequest)
-		if !bytes.HasPrefix(row.Key, namedKey(valueRow, splitSnapshotPrefix)) || parseSplitSnapshot(namedValue(row.Value), b) != nil {
+		if child, err := strconv.ParseUint(string(name), 10, 32); err != nil || child >= uint64(shard) || parseSplitSnapshot(namedValue(row.Value), b) != nil {
 			continue
 		}
 		b.Values = nil

@@ -58,3 +58,29 @@ func TestANewEpochTakesNoKeysOfASplitThatHadNotEnded(t *testing.T) {
 	d.salvage(4)
 	must.Equal(t, d.inherited(backup.PartName(4)), 0)
 }
+
+// The salvage has node a's store, which is from before the split, and the others' logs. So the new shard makes the row itself.
+func TestNoCopyOfANewEpochHasTheKeysOfASplitInItsLog(t *testing.T) {
+	c := newCluster(t, inUpperHalf, controlOnA)
+	c.fill(1, 1)
+	c.splitUnrecorded()
+	each(c.anchors, (*server).kill)
+	each(c.nodes[1:], func(s *server) {
+		s.kill()
+		s.move("store/shard-1", "gone")
+	})
+	each(c.nodes, (*server).start)
+	d := c.newDesk()
+	b := d.salvage(1)
+	must.Equal(t, d.census(b).Values["heir/3"] == nil, true)
+
+	each(c.nodes[1:], (*server).kill)
+	each(c.anchors, (*server).start)
+	c.RunFor(patience)
+	must.Do(d.acceptLossOf(1))
+	c.holds(1)
+	c.RunFor(30 * time.Second)
+	d = c.newDesk()
+	d.salvage(4)
+	must.Equal(t, d.inherited(backup.PartName(4)), 0)
+}
