@@ -1,6 +1,6 @@
-# `revoke` exits 0 for a misspelt name
+# `revoke` exited 0 for a misspelt name
 
-Status: open
+Status: fixed
 
 **Found by:** A reading of the project's own journal.
 
@@ -10,10 +10,9 @@ Status: open
 
 **Fix.** It still revokes every name, so that no script leaves a real one in, and then fails with `not_found` unless `--unregistered` is given. It also fails if it can't read the register. A guess by spelling was rejected: on a numbered fleet, every name is one letter from another.
 
-**Why the rest can't be fixed.** Nothing records the names that the first release enrolled, so a misspelt one and a real one are the same input. While the register is empty, failing would break every script of that release and catch nothing.
+The first fix made an exception for an empty register, to spare the first release's scripts. That left the bug in just the clusters whose names can't be checked, so the exception is gone.
+Nothing records those names, so with `--unregistered` the admin vouches for the spelling.
 
-**Tests.** `e2e.TestRevokingAMisspeltNameFails` failed before. `e2e.TestMisspellingANameOfTheFirstReleaseFails` is expected to fail.
+**Tests.** `e2e.TestRevokingAMisspeltNameFails` and `e2e.TestMisspellingANameOfTheFirstReleaseFails` failed before.
 
 **Cost.** A script that revokes names which the register lacks needs the flag.
-
-Known issue: `revoke` can't check the spelling of a name that only the first release enrolled. With `--unregistered`, or while the register is empty, it only warns of a misspelling. Enroll those names again, which registers them.
