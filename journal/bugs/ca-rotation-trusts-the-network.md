@@ -10,7 +10,11 @@ Status: open
 
 **Fix.** The command lists only keys from the admin's copies of the certificates, and refuses if one is missing.
 
-**Why the rest can't be fixed.** The thief can date a certificate as they like, and no record of the appliances' keys exists that the thief, as an admin, could not have written. So a node serves both old profiles and forged ones, or neither. `keys ca retire --force` chooses neither.
+**Attempt.** The admin's copies of the profiles could vouch for the appliances' keys, as its copies of the folders do for the machines'. We listed 60,000 clients' keys in a new CA, as the machines' are.
+Its certificate took 6.2 MB, and every profile holds that, under a limit of 4 MiB. A list kept elsewhere would need a new format, and the nodes of both earlier releases would ignore it.
+
+**Why the rest can't be fixed without one.** The thief can date a certificate as they like, and could write to the register as an admin. So a node serves both old profiles and forged ones, or neither. `keys ca retire --force` chooses neither.
+No list would stop the thief from posing as a node to an appliance with an old profile, since the stolen key is all that such an appliance trusts.
 
 **Tests.** `e2e.TestARotationListsNoKeyOnTheNetworksWord` failed before. `e2e.TestAReplacedCAIssuesNoNewClient` is expected to fail.
 

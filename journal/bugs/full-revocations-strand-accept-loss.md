@@ -22,9 +22,14 @@ A new epoch serves only once the map holds its release, which the control group 
 
 `restore` gives such a map a higher limit, with the setting `spare_room`. Earlier releases would apply entries differently under it, and can't: they refuse a folder whose map has that field, and the control group refuses their `node add`.
 
-A running cluster can't be given the setting. Its nodes' folders lack the field, and the nodes that a loss has silenced can't be asked for their release.
-We tried dropping pages of the register in a restore, and took that back: an entry also ends a profile whose rights were narrowed.
-Nor can a revocation's number be shortened, which could readmit a certificate. A release kept outside the values would make the builds differ on whether the shard may be split.
+## Why the rest can't be fixed
+
+Every release lets a new epoch serve only once a value holds its release, and refuses any change that leaves the values over 4 MiB. So some value must shrink, or the replicas must apply that change by another rule.
+
+- Nothing can shrink. Both earlier releases store a revocation as its name and its number, with no spare byte. Without the name the client is served again, and a lower number readmits each certificate that was enrolled between two revocations of that name.
+  We tried dropping pages of the register in a restore, and took that back: an entry also ends a profile whose rights were narrowed.
+- Another rule, such as `spare_room` or a release kept outside the values, makes the control group's replicas differ if one of them runs an earlier release, now or after a downgrade.
+  Only a new feature level or a folder with that setting shuts such a node out. The first needs an answer from every node, which a loss has often silenced, and the second is what `restore` writes.
 
 ## Tests
 

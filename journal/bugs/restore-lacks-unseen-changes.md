@@ -21,7 +21,10 @@ The first admin now keeps the quotas and retentions that it sets or sees in `ca.
 
 ## Why the rest can't be fixed
 
-The backup and the admin's directory are the same as in a run where nothing was changed, and in that run every client must keep its access. Shutting all clients out until they are enrolled again would cover both, and would strand a fleet that can't be reached otherwise.
+Take two runs with the same backup and the same admin's directory. In one, another admin then revokes a client, and every disk that recorded it is lost. In the other, nobody does.
+`restore` has the same inputs in both, and that client presents the same certificate. So it is served in both, or in neither. Since it could be any client, neither means shutting the whole fleet out after every restore, with no way left to send it new profiles.
+
+Where a disk does survive, a salvage takes the newest map from it. Where none does, `restore` can't know, so it writes nothing until the admin has confirmed a plan that names these changes as missing.
 
 ## Tests
 

@@ -10,7 +10,11 @@ Status: open
 
 **Fix.** Both libraries, the commands and the machines take other users' access from a key's file as they read it, if those users can reach it (`internal/client/profile/private.go`). Refusing such files was rejected: installations would stop at their upgrade, and a container's mounted secrets would never open.
 
-**Why the rest stays.** A process can't change a file that is mounted read-only, or is another user's. A removed node keeps its stores, since they [may be a shard's last copy](removed-replica-deletes-last-copy.md), and they are useless without its root keys. A node is also often removed because it is dead or stolen, and then nothing can erase them. The copies in the log and in a split's parent are encrypted, and lie only on nodes that were trusted with those contents.
+**Attempt.** We deleted `root-keys` from a node after its removal, as the node or the command could. `serve --salvage` then would not start from that folder, though its stores [may be a shard's last copy](removed-replica-deletes-last-copy.md).
+It could be made to start. But the file may also have the last copy of an older key that those stores or a backup need, and no machine can tell. Deleting it would trade a known exposure for a loss.
+
+**Why the rest can't be fixed.** A node is often removed because it is dead or stolen, and then no code of ours runs on it. So the operator has to destroy the folder or change the root key in any case, and `node remove` says to destroy it.
+A process can't change a file that is mounted read-only, or is another user's. The copies in the log and in a split's parent are encrypted, and lie only on nodes that were trusted with those contents.
 
 **Tests.** `e2e.TestSecretsThatEveryoneCanReadAreMadePrivate` failed before, and `clients/typescript/test/private.test.ts` covers that library. `e2e.TestARemovedNodesFolderHasNoRootKey` is expected to fail.
 
