@@ -134,3 +134,27 @@ func TestASecondRestoreKeepsTheRetentionThatTheFirstWasGiven(t *testing.T) {
 	admin.profile = filepath.Join(dir, "admin.toml")
 	admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, from...)...).says("kept for 90d")
 }
+
+func TestARestoreTakesTheTopologysSettingsButNoShorterRetention(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backedUp := c.admin(), t.TempDir()
+	admin.run(ok, "retention", "--history", "30d", "--contents", "20d")
+	admin.run(ok, "backup", "create", backedUp)
+	c.each(c.Machines(), c.Kill)
+	machines, _ := c.newAddresses("node-1", "anchor-1")
+	restore := func(settings string) []string {
+		topology := file(t, append([]byte("development = true\n"+settings), read(machines)...))
+		return []string{"--from", backedUp, "--root-keys", c.Path("node-1/root-keys"), "--topology", topology}
+	}
+	for settings, kept := range map[string]string{
+		"":                             "kept for 30d, and replaced contents for 20d",
+		"history_retention = \"0\"\n":  "kept for ever, and replaced contents for 20d",
+		"history_retention = \"9d\"\n": "kept for 30d, and replaced contents for 20d",
+	} {
+		admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, restore(settings)...)...).says(kept)
+	}
+	restored := admin.restored(restore("contents_retention = \"25d\"\nrotate_every = \"7m\"\n")...).admin()
+	restored.run(ok, "retention").says("kept for 30d, and replaced contents for 25d")
+	restored.run(ok, "status").says("rotates every 7m0s")
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,20 +21,20 @@ A name that only the first release has enrolled is missing until it is enrolled 
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
-			c.syncRegister()
+			unrecorded := c.syncRegister()
 			holders, err := c.Admin().Clients(c.ctx, strings.Join(args, ""))
 			if err != nil {
 				return err
 			}
 			if !f.json {
-				return printLine(cmd, "%s", holdersTable(holders))
+				return errors.Join(printLine(cmd, "%s", holdersTable(holders)), unrecorded)
 			}
 			for _, holder := range holders {
 				if err := printJSON(cmd, holder); err != nil {
 					return err
 				}
 			}
-			return nil
+			return unrecorded
 		})
 	}
 	return cmd

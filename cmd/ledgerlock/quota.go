@@ -49,7 +49,7 @@ A SIZE is a number of bytes with a unit, such as 500MB or 2GiB, or "unlimited", 
 						q.Growth = int64(growth)
 					}
 				})
-				c.syncRegisterAfterChange()
+				err = c.syncRegisterAfterChange(err)
 			}
 			if err != nil {
 				return err

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,31 +24,49 @@ func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Re
 }
 
 // syncRegister brings the first admin's copy of the register and the cluster's up to date with each other.
-// A failure does not stop the command, whose own work needs only the cluster.
-func (c *invocation) syncRegister() {
+// It fails only if that copy has a fault, such as a full disk. An admin who keeps it read-only, or whose cluster does not answer, gets a note.
+func (c *invocation) syncRegister() error {
 	admin, err := c.loadProfile()
 	if err != nil || !admin.Credentials.Identity.FirstAdmin() {
-		return
+		return nil
 	}
-	registrar, err := openRegistrar(c.cmd, admin)
-	if err == nil {
+	registrar, fault := openRegistrar(c.cmd, admin)
+	if fault == nil {
 		defer registrar.Close()
 		err = registrar.Connect(c.ctx, c.timeout)
+		fault = registrar.Unsaved()
 	}
-	if err != nil && c.ctx.Err() == nil {
-		note(c.cmd, "cannot bring %s up to date: %v", profile.RegisterDir, err)
+	if fault != nil && !errors.Is(fault, fs.ErrPermission) && !errors.Is(fault, syscall.EROFS) {
+		return fmt.Errorf("cannot bring %s up to date, so a restore would lack the latest revocations and settings: %w. Mend that, and run ledgerlock clients",
+			profile.RegisterDir, fault)
 	}
+	if err = cmp.Or(fault, err); err != nil && !errors.Is(c.ctx.Err(), context.Canceled) {
+		note(c.cmd, "cannot bring %s up to date, so a restore may lack the latest revocations and settings: %v", profile.RegisterDir, err)
+	}
+	return nil
 }
 
 // syncRegisterAfterChange is syncRegister for a command whose change may have been recorded, even if its time is up or it was interrupted.
-// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy.
-func (c *invocation) syncRegisterAfterChange() {
+// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy. It returns the change's failure, with its own.
+func (c *invocation) syncRegisterAfterChange(failure error) error {
 	const grace = 5 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), grace)
 	defer cancel()
 	after := *c
 	after.ctx = ctx
-	after.syncRegister()
+	switch err := after.syncRegister(); {
+	case err == nil:
+	case failure == nil:
+		return inForce(err)
+	default:
+		note(c.cmd, "%v", err)
+	}
+	return failure
+}
+
+// inForce words the failure to record a change that the cluster has made.
+func inForce(unrecorded error) error {
+	return fmt.Errorf("the change is in force, but this command %w", unrecorded)
 }
 
 // operatorCommands are all that an operator may run. The nodes refuse its other calls. This list also covers

@@ -39,8 +39,8 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	var options deploy.RestoreOptions
 	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
 	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
-	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register says so)")
-	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register says so)")
+	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
 	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
@@ -64,6 +64,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if cmd.Flags().Changed("history-retention") {
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
+			options.Topology = t
 			r, err := deploy.PrepareRestore(c.ctx, profile, folder.ReadOnly(*from), options)
 			if err != nil {
 				return err

@@ -41,7 +41,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 						r.History = history.Duration()
 					}
 				})
-				c.syncRegisterAfterChange()
+				err = c.syncRegisterAfterChange(err)
 			}
 			if err != nil {
 				return err

@@ -40,25 +40,29 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			for some := range slices.Chunk(names, 10_000) {
 				c.timer.Reset(c.timeout)
 				if err := c.Admin().RevokeNamesakes(c.ctx, some...); err != nil {
-					c.syncRegisterAfterChange()
-					return fmt.Errorf("%w (%d of %d are in force)", err, done, len(names))
+					return c.syncRegisterAfterChange(fmt.Errorf("%w (%d of %d are in force)", err, done, len(names)))
 				}
 				if done += len(some); done < len(names) {
 					note(cmd, "of %d: %d revoked", len(names), done)
 				}
 			}
 			took := time.Since(start).Round(time.Millisecond)
+			c.timer.Reset(c.timeout)
+			unrecorded := c.syncRegister()
 			roles, unknown, err := c.rolesOf(names)
 			if err != nil && !*unregistered {
-				return fmt.Errorf("the revocation is in force, but its spelling could not be checked: %w", err)
+				return fmt.Errorf("the revocation is in force, but its spelling could not be checked: %w", errors.Join(err, unrecorded))
 			}
 			// A client with a reserved name is from before the register, and that name is not misspelt.
 			suspect := func(name string) bool {
 				return !*namesake || !errors.Is(c.Admin().CheckRevocable(c.ctx, name), admin.ErrNotRevocable)
 			}
 			if !*unregistered && slices.ContainsFunc(unknown, suspect) {
-				return codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
-					"Every name has been revoked as it was given. For one that was enrolled offline elsewhere or by the first release, add --unregistered", someOf(unknown))
+				return errors.Join(codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
+					"Every name has been revoked as it was given. For one that was enrolled offline elsewhere or by the first release, add --unregistered", someOf(unknown)), unrecorded)
+			}
+			if unrecorded != nil {
+				return inForce(unrecorded)
 			}
 			text := fmt.Sprintf("Revoked the %s %s.", cmp.Or(roles[names[0]], "client"), quote(names[0]))
 			if list.path != "" {
@@ -93,8 +97,6 @@ func (c *invocation) checkRevocable(names []string, namesake bool) error {
 
 // rolesOf returns the roles that the register has, and those of the names that it lacks.
 func (c *invocation) rolesOf(names []string) (roles map[string]string, unknown []string, err error) {
-	c.timer.Reset(c.timeout)
-	c.syncRegister()
 	holders, err := c.Admin().Clients(c.ctx, "")
 	if err != nil {
 		return nil, nil, err

@@ -61,7 +61,7 @@ func OpenCARotation(admin *profile.Profile, dir string) (*CARotation, error) {
 
 // lockRotation keeps a rotation from replacing the first admin's profile.
 func lockRotation(admin *profile.Profile) (io.Closer, error) {
-	home, err := host.OpenDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, "rotation"))
+	home, err := host.OpenUsersDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, "rotation"))
 	if err != nil {
 		return nil, err
 	}

@@ -137,6 +137,8 @@ type RestoreOptions struct {
 	// These replace the backup's retentions, unless they are nil. A retention that was lengthened without this admin's knowledge
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
 	ContentsRetention, HistoryRetention *time.Duration
+	// Topology may set the periods, and lengthen the retentions. It may be the old cluster's, so it never shortens one. It may be nil.
+	Topology *topology.Topology
 }
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
@@ -181,6 +183,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 	}
 	settings := r.Backup.Map.Settings
 	r.setsRetention = o.ContentsRetention != nil || o.HistoryRetention != nil
+	if o.Topology != nil {
+		r.takeSettings(o.Topology)
+	}
 	if o.ContentsRetention != nil {
 		settings.ContentsRetentionMs = o.ContentsRetention.Milliseconds()
 	}
@@ -188,6 +193,20 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
 	return r, r.chooseRootKey(admin, o)
+}
+
+// takeSettings gives the backup's map those that a topology file has set.
+func (r *Restore) takeSettings(t *topology.Topology) {
+	s := r.Backup.Map.Settings
+	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
+	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)
+	lengthen := func(millis *int64, to topology.Duration) {
+		if longer := enrolment.LongerRetention(*millis, to.Milliseconds()); to.Given() && longer != *millis {
+			*millis, r.setsRetention = longer, true
+		}
+	}
+	lengthen(&s.ContentsRetentionMs, t.ContentsRetention)
+	lengthen(&s.HistoryRetentionMs, t.HistoryRetention)
 }
 
 // restoreIssuer returns the new cluster's CA. A rehearsal does without the key of the real one.

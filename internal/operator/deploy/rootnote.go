@@ -37,14 +37,10 @@ type rootNote struct {
 // rootNotes is what a directory's notes say together. A note that is missing has no ID.
 type rootNotes struct{ inUse, asked rootNote }
 
-// noteCluster names a cluster in a note. A rehearsal has the real cluster's ID, and keys of its own.
-func noteCluster(ca *pki.CA) string {
-	return strings.TrimSuffix(ca.Cluster.String()+"-"+ca.Rehearsal(), "-")
-}
-
 func writeRootNote(path string, ca *pki.CA, id string, at time.Time, more ...string) error {
-	fields := append([]string{noteCluster(ca), id, at.UTC().Format(time.RFC3339Nano)}, more...)
-	return host.WriteFile(host.DirAt(filepath.Dir(path)), filepath.Base(path), []byte(strings.Join(fields, " ")+"\n"))
+	fields := append([]string{ca.FileTag(), id, at.UTC().Format(time.RFC3339Nano)}, more...)
+	name := filepath.Base(path)
+	return host.WriteUsersFile(host.DirAt(filepath.Dir(path)), name, name+".tmp", []byte(strings.Join(fields, " ")+"\n"))
 }
 
 func readRootNote(path string) (cluster string, n rootNote, err error) {
@@ -78,7 +74,7 @@ func readRootNotes(admin *profile.Profile) (notes rootNotes, failure error) {
 			continue
 		}
 		cluster, n, err := readRootNote(filepath.Join(dir, entry.Name()))
-		if failure = cmp.Or(failure, err); cluster != noteCluster(admin.Credentials.CA) {
+		if failure = cmp.Or(failure, err); cluster != admin.Credentials.CA.FileTag() {
 			continue
 		}
 		newest := &notes.asked

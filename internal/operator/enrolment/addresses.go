@@ -50,11 +50,7 @@ func NoteAddresses(admin *profile.Profile, nodes, anchors []string) error {
 	}
 	// It takes no lock, which a status must not wait for. Of two writers one wins, and the next status adds what the other had.
 	name := filepath.Base(path) + addressesSuffix
-	return host.Replace(dir, name, name+"."+rand.Text(), func(f host.File) error {
-		host.LeaveToOwner(dir, f, ".")
-		_, err := f.WriteAt(register.Pack(m), 0)
-		return err
-	})
+	return host.WriteUsersFile(dir, name, name+"."+rand.Text(), register.Pack(m))
 }
 
 // Addresses returns a map with a node or an anchor at each address that has been noted.

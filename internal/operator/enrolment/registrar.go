@@ -34,6 +34,7 @@ type Registrar struct {
 	note     func(format string, args ...any)
 	known    *pb.ClusterMap // This has all that either copy holds. Only its values are set.
 	settings *pb.ClusterMap // These are the latest that the cluster has shown, or nil.
+	unsaved  error          // This is why the admin's copy could not be written at the last change.
 }
 
 // OpenRegistrar reads the admin's copy. Note is told of trouble that need not stop the command.
@@ -78,11 +79,16 @@ func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) err
 			return err
 		}
 	}
-	if err := r.writeCopy(ctx); err != nil && r.pool == nil {
-		r.note("these certificates are recorded nowhere, since the register can't be written: %v", err)
+	if r.unsaved = r.writeCopy(ctx); r.unsaved != nil && r.pool == nil {
+		r.note("these certificates are recorded nowhere, since the register can't be written: %v", r.unsaved)
+	} else if r.unsaved != nil && len(certificates) > 0 {
+		r.note("only the cluster has a record of these certificates, since %s can't be written: %v", profile.RegisterDir, r.unsaved)
 	}
 	return nil
 }
+
+// Unsaved says why the admin's copy lacks what the last exchange has shown, or returns nil.
+func (r *Registrar) Unsaved() error { return r.unsaved }
 
 // exchange gives the cluster what it lacks, and takes what it has.
 func (r *Registrar) exchange(ctx context.Context) error {
@@ -129,7 +135,7 @@ func (r *Registrar) copyPath() string {
 	if r.admin.Path == "" || !r.admin.Credentials.Identity.FirstAdmin() {
 		return ""
 	}
-	return filepath.Join(filepath.Dir(r.admin.Path), profile.RegisterDir, r.admin.Credentials.CA.Cluster.String())
+	return filepath.Join(filepath.Dir(r.admin.Path), profile.RegisterDir, r.admin.Credentials.CA.FileTag())
 }
 
 func (r *Registrar) readCopy() error {
@@ -154,7 +160,7 @@ func (r *Registrar) writeCopy(ctx context.Context) error {
 	if path == "" || len(r.known.Values) == 0 && r.settings == nil {
 		return nil
 	}
-	dir, err := host.OpenDir(filepath.Dir(path))
+	dir, err := host.OpenUsersDir(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
@@ -169,7 +175,8 @@ func (r *Registrar) writeCopy(ctx context.Context) error {
 	if err := r.readCopy(); err != nil {
 		return err
 	}
-	return errors.Join(host.WriteFile(dir, filepath.Base(path), register.Pack(r.known)), r.writeSettings(dir))
+	name := filepath.Base(path)
+	return errors.Join(host.WriteUsersFile(dir, name, name+".tmp", register.Pack(r.known)), r.writeSettings(dir))
 }
 
 // CarryOver adds to a restored cluster's map the revocations and entries that are newer than its backup.

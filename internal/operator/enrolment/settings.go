@@ -66,7 +66,8 @@ func (r *Registrar) writeSettings(dir host.Dir) error {
 	if saved, _ := r.readSettings(); !later(r.settings, saved) { // A file that can't be read is replaced.
 		return nil
 	}
-	return host.WriteFile(dir, filepath.Base(r.copyPath())+settingsSuffix, register.Pack(r.settings))
+	name := filepath.Base(r.copyPath()) + settingsSuffix
+	return host.WriteUsersFile(dir, name, name+".tmp", register.Pack(r.settings))
 }
 
 // CarrySettings gives a backup's map the quotas and the retentions that were set after it.
@@ -77,14 +78,14 @@ func (r *Registrar) CarrySettings(m *pb.ClusterMap) error {
 		return err
 	}
 	s := m.Settings
-	s.ContentsRetentionMs = longer(s.ContentsRetentionMs, saved.Settings.GetContentsRetentionMs())
-	s.HistoryRetentionMs = longer(s.HistoryRetentionMs, saved.Settings.GetHistoryRetentionMs())
+	s.ContentsRetentionMs = LongerRetention(s.ContentsRetentionMs, saved.Settings.GetContentsRetentionMs())
+	s.HistoryRetentionMs = LongerRetention(s.HistoryRetentionMs, saved.Settings.GetHistoryRetentionMs())
 	m.Values = register.With(slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.QuotaPrefix) }), saved.Values)
 	return nil
 }
 
-// longer compares retentions, of which 0 is for ever.
-func longer(a, b int64) int64 {
+// LongerRetention compares retentions, of which 0 is for ever.
+func LongerRetention(a, b int64) int64 {
 	if a == 0 || b == 0 {
 		return 0
 	}

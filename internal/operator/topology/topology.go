@@ -47,11 +47,16 @@ type Machine struct {
 type Duration struct {
 	time.Duration
 	malformed error // This is kept for the checks, which can name its line.
+	given     bool
 }
+
+// Given reports whether a file has set the duration, even to 0.
+func (d Duration) Given() bool { return d.given }
 
 // UnmarshalText reads a duration.
 func (d *Duration) UnmarshalText(text []byte) error {
 	var err error
+	d.given = true
 	if d.Duration, err = ParseDuration(string(text)); err != nil {
 		d.malformed = fmt.Errorf(`%q is not a duration such as "500ms", "10m", "24h" or "30d"`, text)
 	}

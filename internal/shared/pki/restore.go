@@ -5,6 +5,7 @@ import (
 	"crypto/x509/pkix"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 )
 
@@ -47,6 +48,11 @@ func NewRehearsalIssuer(cluster ClusterID, tag string, now time.Time) (*Issuer, 
 
 // Rehearsal is the tag of the rehearsal that the CA was made for. It is empty for a real cluster.
 func (ca *CA) Rehearsal() string { return tagIn(&ca.Certificate.Subject, rehearsalMark) }
+
+// FileTag names the cluster in an admin's files. A rehearsal has the real cluster's ID, and must share none of those with it.
+func (ca *CA) FileTag() string {
+	return strings.TrimSuffix(ca.Cluster.String()+"-"+ca.Rehearsal(), "-")
+}
 
 // Kindred reports whether a certificate says that it is of this cluster, under any of its CAs, and not of another rehearsal. It verifies nothing.
 func (ca *CA) Kindred(cert *x509.Certificate) bool {

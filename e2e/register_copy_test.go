@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func TestARehearsalsProfileBesideTheRealOneSharesNoRegister(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backup := c.admin(), t.TempDir()
+	a1 := admin.enroll("a1", "--write", "a1/")
+	admin.run(ok, "retention", "--history", "30d")
+	admin.run(ok, "backup", "create", backup)
+	from := []string{"--from", backup, "--root-keys", c.Path("node-1/root-keys")}
+	rehearsal, drill := admin.restored(append(from, "--rehearsal")...), newShell(t, c.Path("drill.toml"))
+	check(t, os.WriteFile(drill.profile, read(rehearsal.Path("admin.toml")), 0o600))
+	drill.run(ok, "revoke", "a1")
+
+	admin.run(ok, "retention", "--history", "90d")
+	a1.commits("a1/x")
+	c.each(c.Machines(), c.Kill)
+	admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, from...)...).says("kept for 90d")
+}
+
+func TestAChangeThatTheAdminsCopyCannotTakeFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin := c.admin()
+	a1 := admin.enroll("a1", "--write", "a1/")
+	// No file can be made under this name, as on a full disk.
+	obstacle := filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".tmp")
+	check(t, os.MkdirAll(filepath.Join(obstacle, "inside"), 0o700))
+	for _, change := range [][]string{{"revoke", "a1"}, {"retention", "--history", "30d"}, {"quota", "--live", "5MiB"}} {
+		admin.run(failed, change...).says("the change is in force", "cannot bring ca.register up to date")
+	}
+	a1.isRevoked("a1/x")
+	admin.run(failed, "clients").says("a1", "cannot bring ca.register up to date")
+	admin.run(ok, "enroll", "a2", "--write", "a2/", "--out", filepath.Join(t.TempDir(), "a2.toml")).says("only the cluster has a record")
+	check(t, os.RemoveAll(obstacle))
+	admin.run(ok, "clients")
+}
+
+func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
+	t.Parallel()
+	const user = 4711
+	c, home := start(t, local.Options{Nodes: 1}), t.TempDir()
+	root := newShell(t, filepath.Join(home, profile.AdminFile))
+	check(t, os.WriteFile(root.profile, read(c.Path(profile.AdminFile)), 0o600))
+	if os.Geteuid() != 0 || os.Chown(home, user, user) != nil || os.Chown(root.profile, user, user) != nil {
+		t.Skip("only root can give a file away")
+	}
+	c.admin().run(ok, "quota", "--live", "5MiB") // This gives the map something to note.
+	for _, args := range [][]string{{"shard", "list"}, {"status"}, {"keys", "root", "status"}} {
+		root.run(ok, args...)
+	}
+	files := 0
+	check(t, filepath.Walk(home, func(path string, info fs.FileInfo, err error) error {
+		if files++; err == nil && host.OwnerOf(info) != user {
+			t.Errorf("%s belongs to %d", path, host.OwnerOf(info))
+		}
+		return err
+	}))
+	if want := 7; files != want { // These are two directories, the profile, its root key's note, and three files of the register.
+		t.Errorf("found %d files, want %d", files, want)
+	}
+}
