@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -70,4 +73,40 @@ func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
 	if want := 7; files != want { // These are two directories, the profile, its root key's note, and three files of the register.
 		t.Errorf("found %d files, want %d", files, want)
 	}
+}
+
+// slowDoor returns an address that leads to another, and holds up each connection but the first.
+func slowDoor(t *testing.T, to string, delay time.Duration) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for wait := time.Duration(0); ; wait = delay {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			time.AfterFunc(wait, func() {
+				defer near.Close()
+				if far, err := net.Dial("tcp", to); err == nil {
+					go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+					_, _ = io.Copy(near, far)
+				}
+			})
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestARetentionIsNotedThoughADialIsSlow(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, backup := c.admin(), t.TempDir()
+	admin.run(ok, "retention", "--history", "30d")
+	admin.run(ok, "backup", "create", backup)
+	far, slow := newShell(t, c.Path("far.toml")), must(profile.Load(admin.profile))
+	slow.Addresses = []string{slowDoor(t, slow.Addresses[0], 6*time.Second)}
+	check(t, os.WriteFile(far.profile, slow.Marshal(), 0o600))
+	far.run(ok, "retention", "--history", "90d", "--timeout", patience.String())
+	c.each(c.Machines(), c.Kill)
+	admin.run(failed, "restore", "--dir", t.TempDir(), "--from", backup, "--root-keys", c.Path("node-1/root-keys")).says("kept for 90d")
 }

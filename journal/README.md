@@ -154,7 +154,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged record or value in a shard's last store makes a salvage take nothing.
-- [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child can't be accepted while the map calls it unborn.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
@@ -166,7 +165,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
-- [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
@@ -289,6 +287,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
+- [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
 - [manifest-bit-deletes-tables](bugs/manifest-bit-deletes-tables.md): One flipped bit in a manifest made a node delete the store's tables.
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that was cut between two records, or deleted, ignored its copy.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
@@ -339,6 +338,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [regional-run-commits-after-abort](bugs/regional-run-commits-after-abort.md): A regional profile's run committed after the admin's abort.
 - [regional-run-overwrites-hotfix-after-loss](bugs/regional-run-overwrites-hotfix-after-loss.md): After an accepted loss, a regional run overwrote a hotfix.
 - [regional-wave-overwrites-hotfix](bugs/regional-wave-overwrites-hotfix.md): A regional profile's run overwrote a hotfix that the rollout's record knew of.
+- [rehearsal-shares-register](bugs/rehearsal-shares-register.md): A rehearsal's profile beside the real one shared its register.
 - [release-restores-combined-backup](bugs/release-restores-combined-backup.md): The second release restored a combined backup into a shard that never served.
 - [released-rollout-hotfix-overwritten](bugs/released-rollout-hotfix-overwritten.md): A rollout that the second release began elsewhere can overwrite a hotfix.
 - [removed-nodes-block-accept-loss](bugs/removed-nodes-block-accept-loss.md): After `node remove` of two dead nodes, `accept-loss` could never finish.
@@ -353,6 +353,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [resolve-scans-every-head](bugs/resolve-scans-every-head.md): Each Resolve searched all heads while it held the state directory.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.
 - [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
+- [restore-ignores-topology-retention](bugs/restore-ignores-topology-retention.md): `restore` ignored the settings in its topology file.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
@@ -362,11 +363,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revert-says-replaced-version-stays](bugs/revert-says-replaced-version-stays.md): A repeated revert said that the rollout's version stayed, after it had been replaced.
 - [revert-skips-region-and-exits-0](bugs/revert-skips-region-and-exits-0.md): A revert exited 0, and left a region on the rollout's version.
 - [revocation-dated-ahead-after-loss](bugs/revocation-dated-ahead-after-loss.md): After a loss or a restore, revocations were dated 11 minutes ahead.
+- [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exited 0 for a misspelt name.
 - [rollback-cannot-be-acknowledged](bugs/rollback-cannot-be-acknowledged.md): A damaged state directory turned an accepted loss into a rollback for ever.
 - [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [rollout-id-takes-two-contents](bugs/rollout-id-takes-two-contents.md): A rollout committed an edited file in its next region.
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
+- [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
 - [rotation-ends-bench-set-up](bugs/rotation-ends-bench-set-up.md): A key rotation ended `bench` before it measured.
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.
@@ -413,11 +416,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
 - [size-estimate-races-with-compaction](bugs/size-estimate-races-with-compaction.md): Estimating a store's size raced with its compactions.
+- [slow-dial-leaves-retention-unnoted](bugs/slow-dial-leaves-retention-unnoted.md): After a slow dial, `retention` did not note its change.
 - [slow-download-taken-for-silence](bugs/slow-download-taken-for-silence.md): A download on a thin link was taken for silence.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks lost their first leader after a power cut.
+- [split-fails-beside-accepted-loss](bugs/split-fails-beside-accepted-loss.md): `shard split` failed while a loss was being accepted.
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.
 - [stall-within-a-tls-record-is-never-closed](bugs/stall-within-a-tls-record-is-never-closed.md): A connection that stopped within a small request was never closed.
@@ -451,6 +456,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unverified-evidence-after-ca-rotate](bugs/unverified-evidence-after-ca-rotate.md): Unverified evidence got a signed loss after the CA was replaced.
 - [unwritable-state-swallows-later-change](bugs/unwritable-state-swallows-later-change.md): With a read-only state directory, a later change was reported and never made.
 - [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
+- [unwritten-register-goes-unsaid](bugs/unwritten-register-goes-unsaid.md): Commands said nothing when they could not write `ca.register/`.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-call-hides-its-cause](bugs/waiting-call-hides-its-cause.md): A read of damaged contents could end with only "no leader" as its cause.

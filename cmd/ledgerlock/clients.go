@@ -21,7 +21,7 @@ A name that only the first release has enrolled is missing until it is enrolled 
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
-			unrecorded := c.syncRegister()
+			unrecorded := c.syncRegister(c.ctx)
 			holders, err := c.Admin().Clients(c.ctx, strings.Join(args, ""))
 			if err != nil {
 				return err

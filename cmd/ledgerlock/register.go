@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -23,42 +23,44 @@ func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Re
 	return enrolment.OpenRegistrar(admin, func(format string, args ...any) { note(cmd, format, args...) })
 }
 
-// syncRegister brings the first admin's copy of the register and the cluster's up to date with each other.
-// It fails only if that copy has a fault, such as a full disk. An admin who keeps it read-only, or whose cluster does not answer, gets a note.
-func (c *invocation) syncRegister() error {
+// syncRegister brings the first admin's copy of the register and the cluster's up to date with each other, with a time-out of its own.
+// If a repeat could never succeed, because the copy is read-only or the cluster refuses its news, that gets a note and is no failure.
+func (c *invocation) syncRegister(ctx context.Context) error {
 	admin, err := c.loadProfile()
 	if err != nil || !admin.Credentials.Identity.FirstAdmin() {
 		return nil
 	}
-	registrar, fault := openRegistrar(c.cmd, admin)
-	if fault == nil {
+	registrar, err := openRegistrar(c.cmd, admin)
+	if err == nil {
 		defer registrar.Close()
-		err = registrar.Connect(c.ctx, c.timeout)
-		fault = registrar.Unsaved()
+		if err = registrar.Connect(ctx, c.timeout); err == nil {
+			err = registrar.Unsaved()
+		}
 	}
-	if fault != nil && !errors.Is(fault, fs.ErrPermission) && !errors.Is(fault, syscall.EROFS) {
-		return fmt.Errorf("cannot bring %s up to date, so a restore would lack the latest revocations and settings: %w. Mend that, and run ledgerlock clients",
-			profile.RegisterDir, fault)
+	if err == nil {
+		return nil
 	}
-	if err = cmp.Or(fault, err); err != nil && !errors.Is(c.ctx.Err(), context.Canceled) {
-		note(c.cmd, "cannot bring %s up to date, so a restore may lack the latest revocations and settings: %v", profile.RegisterDir, err)
+	err = fmt.Errorf("cannot bring %s up to date, so a restore may lack the latest revocations and settings: %w", profile.RegisterDir, err)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, link.ErrInvalid) {
+		note(c.cmd, "%v", err)
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w. Mend that, and run ledgerlock clients", err)
 }
 
 // syncRegisterAfterChange is syncRegister for a command whose change may have been recorded, even if its time is up or it was interrupted.
-// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy. It returns the change's failure, with its own.
+// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy. It returns the change's failure, or else its own.
 func (c *invocation) syncRegisterAfterChange(failure error) error {
+	if failure == nil {
+		if err := c.syncRegister(c.cmd.Context()); err != nil {
+			return inForce(err)
+		}
+		return nil
+	}
 	const grace = 5 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), grace)
 	defer cancel()
-	after := *c
-	after.ctx = ctx
-	switch err := after.syncRegister(); {
-	case err == nil:
-	case failure == nil:
-		return inForce(err)
-	default:
+	if err := c.syncRegister(ctx); err != nil {
 		note(c.cmd, "%v", err)
 	}
 	return failure

@@ -47,8 +47,9 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 				}
 			}
 			took := time.Since(start).Round(time.Millisecond)
+			c.timer.Stop()
+			unrecorded := c.syncRegister(cmd.Context())
 			c.timer.Reset(c.timeout)
-			unrecorded := c.syncRegister()
 			roles, unknown, err := c.rolesOf(names)
 			if err != nil && !*unregistered {
 				return fmt.Errorf("the revocation is in force, but its spelling could not be checked: %w", errors.Join(err, unrecorded))
