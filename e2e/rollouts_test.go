@@ -204,7 +204,7 @@ func TestRolloutWithNoRecordUndoesNothingAndCanBeReverted(t *testing.T) {
 	c.commitAll(map[string]string{"site/3": "hotfix"})
 	rollout := []string{"rollout", "-", "--prefix", "site/", "--id", id}
 	sh.with("edited").run(reused, rollout...)
-	sh.with("bad").run(failed, append(rollout, "--objects", names(t, "site/3"))...).says("no record")
+	sh.with("bad").run(failed, append(rollout, "--objects", names(t, "site/3"))...).says("the ID has committed on some objects", "no record")
 	sh.run(ok, "rollouts", "revert", id, "--prefix", "site/", "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 2})
 	sh.with("bad").run(closed, rollout...)
 	old["site/3"] = "hotfix"

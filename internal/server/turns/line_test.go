@@ -42,3 +42,27 @@ func TestHolderCannotProlongItsTurnByLosingAgain(t *testing.T) {
 	}
 	must.Equal(t, refuse(l, maxAnswers, 5000, 0), false)
 }
+
+func TestLineDoesNotWaitForAWriterThatIsPresumedGone(t *testing.T) {
+	l := &line{holder: &writer{name: "impatient", id: proof.ID{1}}}
+	for id := range byte(maxLapses) {
+		l.waiting = append(l.waiting, &writer{name: "impatient", id: proof.ID{2 + id}})
+	}
+	for range maxLapses {
+		must.Equal(t, refuse(l, 1, 0, 0), true)
+		l.noteLapse()
+		l.advance(0)
+	}
+	must.Equal(t, refuse(l, 1, 0, 0), false)
+}
+
+// Its client may not say that it persists, as those of earlier releases don't.
+func TestClosedCommitKeepsABriefTurnWhileOthersWait(t *testing.T) {
+	l := &line{holder: &writer{name: "commits"}, waiting: []*writer{{name: "other", id: proof.ID{1}}}}
+	request := &pb.Request{Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
+	closed := &ledger.Result{Statement: proof.Statement{Kind: proof.Closure}}
+	must.Equal(t, l.keepsTurn(request, closed, 0), true)
+	must.Equal(t, l.deadline, pb.BriefTurn)
+	l.waiting = nil
+	must.Equal(t, l.keepsTurn(request, closed, 0), false)
+}
