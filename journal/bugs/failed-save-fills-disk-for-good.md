@@ -16,7 +16,7 @@ A failed append left its bytes in the log, and a mebibyte of garbage was allowed
 
 ## Fix
 
-On Linux the log is rewritten once it is mostly garbage and larger than the disk's free space. After a write that runs out of space all the same, the torn end is cut off. If that leaves too little, the log is cut at the last point where it held exactly the intents that are still open, and is then rewritten from memory. A crash between the two loses only the newest heads. If a new log does not fit, the writer appends to the old one. This also mends a disk that an older release has filled.
+On Linux the log is rewritten once it is mostly garbage and larger than the disk's free space. After a write that runs out of space all the same, the torn end is cut off. If that leaves too little, the log is cut at the last point where it held exactly the intents that are still open, and is then rewritten from memory. Its marks and heads are [written at the cut](full-disk-cuts-mark-and-proofs.md) first. If a new log does not fit, the writer appends to the old one. This also mends a disk that an older release has filled.
 
 A file in reserve was rejected, since it would not help those disks, and would take room on every other.
 

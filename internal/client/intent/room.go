@@ -2,6 +2,8 @@ package intent
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -9,6 +11,7 @@ import (
 
 // A rewrite needs room for a second log, which only the rewrite would free. So the log is rewritten early on a disk
 // that is filling. If the disk is full all the same, the end of the log is cut off to make that room.
+// The rewrite may still fail, so the marks and the heads are first written at the cut, over what is to go.
 
 // roomSlack is for the records that the state's size leaves out, and for the disk's blocks.
 const roomSlack = 32 << 10
@@ -45,24 +48,53 @@ func (d *Directory) makeRoom() (sound, rewrite bool) {
 		l.file = nil
 		return false, false
 	}
-	end := d.state.cutPoint(data[:l.end], l.end-d.rewriteRoom())
+	end := d.state.cutPoint(data[:l.end], l.end-d.rewriteRoom()-int64(d.state.headBytes))
 	if end == int64(len(data)) {
 		return true, false
 	}
 	file, can := l.file.(interface{ Truncate(int64) error })
-	if !can || file.Truncate(end) != nil {
+	if !can {
+		return false, false
+	}
+	rewrite = end < l.end
+	if kept := d.state.appendKept(nil, rewrite); len(kept) > 0 {
+		if _, err := l.file.WriteAt(kept, end); err != nil || l.file.Sync() != nil {
+			return false, false
+		}
+		end += int64(len(kept))
+	}
+	if file.Truncate(end) != nil {
 		return false, false
 	}
 	// Another process may have read beyond the new end, so it must start again.
-	rewrite, l.end, l.last, l.torn, l.edition = end < l.end, end, nil, false, host.Random()|1
+	l.end, l.last, l.torn, l.edition = end, nil, false, host.Random()|1
 	if _, err := l.file.WriteAt(appendHeader(nil, Format, d.cluster, l.edition), 0); err != nil {
 		l.edition = 0
 	}
 	return l.edition != 0, rewrite
 }
 
+// appendKept appends what a cut must not take. Even a torn end may be the reason for a mark.
+func (s *state) appendKept(b []byte, withHeads bool) []byte {
+	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
+		if l := s.intents[k].label; l.shown || l.listed {
+			b = change{key: k, saved: saved{label: label{shown: l.shown, listed: l.listed}}, left: true}.appendTo(b)
+		}
+	}
+	if !withHeads {
+		return b
+	}
+	for _, h := range s.all {
+		if h.size > 0 {
+			b = s.appendHeads(b, h)
+		}
+	}
+	s.forgetShared()
+	return s.appendDirty(b, 0)
+}
+
 // cutPoint returns the last end of a record, up to a limit, at which the log has the same intents as it has in whole,
-// less those that have been dropped since. So a crash after a cut there loses only hints. If there is none, it is the log's end.
+// less those that have been dropped since. If there is none, it is the log's end.
 func (s *state) cutPoint(log []byte, limit int64) int64 {
 	cut, open, dropped := int64(headerSize), map[key]bool{}, 0
 	scan(log[headerSize:], func(k kind, object string, fields []byte) {

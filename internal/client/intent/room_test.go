@@ -14,6 +14,8 @@ import (
 type smallDir struct {
 	host.Dir
 	room int64
+	// noInodes makes it refuse every new file.
+	noInodes bool
 }
 
 func (d *smallDir) used() (bytes int64) {
@@ -32,6 +34,9 @@ func (d *smallDir) Open(name string) (host.File, error) {
 }
 
 func (d *smallDir) Create(name string) (host.File, error) {
+	if d.noInodes {
+		return nil, syscall.ENOSPC
+	}
 	f, err := d.Dir.Create(name)
 	return smallFile{f, d}, err
 }
@@ -61,7 +66,7 @@ func (d *smallDir) client() *Directory {
 }
 
 func TestGarbageNeverFillsASmallDiskForGood(t *testing.T) {
-	disk := &smallDir{host.DirAt(t.TempDir()), 200 << 10}
+	disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: 200 << 10}
 	d := disk.client()
 	check(t, d.Save(ctx, object, id(1), request(1, 100)))
 	prove(d, 7)
@@ -98,7 +103,7 @@ func TestALogThatHasFilledItsDiskTakesIntentsAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := change{key: key{object, id(1)}, saved: saved{request: request(1, 100)}}.appendTo(appendHeader(nil, Format, cluster, 1))
-			disk := &smallDir{host.DirAt(t.TempDir()), int64(len(log) + len(garbage))}
+			disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: int64(len(log) + len(garbage))}
 			check(t, host.WriteFile(disk.Dir, fileName, append(log, garbage...)))
 			reader, d := disk.client(), disk.client()
 			expectUnsettled(t, reader, "[1]")
@@ -106,6 +111,32 @@ func TestALogThatHasFilledItsDiskTakesIntentsAgain(t *testing.T) {
 			check(t, d.Close())
 			expectUnsettled(t, reader, "[1 2]")
 		})
+	}
+}
+
+func TestACutKeepsMarksAndProofsIfNoNewLogFollows(t *testing.T) {
+	disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: 1 << 20}
+	d := disk.client()
+	check(t, d.Save(ctx, object, id(1), request(1, 100)))
+	for n := range 5 {
+		check(t, d.Save(ctx, "other", id(n), request(n, 30_000)))
+		d.Settle("other", id(n))
+	}
+	check(t, d.NoteShown(ctx, object, id(1)))
+	prove(d, 7)
+	check(t, d.Close())
+
+	disk.room, disk.noInodes, d = disk.used(), true, disk.client()
+	_ = d.Save(ctx, "other", id(9), request(9, 1000)) // Either result is right.
+	_ = d.Close()
+	if disk.used() >= disk.room {
+		t.Fatal("the log has not been cut")
+	}
+	d = disk.client()
+	expectUnsettled(t, d, "[1]")
+	untold, err := d.SeemsUntold(ctx, object, id(1))
+	if proven, _ := d.Heads(object).Get(); untold || err != nil || proven != head(7) {
+		t.Errorf("seems untold: %t, %v; the proven head is %v", untold, err, proven)
 	}
 }
 
