@@ -28,6 +28,7 @@ const doubtPoll = 10 * time.Millisecond
 //
 // So is the error for an intent whose receipt Lookup has returned: at once for that of a Commit, and for that of a Put
 // once the object has changed again. The contents may then be a repeat or a new change. Resolve that ID to make them a new one.
+// If damage has left only the ID of an intent, InDoubt resolves that, and returns the same error if it has committed.
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
 	return c.inDoubt(ctx, object, func(k *call, r *Request) (bool, error) {
 		if r.contents.digest == proof.DeletionDigest || len(r.parse().Ciphertext) != len(contents)+seal.Overhead {
@@ -55,6 +56,12 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 		for i := 0; i < len(doubts) && err == nil; i++ {
 			d := doubts[i]
 			if d.UnderWay && !first && !slices.Contains(awaited, d.ID) {
+				continue
+			}
+			if d.Damaged && !d.UnderWay {
+				if err := k.closeDamaged(ctx, d.ID); err != nil {
+					return nil, cannotTell(object, d.ID, err)
+				}
 				continue
 			}
 			var r *Request
@@ -85,6 +92,17 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 			return nil, cannotTell(object, awaited[0], fmt.Errorf("it is still under way: %w", context.Cause(ctx)))
 		}
 	}
+}
+
+// closeDamaged drops an intent whose request is lost, once it can never commit. If it has, it may be what the caller is repeating.
+func (k *call) closeDamaged(ctx context.Context, id ID) error {
+	f, err := k.resolve(ctx, id)
+	if errors.Is(err, ErrTooOld) || err == nil && f.Kind == proof.Receipt {
+		return fmt.Errorf("its intent is damaged, and %w", intent.ErrShown)
+	} else if err == nil {
+		k.intents.Settle(k.object, id)
+	}
+	return err
 }
 
 // checkStillHead is for a request whose sender may be told, or have been told, that it committed. While its version is the head, the receipt

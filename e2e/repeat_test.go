@@ -241,6 +241,28 @@ func TestALineNeverGuessesAboutAnIntentThatWasRetriedByItsID(t *testing.T) {
 	d.commit(ok, "b").commits(id, 1)
 }
 
+func TestARepeatedLineCommitsOnceIfItsIntentIsDamaged(t *testing.T) {
+	t.Parallel()
+	d := newDoubter(t)
+	damage := func() {
+		path := filepath.Join(d.state, "intents.log")
+		log := must(os.ReadFile(path))
+		log[len(log)-len(d.contents)/2] ^= 1 // This is within the newest intent.
+		check(t, os.WriteFile(path, log, 0o600))
+	}
+	id := d.doubt(true, "arrived")
+	damage()
+	d.commit(unknown, "arrived").says(id, "damaged")
+	d.commit(ok, "arrived", "--id", id).commits(id, 1)
+	d.isAt("arrived", 1)
+
+	id = d.doubt(false, "held")
+	damage()
+	d.commit(ok, "held")
+	d.run(closed, "lookup", "held", id)
+	d.isAt("held", 1)
+}
+
 func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)

@@ -150,6 +150,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [copy-over-first-release-anchor](bugs/copy-over-first-release-anchor.md): A copy that undoes a run of the first release leaves no trace on an anchor.
+- [damaged-intent-commits-twice](bugs/damaged-intent-commits-twice.md): A flipped bit in an intent made a repeated line commit twice.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
@@ -251,6 +252,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
 - [first-release-rollout-hotfix-overwritten](bugs/first-release-rollout-hotfix-overwritten.md): A rollout that the first release began elsewhere could overwrite a hotfix.
 - [flipped-bit-on-half-full-disk](bugs/flipped-bit-on-half-full-disk.md): On disks that were over half full, the scrub's findings stopped the shard.
+- [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.

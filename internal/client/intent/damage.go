@@ -68,6 +68,19 @@ func (d *Directory) doubt(skipped []byte, last bool) {
 			d.state.intents[k] = v
 		}
 	}
+	if single || !last {
+		d.keepAnnounced()
+	}
+}
+
+// keepAnnounced is for damage that follows a label. That still names an ID which may have been sent, so it stays as an intent.
+// The cluster's ID stands in for its request, which no release can parse, and so none will send.
+func (d *Directory) keepAnnounced() {
+	c := d.state.announced
+	if _, found := d.state.intents[c.key]; c.key != (key{}) && !found {
+		d.state.save(c.key, saved{request: d.cluster[:], label: c.label})
+	}
+	d.state.announced = change{}
 }
 
 // doubtAside adds a mark for each intent to the records that were set aside, if one of their files is damaged.

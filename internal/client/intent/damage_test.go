@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -129,4 +130,22 @@ func TestAnIntentWhoseDropIsDamagedAsideDoesNotSeemUntold(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnIntentThatIsDamagedWithItsLabelStaysInDoubt(t *testing.T) {
+	sent := change{key: key{object, id(1)}, saved: saved{request: request(1, 100), label: label{owner: Program}}}
+	log := appendRecord(sent.appendTo(nil), kindHome, "key", []byte("address"))
+	inDoubt := func() bool {
+		d := New(host.Real, cluster, nil)
+		d.scanPastDamage(log, d.apply)
+		return len(d.state.intents) == 1
+	}
+	if clear(log[100:120]); !inDoubt() {
+		t.Fatal("an intent is forgotten though its label is intact")
+	}
+	var broken error
+	if clear(log[:120]); !inDoubt() {
+		broken = errors.New("the intent is forgotten")
+	}
+	known.Issue(t, "damaged-intent-commits-twice", broken)
 }

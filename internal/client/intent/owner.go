@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -238,6 +239,8 @@ type Doubt struct {
 	UnderWay bool
 	// Shown is set if its sender may have been told that it committed.
 	Shown bool
+	// Damaged is set if only its ID is left.
+	Damaged bool
 }
 
 // Doubts returns an object's intents that this kind of caller owns, or that have no known owner. The IDs rise.
@@ -271,7 +274,8 @@ func (d *Directory) Doubts(ctx context.Context, object string) (doubts []Doubt, 
 	for _, id := range d.state.idsOf(object, own) {
 		k := key{object, id}
 		sender := d.senderOf(k)
-		doubts = append(doubts, Doubt{id, d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender], d.state.intents[k].shown})
+		v, underWay := d.state.intents[k], d.calls.open[k] > 0 || sender != 0 && sender != d.calls.sender && !gone[sender]
+		doubts = append(doubts, Doubt{id, underWay, v.shown, bytes.Equal(v.request, d.cluster[:])})
 	}
 	return doubts, nil
 }
