@@ -38,18 +38,22 @@ func TestSalvagedNodesGoOnWhenTheirAnchorsReturn(t *testing.T) {
 
 // A node opens its stores only when it is asked, so its first offer takes longer than any other.
 func TestASalvageWaitsForTheBestDiskToOpen(t *testing.T) {
-	c := newCluster(t)
-	c.fill(1, 1)
-	restoreOthers := saveAll([]*server{c.b, c.c})
-	c.fill(2, 3)
-	c.holds(3)
-	each(c.anchors, (*server).kill)
-	restoreOthers()
-	c.a.onOpen = func() { host.Sleep(c.a.process.Context(), c.a.process, 2*time.Second) }
-	c.a.restart()
-	d := c.newDesk()
-	c.switchTo(c.writeFolders(d, d.backUp(true)))
-	c.holds(3)
+	for _, opening := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		t.Run(opening.String(), func(t *testing.T) {
+			c := newCluster(t)
+			c.fill(1, 1)
+			restoreOthers := saveAll([]*server{c.b, c.c})
+			c.fill(2, 3)
+			c.holds(3)
+			each(c.anchors, (*server).kill)
+			restoreOthers()
+			c.a.onOpen = func() { host.Sleep(c.a.process.Context(), c.a.process, opening) }
+			c.a.restart()
+			d := c.newDesk()
+			c.switchTo(c.writeFolders(d, d.backUp(true)))
+			c.holds(3)
+		})
+	}
 }
 
 // Opening a store that is aside pins every segment, and only the replica that opened it would let them go.
