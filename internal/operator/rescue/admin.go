@@ -59,7 +59,7 @@ func (a *Admin) Close() { a.pool.Close() }
 // view is the cluster at one moment.
 type view struct{ *pb.ClusterStatus }
 
-// look has each group commit an entry. If the control group did, the map is its own, and has been so throughout.
+// look has each group commit an entry. If the control group did, the map is its own, and has had that layout throughout.
 // Otherwise it is the newest that any node which answers has.
 func (a *Admin) look(ctx context.Context) (view, error) {
 	var behind error
@@ -78,9 +78,12 @@ func (a *Admin) look(ctx context.Context) (view, error) {
 			if v, behind = a.withNewestMap(ctx, v); behind == nil { // Otherwise the nodes pass that map on in time.
 				return v, nil
 			}
-		} else if m, err := a.pool.ChangeMap(ctx, nil); err != nil || m.Version == v.Map.Version {
+		} else if m, err := a.pool.ChangeMap(ctx, nil); err != nil {
 			a.newest = v.Map
 			return v, err
+		} else if m.Readdress(v.Moved); sameLayout(v.Map, m) {
+			v.Map, a.newest = m, m
+			return v, nil
 		}
 		host.Sleep(ctx, a.Runtime, link.Backoff(try))
 	}

@@ -59,7 +59,7 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 	}
 }
 
-// begin takes the first step, and returns the plan by which it was taken. A plan holds for one version of the map,
+// begin takes the first step, and returns the plan by which it was taken. A plan holds for one layout of the map,
 // so it is made again if anything has changed that, as long as it loses the same.
 func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 	for !p.Begun {
@@ -72,11 +72,11 @@ func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 				"Restore the cluster instead, which makes room", err)
 		}
 		if p.endSplit != nil { // The plan is then made again, for the newer map.
-			if m, err := a.pool.ChangeMap(ctx, p.endSplit); err != nil && m.GetVersion() <= p.endSplit.GetIfVersion() {
+			if m, err := a.changeLayout(ctx, p.planned, p.endSplit); err != nil && m.GetVersion() <= p.endSplit.GetIfVersion() {
 				return nil, err
 			}
 		}
-		if m, err = a.pool.ChangeMap(ctx, p.change); err == nil || m.GetVersion() <= p.change.GetIfVersion() {
+		if m, err = a.changeLayout(ctx, p.planned, p.change); err == nil || m.GetVersion() <= p.change.GetIfVersion() {
 			return p, err
 		}
 		if successor(m, p.Shard) != nil { // An earlier copy of the request may have done it.
@@ -225,7 +225,7 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, p *rel
 	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
 		return ctx.Err()
 	}
-	_, err = a.pool.ChangeMap(ctx, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
+	_, err = a.changeLayout(ctx, m, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
 }
 

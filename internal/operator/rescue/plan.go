@@ -26,8 +26,9 @@ type Plan struct {
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	dir    host.Dir
-	change *pb.MapChange
+	dir     host.Dir
+	planned *pb.ClusterMap // The changes are made for this map.
+	change  *pb.MapChange
 	// endSplit has to come before that change if the map still calls the shard unborn (unborn.go). Otherwise it is nil.
 	endSplit *pb.MapChange
 	copied   map[uint32]uint64 // This holds the bytes that each new replica last had.
@@ -83,7 +84,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, copied: map[uint32]uint64{}}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, planned: v.Map, copied: map[uint32]uint64{}}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)
 	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {

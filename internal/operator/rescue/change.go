@@ -1,0 +1,36 @@
+package rescue
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// sameLayout reports whether two maps differ in no more than their enrolments and revocations. No plan depends on those,
+// and a script may change them faster than a plan can be made.
+func sameLayout(a, b *pb.ClusterMap) bool {
+	layout := func(m *pb.ClusterMap) *pb.ClusterMap {
+		m = m.CloneVT()
+		m.Version, m.Values = 0, slices.DeleteFunc(m.Values, register.Owns)
+		return m
+	}
+	return a.Version == b.Version || layout(a).EqualVT(layout(b))
+}
+
+// changeLayout makes a change that was planned for one map, on any later one with the same layout. It answers as ChangeMap does.
+func (a *Admin) changeLayout(ctx context.Context, planned *pb.ClusterMap, change *pb.MapChange) (*pb.ClusterMap, error) {
+	for change = change.CloneVT(); ; {
+		m, err := a.pool.ChangeMap(ctx, change)
+		if err == nil || m.GetVersion() <= change.GetIfVersion() || !sameLayout(planned, m) {
+			return m, err
+		}
+		for _, shard := range change.Shards {
+			if shard.Loss.GetDeletedAt() == change.GetIfVersion()+1 {
+				shard.Loss.DeletedAt = m.Version + 1
+			}
+		}
+		change.IfVersion = &m.Version
+	}
+}
