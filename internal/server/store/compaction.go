@@ -54,12 +54,7 @@ func (c *compactions) review(p *pebble.DB, advice Advice) {
 // CannotCompact reports whether Pebble's own work has met damage. It would try that again for ever, and no checkpoint succeeds
 // until the store has been opened again as Uncompacted.
 func (s *Store) CannotCompact() bool {
-	select {
-	case <-s.db.failed:
-		return errors.Is(s.db.failure, ErrCorrupt) && !s.config.Uncompacted
-	default:
-		return false
-	}
+	return errors.Is(s.db.pastFailure(), ErrCorrupt) && !s.config.Uncompacted
 }
 
 // checkUncompacted fails once the tables of such a store have piled up.

@@ -172,6 +172,16 @@ func (d *db) fail(err error) {
 	})
 }
 
+// pastFailure returns why a flush or a compaction has failed, or nil if none has.
+func (d *db) pastFailure() error {
+	select {
+	case <-d.failed:
+		return d.failure
+	default:
+		return nil
+	}
+}
+
 // use runs f unless the store is closed.
 func (d *db) use(f func(*pebble.DB) error) error {
 	d.following.RLock()
