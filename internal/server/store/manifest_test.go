@@ -144,6 +144,23 @@ func TestAManifestThatIsCutBetweenRecordsLosesNoCheckpoint(t *testing.T) {
 	}
 }
 
+// A record that crosses the end of a block is two pieces, so such a cut leaves a whole piece.
+func TestAManifestThatIsCutAtTheEndOfABlockLosesNoCheckpoint(t *testing.T) {
+	const block = 32 << 10
+	r := newRig(t, 0)
+	for len(r.read(r.manifest())) <= block {
+		r.entry(func() { r.SetValue(strings.Repeat("x", 3000), nil) }) // The manifest has each table's first and last keys.
+		r.checkpoint()
+	}
+	last := r.Stored()
+	must.Do(r.Close())
+	r.overwrite(r.manifest(), r.read(r.manifest())[:block])
+	_, err := store.Open(r.config)
+	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	must.Equal(t, r.Stored(), last)
+}
+
 func TestADeletedManifestIsReadFromItsCopy(t *testing.T) {
 	for _, withMarker := range []bool{false, true} {
 		r, _, _ := stoppedWithItsCopy(t)
