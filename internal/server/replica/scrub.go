@@ -187,8 +187,13 @@ func (r *Replica) Mend(ctx context.Context) {
 	peers := r.peers()
 	all := len(peers)
 	var allMended, newlyLeft int
+	var failed []store.Chunk
 	for _, u := range due[:min(len(due), mendStep)] {
+		asked := len(peers)
 		mended, left, answers, err := r.mendChunk(ctx, s, u.chunk, &peers)
+		if len(peers) < asked {
+			failed = append(failed, u.chunk)
+		}
 		u.askedAt, u.unheard = r.Runtime.Elapsed(), answers.complete < all || err != nil
 		if r.note(s, err, false); err != nil { // What was known still holds.
 			left = u.count
@@ -208,6 +213,7 @@ func (r *Replica) Mend(ctx context.Context) {
 		}
 		r.scrubbing.Unlock()
 	}
+	r.mendLast(failed)
 	if allMended > 0 {
 		r.syncMended(s)
 	}
@@ -216,6 +222,18 @@ func (r *Replica) Mend(ctx context.Context) {
 	}
 	if allMended > 0 || newlyLeft > 0 {
 		r.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
+	}
+}
+
+// mendLast moves some chunks to the end of the line. A peer that fails is asked for no more in that step, and may fail on the same chunk each time.
+func (r *Replica) mendLast(chunks []store.Chunk) {
+	r.scrubbing.Lock()
+	defer r.scrubbing.Unlock()
+	for _, chunk := range chunks {
+		if i := slices.IndexFunc(r.unmended, func(u unmended) bool { return u.chunk == chunk }); i >= 0 {
+			u := r.unmended[i]
+			r.unmended = append(slices.Delete(r.unmended, i, i+1), u)
+		}
 	}
 }
 

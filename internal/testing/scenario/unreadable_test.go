@@ -73,3 +73,21 @@ func TestASalvageReadsASegmentThatWasMissingAtAStart(t *testing.T) {
 	each(c.nodes, (*server).start)
 	must.Equal(t, c.newDesk().backUp(true).Parts[0].Log.LastIndex, last)
 }
+
+// Only b has the two versions that a lacks, and it takes too long to read one of them.
+func TestContentsThatAPeerFailsToSendHoldUpNoOthers(t *testing.T) {
+	for _, weak := range []int{3, 9} {
+		c := newCluster(t)
+		pieces := c.sealedVersions(12, 14<<10)
+		c.c.kill()
+		c.a.rotInLog(pieces[3])
+		c.a.rotInLog(pieces[9])
+		c.b.disk.WeakSector = pieces[weak]
+		c.a.restart()
+		c.RunFor(time.Minute)
+		must.Equal(t, c.a.replica().GetStore().GetMended(), 1)
+		c.b.disk.WeakSector = nil
+		c.RunFor(30 * time.Second)
+		must.Equal(t, c.a.replica().GetStore().GetMended(), 2)
+	}
+}

@@ -181,6 +181,7 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 	n := int(min(int64(len(b)), max(0, visible.size-offset)))
 	h.disk.ChargeRead(n)
 	clear(b[copy(b[:n], visible.data[min(offset, int64(len(visible.data))):]):n])
+	h.disk.chargeWeakSector(b[:n])
 	if n < len(b) {
 		return n, io.EOF
 	}

@@ -37,6 +37,8 @@ type Disk struct {
 	FailNext Failure
 	// Unreadable fails every read with an I/O error, though no byte is damaged.
 	Unreadable bool
+	// WeakSector, if set, is bytes that take 10 s to read.
+	WeakSector []byte
 	// Full fails whatever needs more space.
 	Full bool
 	// OnSync, if set, is called by the task that syncs: as it begins to wait, and once its writes are durable.

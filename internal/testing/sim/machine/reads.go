@@ -1,6 +1,10 @@
 package machine
 
-import "time"
+import (
+	"bytes"
+	"context"
+	"time"
+)
 
 // A store reads its files while it holds locks, so a task can't be suspended in a read. Instead it goes on ahead of
 // the world: its clock shows when the read would have ended, and its next wait lasts at least until then.
@@ -20,6 +24,13 @@ func (d *Disk) ChargeRead(size int) {
 		end = d.readUntil
 	}
 	w.current.readsEnd = end + d.ReadTime
+}
+
+// chargeWeakSector does suspend the task, so its store must not be swept or closed meanwhile.
+func (d *Disk) chargeWeakSector(read []byte) {
+	if w := d.world; d.WeakSector != nil && w.current != nil && bytes.Contains(read, d.WeakSector) {
+		w.wait(context.Background(), 10*time.Second)
+	}
 }
 
 // taskTime is the true time as the running task has it.
