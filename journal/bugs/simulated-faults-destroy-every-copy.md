@@ -8,10 +8,13 @@ Status: fixed
 
 **Cause.** The answer was true, and the test's expectation was wrong. One node's log had never reached the entry. The contents rotted on the second. A clone of the third, from an older disk, then copied the second's store, and the original was removed.
 
-**Fix.** That seed was required to give that error for that one version, and to pass every other check. Later changes have given it another course, so no seed has an exception now. Excusing the error wherever something has rotted was rejected, since it would hide a node that deletes a last copy. So another seed can still meet this, and must then be traced in the same way.
+**Fix.** That seed was required to give that error for that one version, and to pass every other check. Later changes have given it another course, so it has no exception now. Excusing the error wherever something has rotted was rejected, since it would hide a node that deletes a last copy. So another seed can still meet this, and must then be traced in the same way.
 
 Seed 301468 met it later. One node got an older log beside its current store, which pointed into a part of the log that was then gone. It rejoined, and left those contents to be mended in the background.
 The other two nodes were wiped within 80 ms of its opening that store, before it had mended them.
+
+Seed 242 met it in the same way, and has such an exception, for one version. A search of every node's files before and after each fault showed that the restore of one node took away the last copy.
+The seed had passed before only because its shard then refused service, so that the simulated operator brought that disk back. Reading the log again in a repair changed its timing.
 
 **Test.** `sim.TestSeeds`.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -165,7 +166,9 @@ func (s *sim) settle(c *caller) bool {
 				failure = c.Audit(ctx, object, 3)
 				s.checkFinalChain(ctx, c, object)
 			}
-			if failure != nil {
+			if errors.Is(failure, ledgerlock.ErrDamaged) && s.destroyed != "" && strings.Contains(failure.Error(), s.destroyed) {
+				s.log.Info("the faults have destroyed every copy", "of", s.destroyed)
+			} else if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 			}
 		})

@@ -34,6 +34,8 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
+	// destroyed names the one version, if any, whose contents a final read may find on no replica.
+	destroyed string
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer
@@ -57,9 +59,15 @@ type sim struct {
 	watchers
 }
 
+// destroyedBy has the seeds whose faults are known to take away the last disk with some contents. The read must say so, and all else must hold.
+var destroyedBy = map[uint64]string{
+	242: `version 4 of "site/1"`, // Within 0.4 s, one node gets an older log beside its store, and the other two are restored.
+}
+
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
 func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s := newSim(t, seed, out)
+	s.destroyed = destroyedBy[seed]
 	s.collectEagerly()
 	s.begin()
 	s.startFaults()
