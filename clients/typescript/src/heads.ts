@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { hex, sha256 } from "./bytes.js";
+import { equal, hex, sha256 } from "./bytes.js";
 import type { LossError } from "./errors.js";
 import { ProofSchema } from "./gen/client_pb.js";
 import { sameHead } from "./statement.js";
@@ -16,6 +16,8 @@ export class Heads {
   readonly #directory: string;
   readonly #trust: Trust;
   readonly #known = new Map<string, Proven>();
+  /** The saved heads whose loss has been acknowledged, but whose files could not be removed. */
+  readonly #givenUp = new Map<string, Proven>();
 
   constructor(directory: string, trust: Trust) {
     this.#directory = directory;
@@ -26,7 +28,8 @@ export class Heads {
   get(object: string): Proven | undefined {
     const known = this.#known.get(object);
     const saved = this.#load(object);
-    if (!saved || !isNewer(saved, known)) return known;
+    const givenUp = this.#givenUp.get(object);
+    if (!saved || !isNewer(saved, known) || (givenUp && equal(saved.proof.statement, givenUp.proof.statement))) return known;
     this.#known.set(object, saved);
     return saved;
   }
@@ -40,19 +43,21 @@ export class Heads {
     const exported = toBinary(ProofSchema, proven.proof);
     // A copy, because the proof's fields are views of its whole reply.
     this.#known.set(object, { statement: proven.statement, proof: fromBinary(ProofSchema, exported) });
+    const temporary = join(this.#directory, `${randomUUID()}.tmp`);
     try {
       mkdirSync(this.#directory, { recursive: true, mode: 0o700 });
-      const temporary = join(this.#directory, `${randomUUID()}.tmp`);
       writeFileSync(temporary, exported, { mode: 0o600 });
       renameSync(temporary, this.#path(object));
     } catch {
       // The head is still in memory, and a full or read-only disk must not hide a proven verdict.
+      remove(temporary);
     }
   }
 
   acknowledgeLoss(object: string): void {
     if (!this.losses.has(object)) throw new Error(`no call has reported a loss of ${JSON.stringify(object)}`);
-    rmSync(this.#path(object), { force: true });
+    const stays = remove(this.#path(object)) ? undefined : this.#load(object);
+    if (stays) this.#givenUp.set(object, stays);
     this.#known.delete(object);
     this.losses.delete(object);
   }
@@ -68,6 +73,16 @@ export class Heads {
 
   #path(object: string): string {
     return join(this.#directory, hex(sha256(object)));
+  }
+}
+
+/** Returns whether the file is gone. */
+function remove(path: string): boolean {
+  try {
+    rmSync(path, { force: true });
+    return true;
+  } catch {
+    return false;
   }
 }
 

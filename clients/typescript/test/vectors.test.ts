@@ -1,7 +1,7 @@
 // Every vector in docs/protocol-vectors.json.
 import assert from "node:assert/strict";
 import crypto, { X509Certificate } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import fs, { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -13,7 +13,7 @@ import type { RequestInit } from "../src/connection.js";
 import { frame } from "../src/frames.js";
 import { HelloSchema, KeysSchema, ProofSchema, ReplySchema, RequestSchema, TransactionSchema } from "../src/gen/client_pb.js";
 import { Heads } from "../src/heads.js";
-import { VerificationError, matchesContents, stringify, verify } from "../src/index.js";
+import { LossError, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
 import { parseId } from "../src/names.js";
 import type { Nodes } from "../src/nodes.js";
 import { get } from "../src/read.js";
@@ -159,6 +159,42 @@ test("a read", async (t) => {
   const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust) };
   const version = await get(new Calls(cluster, object, new Deadline(30_000)), 0n);
   assert.equal(version.status === "found" && hex(version.contents), vectors.read.contents);
+});
+
+test("heads on a disk that takes no change leave no files, and let a loss be acknowledged", (t) => {
+  const directory = mkdtempSync(join(tmpdir(), "ledgerlock-"));
+  t.after(() => {
+    t.mock.restoreAll();
+    syncBuiltinESMExports();
+    rmSync(directory, { recursive: true });
+  });
+  const refuse = (call: "rmSync" | "renameSync"): (() => void) => {
+    const { mock } = t.mock.method(fs, call, () => {
+      throw new Error("the disk refuses");
+    });
+    syncBuiltinESMExports();
+    return () => {
+      mock.restore();
+      syncBuiltinESMExports();
+    };
+  };
+  const proofs = vectors.proofs.map(({ exported }) => trust.verify(fromBinary(ProofSchema, bytes(exported))));
+  const proven = proofs.find(({ statement }) => statement.kind === "receipt");
+  assert.ok(proven);
+  const { object, head } = proven.statement;
+
+  const mend = refuse("renameSync");
+  new Heads(directory, trust).note(proven, undefined);
+  assert.deepEqual(readdirSync(directory), []);
+  mend();
+
+  const heads = new Heads(directory, trust);
+  heads.note(proven, undefined);
+  heads.losses.set(object, new LossError(object, head.version, 0n, false));
+  refuse("rmSync");
+  heads.acknowledgeLoss(object);
+  assert.equal(heads.get(object), undefined);
+  assert.equal(new Heads(directory, trust).get(object)?.statement.head.version, head.version);
 });
 
 test("no kind of vector goes untested", () => {
