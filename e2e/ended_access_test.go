@@ -39,7 +39,7 @@ func TestClientsDoesNotVouchForTheFirstReleasesRevocations(t *testing.T) {
 	readmitted := old.enroll("a1", "--write", "a1/")
 	readmitted.commits("a1/x")
 	admin.run(ok, "clients", "--json").says(`"revoked":false,"maybe_revoked":true`)
-	admin.run(ok, "revoke", "a1", "--unregistered")
+	admin.run(ok, "revoke", "a1")
 	admin.run(ok, "clients", "--json").says(`"revoked":true`)
 	readmitted.isRevoked("a1/x")
 }

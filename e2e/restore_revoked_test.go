@@ -37,7 +37,7 @@ func TestARestoreKeepsARevocationThatNeverFinished(t *testing.T) {
 
 	// New IDs are dated 11 minutes ahead by now. A revocation is not.
 	restored.put("config", "so that the floor is known")
-	restored.run(ok, "revoke", "a1", "--unregistered")
+	restored.run(ok, "revoke", "a1")
 	var shown struct {
 		At time.Time `json:"revoked_at"`
 	}

@@ -64,7 +64,7 @@ func TestOldRequestDoesNotUndoARevocation(t *testing.T) {
 	admin, dir := c.admin(), t.TempDir()
 	request := file(t, []byte(admin.run(ok, "request", "a1", "--key-file", filepath.Join(dir, "key.pem")).stdout.String()))
 	enroll := []string{"enroll", "a1", "--request", request, "--write", "a1/", "--out", filepath.Join(dir, "a1.toml")}
-	admin.run(ok, "revoke", "a1", "--unregistered")
+	admin.run(ok, "revoke", "a1")
 	admin.run(failed, enroll...).says("has been revoked", "--readmit")
 	admin.run(ok, append(enroll, "--offline")...)
 	newShell(t, filepath.Join(dir, "a1.toml")).run(failed, "get", "a1/config").says("has been revoked")
@@ -87,15 +87,4 @@ func TestRevokingAMisspeltNameFails(t *testing.T) {
 	listed.isRevoked("listed/x")
 	old.isRevoked("old/x")
 	admin.run(ok, "revoke", "old", "--unregistered")
-}
-
-// The register is empty, so a misspelt name and a real one look alike.
-func TestMisspellingANameOfTheFirstReleaseFails(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	admin, stolen := c.admin(), c.unrecorded("stolen", "stolen/")
-	admin.failsWith("not_found", "revoke", "stoeln")
-	admin.run(failed, "revoke", "stolen").says("--unregistered")
-	stolen.isRevoked("stolen/x")
-	admin.run(ok, "revoke", "stolen", "--unregistered")
 }

@@ -58,7 +58,8 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			suspect := func(name string) bool {
 				return !*namesake || !errors.Is(c.Admin().CheckRevocable(c.ctx, name), admin.ErrNotRevocable)
 			}
-			if !*unregistered && slices.ContainsFunc(unknown, suspect) {
+			// Until a name has been registered, all are unknown, and failing would tell a misspelling from nothing.
+			if !*unregistered && len(roles) > 0 && slices.ContainsFunc(unknown, suspect) {
 				return errors.Join(codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
 					"Every name has been revoked as it was given. For one that was enrolled offline elsewhere or by the first release, add --unregistered", someOf(unknown)), unrecorded)
 			}

@@ -1,6 +1,6 @@
-# `revoke` exited 0 for a misspelt name
+# `revoke` exits 0 for a misspelt name
 
-Status: fixed
+Status: open
 
 **Found by:** A reading of the project's own journal.
 
@@ -10,9 +10,12 @@ Status: fixed
 
 **Fix.** It still revokes every name, so that no script leaves a real one in, and then fails with `not_found` unless `--unregistered` is given. It also fails if it can't read the register. A guess by spelling was rejected: on a numbered fleet, every name is one letter from another.
 
-The first fix made an exception for an empty register, to spare the first release's scripts. That left the bug in just the clusters whose names can't be checked, so the exception is gone.
-Nothing records those names, so with `--unregistered` the admin vouches for the spelling.
+**Attempt.** We made it fail on an empty register too, and took that back. Each `revoke` in a first-release user's script then exited 1, for a real name as for a misspelt one, and a script that stops at an error would have left its later names in.
 
-**Tests.** `e2e.TestRevokingAMisspeltNameFails` and `e2e.TestMisspellingANameOfTheFirstReleaseFails` failed before.
+**Why the rest can't be fixed.** Nothing records the names that the first release enrolled, so a misspelt one and a real one are the same input. While the register is empty, failing would break every script of that release and catch nothing.
+
+**Tests.** `e2e.TestRevokingAMisspeltNameFails` failed before. `e2e.TestMisspellingANameOfTheFirstReleaseFails` is expected to fail.
 
 **Cost.** A script that revokes names which the register lacks needs the flag.
+
+Known issue: `revoke` can't check the spelling of a name that only the first release enrolled. With `--unregistered`, or while the register is empty, it only warns of a misspelling. Enroll those names again, which registers them.
