@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -51,6 +52,26 @@ func TestAddingNodesAgainWritesTheFolderThatWasCutShort(t *testing.T) {
 		must(os.Stat(filepath.Join(c.Path(name), "machine.toml")))
 	}
 	c.admin().run(failed, add...).says("no new node")
+}
+
+func TestAddingAnchorsAgainWritesTheFoldersThatWereCutShort(t *testing.T) {
+	t.Parallel()
+	c, ports := start(t, local.Options{Nodes: 1}), must(topology.ReservePorts(3))
+	defer ports.Release()
+	add := append([]string{"anchor", "add", "b"}, ports.Addresses...)
+	limited := c.admin()
+	limited.wrapper = []string{"/bin/sh", "-c", `ulimit -f 0; exec "$@"`, "sh"}
+	limited.run(failed, add...).says("The set is in the map")
+	c.admin().run(failed, "anchor", "add", "b", ports.Addresses[1], ports.Addresses[0], ports.Addresses[2]).says("never changes its size")
+	c.admin().run(ok, add...)
+	for i, name := range []string{"anchor-4", "anchor-5", "anchor-6"} {
+		if got := must(folder.Read(c.Path(name))).Listen; got != ports.Addresses[i] {
+			t.Errorf("%s listens on %q, want %s", name, got, ports.Addresses[i])
+		}
+	}
+	// A folder that has gone to its host is not written again.
+	check(t, os.RemoveAll(c.Path("anchor-4")))
+	c.admin().run(failed, add...).says("never changes its size")
 }
 
 func TestANewAnchorNeverGetsARemovedOnesName(t *testing.T) {

@@ -35,6 +35,12 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	}
 	t := topology.Of(m)
 	if members := t.AnchorsIn(set); len(members) > 0 {
+		if err := t.CheckMachines(); err != nil { // This fills in their defaults.
+			return nil, err
+		}
+		if anchors = halfAddedSet(dir, t, set, addresses); anchors != nil {
+			return anchors, c.installAnchors(dir, anchors)
+		}
 		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
 	}
 	change := new(pb.MapChange)
@@ -56,15 +62,43 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 	if err := t.CheckAliases(anchors...); err != nil {
 		return nil, err
 	}
+	if _, err := host.OpenDir(dir); err != nil {
+		return nil, err
+	}
+	for _, a := range anchors {
+		if err := writeFile(filepath.Join(dir, a.Name+addingSuffix), nil); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := r.Change(ctx, change); err != nil {
 		return nil, err
 	}
-	for i := range anchors {
-		if err := c.install(dir, pki.Anchor, &anchors[i]); err != nil {
-			return nil, fmt.Errorf("%w\nThe set is in the map. Write each missing folder with: ledgerlock anchor replace NAME", err)
+	return anchors, c.installAnchors(dir, anchors)
+}
+
+// halfAddedSet returns a set's anchors if the same command was cut short before it had written all their folders in dir, and otherwise nil.
+func halfAddedSet(dir string, t *topology.Topology, set string, addresses []string) []topology.Machine {
+	anchors := slices.DeleteFunc(slices.Clone(t.Anchors), func(a topology.Machine) bool { return a.AnchorSet != set })
+	same := slices.EqualFunc(anchors, addresses, func(a topology.Machine, address string) bool { return address == "" || address == a.Address })
+	if !same || !slices.ContainsFunc(anchors, func(a topology.Machine) bool { return HalfAdded(dir, a.Name) }) {
+		return nil
+	}
+	return anchors
+}
+
+// installAnchors writes the folders that are still to be written. Any other may be on its host by now, with records.
+func (c newCluster) installAnchors(dir string, anchors []topology.Machine) error {
+	for i, a := range anchors {
+		if HalfAdded(dir, a.Name) {
+			if err := c.install(dir, pki.Anchor, &anchors[i]); err != nil {
+				return fmt.Errorf("%w\nThe set is in the map. Run the command again to write the missing folders", err)
+			}
+		}
+		if err := os.Remove(filepath.Join(dir, a.Name+addingSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	return anchors, nil
+	return nil
 }
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.

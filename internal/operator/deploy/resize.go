@@ -127,10 +127,10 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	})
 }
 
-// addingSuffix marks a file that stands in for a node's folder, from before the map has the node until the folder is written.
+// addingSuffix marks a file that stands in for a machine's folder, from before the map has the machine until the folder is written.
 const addingSuffix = ".adding"
 
-// HalfAdded reports whether an earlier AddNode was cut short before it had written this node's folder in dir.
+// HalfAdded reports whether an earlier AddNode or AddAnchors was cut short before it had written this machine's folder in dir.
 func HalfAdded(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name+addingSuffix))
 	return err == nil && MustBeFree(filepath.Join(dir, name)) == nil
