@@ -92,10 +92,13 @@ func TestClientOverItsGrowthLimitStillLearnsEveryVerdict(t *testing.T) {
 
 	// A client that knows nothing of quotas must get the answer to its retry too.
 	restored := c.newClientOn(tenantID, c.NewDisk("state"))
-	before := c.a.figures().Failures
+	failures := func() string {
+		return fmt.Sprint(c.a.figures().Failures, c.b.figures().Failures, c.c.figures().Failures)
+	}
+	before := failures()
 	c.ends(restored.store(0, block, ledgerlock.WithID(first.ID)), "v1")
 	c.ends(restored.store(0, block+1, ledgerlock.WithID(first.ID)), "reused")
-	must.Equal(t, fmt.Sprint(c.a.figures().Failures), fmt.Sprint(before))
+	must.Equal(t, failures(), before)
 
 	began := c.Now()
 	for range 200 {
