@@ -183,8 +183,11 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	if s.ClockSkew = time.Duration(n.GetClockSkewMs()) * time.Millisecond; s.ClockSkew != 0 && s.Problem == "" {
 		s.Problem = clock.Describe(s.ClockSkew)
 	}
-	if s.ShortOfSpace && s.Problem == "" {
-		s.Problem = fmt.Sprintf("it is short of disk space, with %d MiB free and a reserve of %d MiB: make room, or set a retention", s.DiskFreeBytes>>20, s.DiskReserveBytes>>20)
+	if s.ShortOfSpace && !strings.Contains(s.Problem, "short of disk space") { // A node names a shortage of inodes itself.
+		if s.Problem != "" {
+			s.Problem += "; "
+		}
+		s.Problem += fmt.Sprintf("it is short of disk space, with %d MiB free and a reserve of %d MiB: make room, or set a retention", s.DiskFreeBytes>>20, s.DiskReserveBytes>>20)
 	}
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()

@@ -22,3 +22,13 @@ func TestStatusShowsAShardWhoseKeyIsOverdue(t *testing.T) {
 		}
 	}
 }
+
+// On a disk that is quite full a write waits, and the shortage is its cause.
+func TestNoOtherProblemHidesAShortageOfSpace(t *testing.T) {
+	for _, other := range []string{"", "a write has waited 38s for the disk or the anchors", "it is short of disk space, with 3 inodes free"} {
+		s := nodeStatus(new(pb.NodeInfo), &pb.NodeStatus{Problem: other, Figures: &pb.NodeFigures{ShortOfSpace: true}})
+		if !strings.Contains(s.Problem, other) || strings.Count(s.Problem, "short of disk space") != 1 {
+			t.Errorf("beside %q, the problem is %q", other, s.Problem)
+		}
+	}
+}
