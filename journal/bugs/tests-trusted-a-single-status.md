@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** running the end-to-end tests while their processes were stopped for one or two seconds at random.
 
-**How it showed.** Two tests of full disks failed, since `status --strict` lacked the words about disk space. It reported groups that committed nothing, or a node that did not answer.
+**How it showed.** A test of full disks failed, since `status --strict` did not say that the shards take no new commits. It said that they committed nothing.
 
 **Cause.** The tests were wrong. A status shows what answered within about a second, so it rightly reports a stall or an election.
 Eleven other places asked once, and required a healthy cluster or certain words.

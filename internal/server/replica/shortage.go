@@ -139,7 +139,17 @@ func (m *member) declines(message *raftpb.Message) bool {
 		return false
 	}
 	_, last := m.tail.end()
-	return !m.leaderRefuses || message.GetCommit() > last.Index+closeEnough
+	if !m.leaderRefuses || message.GetCommit() > last.Index+closeEnough {
+		return true
+	}
+	// Even a few entries may not fit, and a log that waits for room can't apply the retention that would make some.
+	// The entries that the group has committed without this follower are taken to be as large as this message's.
+	size := 0
+	for _, e := range message.Entries {
+		size += len(e.Data)
+	}
+	behind := int64(message.GetCommit()) - int64(last.Index)
+	return behind*int64(size/len(message.Entries)) > (disk.Free+disk.Ballast)/2
 }
 
 // fitsCheckpoint reports whether the disk has room for a write of the store. One that finds none holds up all later ones.
