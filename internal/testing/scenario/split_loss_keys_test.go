@@ -61,7 +61,7 @@ func TestANewEpochTakesNoKeysOfASplitThatHadNotEnded(t *testing.T) {
 
 // The salvage has node a's store, which is from before the split, and the others' logs. So the new shard makes the row itself.
 func TestNoCopyOfANewEpochHasTheKeysOfASplitInItsLog(t *testing.T) {
-	c := newCluster(t, inUpperHalf, controlOnA)
+	c := newRoomyCluster(t, inUpperHalf, controlOnA) // Its logs keep every entry.
 	c.fill(1, 1)
 	c.splitUnrecorded()
 	each(c.anchors, (*server).kill)
