@@ -74,7 +74,7 @@ func TestOnlyIssuingNeedsTheCAKey(t *testing.T) {
 	admin, away := c.admin(), filepath.Join(t.TempDir(), "key")
 	check(t, os.Rename(c.Path(profile.CAKeyFile), away))
 	for _, args := range [][]string{
-		{"status"}, {"keys", "rotate"}, {"shard", "split", "1"}, {"revoke", "a2", "--unregistered"}, {"clients"}, {"backup", "create", filepath.Join(t.TempDir(), "backup")},
+		{"status"}, {"keys", "rotate"}, {"shard", "split", "1"}, {"revoke", "a2"}, {"clients"}, {"backup", "create", filepath.Join(t.TempDir(), "backup")},
 	} {
 		admin.run(ok, args...)
 	}

@@ -68,7 +68,7 @@ func (d *Directory) doubt(skipped []byte, last bool) {
 			d.state.intents[k] = v
 		}
 	}
-	if single || !last {
+	if !cutShort {
 		d.keepAnnounced()
 	}
 }

@@ -132,6 +132,16 @@ func TestAnIntentWhoseDropIsDamagedAsideDoesNotSeemUntold(t *testing.T) {
 	})
 }
 
+func TestAnIntentWhoseDamageReachesTheLogsEndStaysInDoubt(t *testing.T) {
+	sent := change{key: key{object, id(1)}, saved: saved{request: request(1, 1000), label: label{owner: Program}}}
+	log := appendRecord(sent.appendTo(nil), kindHome, "key", []byte("address"))
+	clear(log[len(log)-512:])
+	d := New(host.Real, cluster, nil)
+	if d.scanPastDamage(log, d.apply); len(d.state.intents) != 1 {
+		t.Error("it is forgotten though its label is intact")
+	}
+}
+
 func TestAnIntentThatIsDamagedWithItsLabelStaysInDoubt(t *testing.T) {
 	sent := change{key: key{object, id(1)}, saved: saved{request: request(1, 100), label: label{owner: Program}}}
 	log := appendRecord(sent.appendTo(nil), kindHome, "key", []byte("address"))
