@@ -3,6 +3,7 @@ package cluster
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -10,6 +11,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // While a restored cluster is down, another restore of its backup may serve, and decide IDs above this one's floor.
@@ -24,6 +27,12 @@ import (
 //     the IDs that were decided under such a date.
 //   - The first write makes the date final, through a node that could serve reads.
 //
+// On slow disks, one call to the control group takes longer than another restore needs to serve. A touch that is
+// unbroken only by their pace is stretched: it may hide such a restore, so it counts for less.
+//
+//   - It never makes its date final. The first write takes a new date, and makes that final in the same change.
+//   - It serves no client that has seen a later epoch, until the date is past that. Its proof would halt the shard.
+//
 // And a shard serves only once it has logged the map's date.
 
 // Dating is a node's part in that.
@@ -35,8 +44,10 @@ type Dating struct {
 	// trustedUntil is when the node stops serving reads. It is in milliseconds of the wall clock,
 	// since monotonic time may stand still with the machine.
 	trustedUntil atomic.Int64
-	wanted       atomic.Bool // A client waits to write.
-	prompted     host.Signal // This says that wanted has been set.
+	stretched    atomic.Bool   // The node's touch has had a gap that only slow calls excuse.
+	seen         atomic.Uint32 // This is a later epoch that a client has seen.
+	wanted       atomic.Bool   // A client waits to write.
+	prompted     host.Signal   // This says that wanted has been set.
 }
 
 // NewDating returns a Dating that trusts no provisional date yet.
@@ -51,6 +62,8 @@ const EpochPending = "the restored cluster is taking its date, which needs the c
 func (d *Dating) Run() {
 	longestBreak := max(ledger.Spacing, 6*d.Election).Milliseconds()
 	var since, last int64 // The unbroken touch spans these times.
+	var stretchedAt int64 // This is the end of the latest gap that was excused.
+	var took int64        // The latest call that was answered took this long.
 	clocks, warned := new(survey), false
 	for change := new(pb.MapChange); d.Ctx.Err() == nil && d.Map().Settings.Provisional; {
 		answered, ok := d.Runtime.NewSignal(), false
@@ -60,21 +73,35 @@ func (d *Dating) Run() {
 			return
 		}
 		now := d.Runtime.Now().UnixMilli()
-		if now-last > longestBreak || now < since {
+		// It takes two slow calls in a row, since a single one may have waited out a break.
+		excused := longestBreak + callsPerBreak*max(min(took, now-asked), 0)
+		if now-last > excused || now < since {
 			since, clocks = now, new(survey)
+		} else if now-last > longestBreak {
+			stretchedAt = now
+			d.stretched.Store(true)
 		}
 		if change = new(pb.MapChange); ok {
-			last = asked
+			last, took = asked, now-asked
 			lag, heard := d.lag(clocks)
-			switch epoch := ledger.EpochAt(since + lag); {
+			epoch := ledger.EpochAt(since + lag)
+			if seen := d.seen.Load(); !d.wanted.Load() && seen < ledger.EpochAt(now+lag-ledger.Spacing.Milliseconds()) {
+				epoch = max(epoch, seen+1)
+			}
+			switch {
 			case !heard || now-since < ledger.Spacing.Milliseconds():
 			case d.Map().Settings.FirstEpoch > ledger.EpochAt(now+lag):
 				if !warned {
 					d.Logger.Warn("the restored cluster waits, because its time is behind its date: set the clocks, or restore again on a machine whose clock is right")
 				}
 				warned = true
+			case stretchedAt > since && epoch <= d.Map().Settings.FirstEpoch:
+				if d.trustedUntil.Store(last + excused); d.wanted.Load() {
+					change = d.lastDate(now, lag)
+				}
 			case epoch <= d.Map().Settings.FirstEpoch:
 				d.trustedUntil.Store(last + longestBreak)
+				d.stretched.Store(false)
 				change.FinalDate = d.wanted.Load()
 			default:
 				latest, _ := control.LatestLoss(d.Map())
@@ -85,6 +112,25 @@ func (d *Dating) Run() {
 			d.prompted.Wait(d.Ctx, d.Election)
 		}
 	}
+}
+
+// callsPerBreak is how many slow calls a gap may last. It spans two, and their times vary.
+const callsPerBreak = 4
+
+// lastDate returns a change that takes a new date and makes it final, or an empty one if that has to be tried again.
+// The control group has just answered, at now. The change is ready after ledger.Spacing, which is before any restore
+// that started later can serve. So it needs no touch, however long it takes to be logged.
+func (d *Dating) lastDate(now, lag int64) *pb.MapChange {
+	if !d.Sleep(ledger.Spacing) {
+		return new(pb.MapChange)
+	}
+	m, epoch := d.Map(), ledger.EpochAt(now+lag)
+	latest, _ := control.LatestLoss(m)
+	if late := d.Runtime.Now().Sub(time.UnixMilli(now).Add(ledger.Spacing)); late.Abs() > d.Election || epoch <= latest {
+		return new(pb.MapChange)
+	}
+	// After another change, the new date might be ignored, and the old one made final.
+	return &pb.MapChange{IfVersion: new(m.Version), Redate: ledger.Dated(epoch), FinalDate: true}
 }
 
 // survey is what a node has heard of the clocks of the control group's other nodes.
@@ -125,7 +171,7 @@ func (s *survey) note(status *pb.NodeStatus, cluster *clock.Clock) {
 }
 
 // EpochNotFinal reports whether a request to the shard with that ledger has to wait for the cluster's date.
-func (d *Dating) EpochNotFinal(request *pb.Request, l *ledger.Ledger) bool {
+func (d *Dating) EpochNotFinal(request *pb.Request, l *ledger.Ledger, cluster pki.ClusterID) bool {
 	settings := d.Map().Settings
 	if settings.FirstEpoch == 0 {
 		return false
@@ -141,5 +187,19 @@ func (d *Dating) EpochNotFinal(request *pb.Request, l *ledger.Ledger) bool {
 			return true
 		}
 	}
+	if settings.Provisional && d.stretched.Load() {
+		if seen := seenEpoch(request, cluster); seen > settings.FirstEpoch {
+			d.seen.Store(seen)
+			return true
+		}
+	}
 	return settings.Provisional && d.Runtime.Now().UnixMilli() > d.trustedUntil.Load() || l.Epoch() < settings.FirstEpoch
+}
+
+// seenEpoch is the latest epoch that a request claims to have seen. It is not verified, since it can only have the date renewed.
+func seenEpoch(request *pb.Request, cluster pki.ClusterID) uint32 {
+	if evidence, err := proof.Parse(request.GetEvidence().GetStatement(), cluster); err == nil {
+		return max(evidence.Epoch, request.SeenEpoch)
+	}
+	return request.SeenEpoch
 }

@@ -30,7 +30,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case g.revocationsStale(c): // The map is on its way, and seldom more than a moment behind.
 		g.set.Router.OldMap().Notify()
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: access.OldRevocations, RetryAfterMs: 2})
-	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load()):
+	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load(), g.set.Cluster):
 		c.Unavailable(cluster.EpochPending)
 	case concernsDeletion(c.Request) && g.set.admitEnv.Level() == 0:
 		g.set.awaitLevel(c)
