@@ -113,6 +113,7 @@ export class Client {
   /** Ends the connection, which would keep the process alive. Writes under way become `unknown`. */
   close(): void {
     this.#cluster.nodes.close();
+    this.#cluster.heads.close();
   }
 
   #calls(object: string, { timeoutMs = 30_000 }: CallOptions): Calls {

@@ -9,6 +9,8 @@ import { ProofSchema } from "./gen/client_pb.js";
 import { sameHead } from "./statement.js";
 import type { Proven, Trust } from "./trust.js";
 
+const retryAfterMs = 1000;
+
 /** Its files are small and never synced. Access is synchronous, so that concurrent calls can't lower a head. */
 export class Heads {
   /** Not yet acknowledged. After a restart, the saved head brings each one up again. */
@@ -18,6 +20,9 @@ export class Heads {
   readonly #known = new Map<string, Proven>();
   /** The saved heads whose loss has been acknowledged, but whose files could not be removed. */
   readonly #givenUp = new Map<string, Proven>();
+  /** The objects whose known head the disk has refused. */
+  readonly #unsaved = new Set<string>();
+  #retry: NodeJS.Timeout | undefined;
 
   constructor(directory: string, trust: Trust) {
     this.#directory = directory;
@@ -40,18 +45,27 @@ export class Heads {
     const known = this.get(object);
     if ((kind !== "receipt" && kind !== "state") || !isNewer(proven, known)) return;
     if (known && epoch > known.statement.epoch && !(seen && sameHead(seen.statement.head, known.statement.head))) return;
-    const exported = toBinary(ProofSchema, proven.proof);
     // A copy, because the proof's fields are views of its whole reply.
-    this.#known.set(object, { statement: proven.statement, proof: fromBinary(ProofSchema, exported) });
-    const temporary = join(this.#directory, `${randomUUID()}.tmp`);
-    try {
-      mkdirSync(this.#directory, { recursive: true, mode: 0o700 });
-      writeFileSync(temporary, exported, { mode: 0o600 });
-      renameSync(temporary, this.#path(object));
-    } catch {
-      // The head is still in memory, and a full or read-only disk must not hide a proven verdict.
-      remove(temporary);
+    const copy = { statement: proven.statement, proof: fromBinary(ProofSchema, toBinary(ProofSchema, proven.proof)) };
+    this.#known.set(object, copy);
+    this.#save(object, copy);
+  }
+
+  /** Saves the heads that the disk has refused so far, until it refuses one again. */
+  flush(): void {
+    clearTimeout(this.#retry);
+    this.#retry = undefined;
+    for (const object of [...this.#unsaved]) {
+      const proven = this.get(object);
+      this.#unsaved.delete(object); // One that fails again goes to the back, so that it can't hold up the others.
+      if (proven && !this.#save(object, proven)) return;
     }
+  }
+
+  /** Tries a last time. */
+  close(): void {
+    this.flush();
+    clearTimeout(this.#retry);
   }
 
   acknowledgeLoss(object: string): void {
@@ -59,7 +73,27 @@ export class Heads {
     const stays = remove(this.#path(object)) ? undefined : this.#load(object);
     if (stays) this.#givenUp.set(object, stays);
     this.#known.delete(object);
+    this.#unsaved.delete(object);
     this.losses.delete(object);
+  }
+
+  #save(object: string, { proof }: Proven): boolean {
+    const temporary = join(this.#directory, `${randomUUID()}.tmp`);
+    try {
+      mkdirSync(this.#directory, { recursive: true, mode: 0o700 });
+      writeFileSync(temporary, toBinary(ProofSchema, proof), { mode: 0o600 });
+      renameSync(temporary, this.#path(object));
+      this.#unsaved.delete(object);
+      return true;
+    } catch {
+      // The head is still in memory, and a full or read-only disk must not hide a proven verdict.
+      remove(temporary);
+      this.#unsaved.add(object);
+      this.#retry ??= setTimeout(() => {
+        this.flush();
+      }, retryAfterMs).unref();
+      return false;
+    }
   }
 
   #load(object: string): Proven | undefined {

@@ -197,6 +197,34 @@ test("heads on a disk that takes no change leave no files, and let a loss be ack
   assert.equal(new Heads(directory, trust).get(object)?.statement.head.version, head.version);
 });
 
+test("a head that the disk has refused is saved later, unless its loss has been acknowledged", (t) => {
+  const root = mkdtempSync(join(tmpdir(), "ledgerlock-"));
+  t.after(() => {
+    rmSync(root, { recursive: true });
+  });
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const proofs = vectors.proofs.map(({ exported }) => trust.verify(fromBinary(ProofSchema, bytes(exported))));
+  const proven = proofs.find(({ statement }) => statement.kind === "receipt");
+  assert.ok(proven);
+  const { object, head } = proven.statement;
+
+  for (const ending of ["waits", "closes", "acknowledges"]) {
+    const directory = join(root, ending);
+    fs.writeFileSync(directory, ""); // A file in the directory's place makes every write fail.
+    const heads = new Heads(directory, trust);
+    heads.note(proven, undefined);
+    t.mock.timers.tick(1000);
+    rmSync(directory);
+    if (ending === "acknowledges") {
+      heads.losses.set(object, new LossError(object, head.version, 0n, false));
+      heads.acknowledgeLoss(object);
+    }
+    if (ending === "closes") heads.close();
+    else t.mock.timers.tick(1000);
+    assert.equal(new Heads(directory, trust).get(object)?.statement.head.version, ending === "acknowledges" ? undefined : head.version, ending);
+  }
+});
+
 test("no kind of vector goes untested", () => {
   const tested = ["certificates", "cluster", "signer_id", "hello_frame", "node_hello_frame", "locate", "sealings", "read", "deletion_digest"];
   const pairs = ["statements", "proofs", "verdicts"].flatMap((name) => [name, `bad_${name}`]);
