@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -31,6 +32,10 @@ type readRounds struct {
 	rounds      []readRound   // These are under way, oldest first.
 	queuedReads int           // The queue is known to start with this many reads.
 	nextReads   time.Duration // This is when the next round may begin.
+
+	// A follower has held back an answer for this confirmation since then.
+	heldBack   uint64
+	heldBackAt time.Duration
 }
 
 type readRound struct {
@@ -112,7 +117,16 @@ func vouchesForReads(message *raftpb.Message) bool {
 }
 
 // sendOnceConfirmed sends such a message when the anchors allow. The leader repeats its heartbeat if that takes long.
+// Anchors on slow disks may take longer than the leader waits for a sign of life. So meanwhile it gets answers that count for no round.
 func (m *member) sendOnceConfirmed(message *raftpb.Message) {
-	send := m.Send
-	m.Log.anchors.Load().Confirm(func() { send(pb.NodeOf(message.GetTo()), message) })
+	send, anchors, now := m.Send, m.Log.anchors.Load(), m.Runtime.Elapsed()
+	waiting := !anchors.Confirmed(m.heldBack)
+	if waiting && now-m.heldBackAt > m.ElectionTimeout/3 {
+		plain := proto.CloneOf(message)
+		plain.Context = nil
+		send(pb.NodeOf(plain.GetTo()), plain)
+	}
+	if number := anchors.Confirm(func() { send(pb.NodeOf(message.GetTo()), message) }); !waiting {
+		m.heldBack, m.heldBackAt = number, now
+	}
 }

@@ -1,9 +1,13 @@
 package scenario
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -84,4 +88,37 @@ func TestCommitDoesNotWaitBehindReadsThatWaitForTheirRounds(t *testing.T) {
 	c.send(c.b.identity, c.a, resolveRequest(c.newID()))
 	c.RunFor(3 * time.Millisecond)
 	must.Equal(t, c.a.replica().Last, before+1)
+}
+
+// An anchor confirms only between its syncs, which another shard's writes keep it busy with.
+func TestReadsOnSlowDisksDeposeNoLeader(t *testing.T) {
+	c := newCluster(t, newlyMade, func(m *pb.ClusterMap) {
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: proof.Locate(object) + 1, Last: m.Shards[1].Last, Members: m.Shards[1].Members})
+		m.Shards[1].Last = proof.Locate(object)
+	})
+	c.fill(1, 1)
+	must.Equal(t, c.entriesForReads(), 0)
+	other := "other"
+	for proof.Locate(other) <= proof.Locate(object) {
+		other += "s"
+	}
+	each(c.servers(), func(s *server) { s.disk.SyncTime, s.disk.Steady = 500*time.Millisecond, true })
+	load := func() {
+		request := resolveRequest(c.newID())
+		request.Object = other
+		c.send(applianceID, c.a, request)
+		c.RunFor(200 * time.Millisecond)
+	}
+	for range 50 {
+		load()
+	}
+	k, term := c.newClient(), c.a.replica().Term
+	for range 10 {
+		read := begin(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) })
+		for !read.done {
+			load()
+		}
+		must.Equal(t, must.Get(read.wait()).Version, 1)
+	}
+	must.Equal(t, c.a.replica().Term, term)
 }
