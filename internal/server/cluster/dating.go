@@ -95,14 +95,14 @@ func (d *Dating) Run() {
 					d.Logger.Warn("the restored cluster waits, because its time is behind its date: set the clocks, or restore again on a machine whose clock is right")
 				}
 				warned = true
-			case stretchedAt > since && epoch <= d.Map().Settings.FirstEpoch:
-				if d.trustedUntil.Store(last + excused); d.wanted.Load() {
+			case epoch <= d.Map().Settings.FirstEpoch:
+				if stretchedAt <= since {
+					d.trustedUntil.Store(last + longestBreak)
+					d.stretched.Store(false)
+					change.FinalDate = d.wanted.Load()
+				} else if d.trustedUntil.Store(last + excused); d.wanted.Load() {
 					change = d.lastDate(now, lag)
 				}
-			case epoch <= d.Map().Settings.FirstEpoch:
-				d.trustedUntil.Store(last + longestBreak)
-				d.stretched.Store(false)
-				change.FinalDate = d.wanted.Load()
 			default:
 				latest, _ := control.LatestLoss(d.Map())
 				change.Redate = ledger.Dated(max(epoch, latest+1))
