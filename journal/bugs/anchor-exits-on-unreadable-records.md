@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A garbled file made the disk an older one, but one that could not be read was a fatal error. It is the mistake of [the witness](anchor-exits-on-unreadable-witness.md), whose fix missed these files.
 
-**Fix.** After two I/O errors in a row, the anchor makes the file anew, if it can read the other. The witness then shows a copy. If it can read neither, it exits and changes nothing.
+**Fix.** If only one file stays unreadable for 10 s, the anchor renames it and goes on (`internal/server/anchor/unreadable.go`). The witness then shows a copy. If it can read neither, it exits and changes nothing, as `confirm-move` does for either.
 
-**Test.** `anchor.TestAnUnreadableFileOfRecordsCountsAsDamaged`, `anchor.TestAnAnchorThatCanReadNoRecordsKeepsThem`.
+The first fix deleted the file after two errors in a row. Independent testing of that fix showed that an error which passed, on two anchors, then cost their newest records, and stopped the cluster.
 
-**Cost.** That anchor counts against the budget until every node has written to it.
+**Test.** `anchor.TestAnUnreadableFileOfRecordsIsSetAside`, `anchor.TestAnAnchorThatCanReadNoRecordsKeepsThem`.
+
+**Cost.** That anchor starts 10 s late, and counts against the budget until every node has written to it.

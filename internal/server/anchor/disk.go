@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -39,18 +38,8 @@ func slotName(i int) string { return fmt.Sprintf("promises-%d", i) }
 
 func openDisk(dir host.Dir) (*disk, error) {
 	d := &disk{state: new(pb.AnchorState)}
-	var data [2][]byte
-	var errs [2]error
 	for i := range d.slots {
-		data[i], errs[i] = readPatiently(dir, slotName(i))
-	}
-	for i := range d.slots {
-		if errors.Is(errs[i], syscall.EIO) && errs[1-i] == nil { // A bad sector is damage too, and only a new file avoids it.
-			data[i], errs[i] = nil, fs.ErrNotExist
-		}
-	}
-	for i := range d.slots {
-		if err := d.openSlot(dir, i, data[i], errs[i]); err != nil {
+		if err := d.openSlot(dir, i); err != nil {
 			d.close()
 			return nil, err
 		}
@@ -58,18 +47,10 @@ func openDisk(dir host.Dir) (*disk, error) {
 	return d, dir.SyncDir()
 }
 
-// readPatiently tries again after an I/O error, so that one which passes isn't taken for a bad sector.
-func readPatiently(dir host.Dir, name string) ([]byte, error) {
+func (d *disk) openSlot(dir host.Dir, i int) error {
+	name := slotName(i)
 	data, err := host.ReadFile(dir, name)
-	if errors.Is(err, syscall.EIO) {
-		return host.ReadFile(dir, name)
-	}
-	return data, err
-}
-
-// openSlot goes on from the result of reading the slot's file.
-func (d *disk) openSlot(dir host.Dir, i int, data []byte, err error) error {
-	name, open := slotName(i), dir.Open
+	open := dir.Open
 	if errors.Is(err, fs.ErrNotExist) {
 		open = dir.Create
 	} else if err != nil {

@@ -70,7 +70,7 @@ type voucher struct {
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
 func Serve(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
-	d, err := openDisk(c.Dir)
+	d, err := openPastBadSector(ctx, c.Runtime, c.Dir, c.Logger)
 	if err != nil {
 		return err
 	}

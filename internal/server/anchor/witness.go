@@ -50,7 +50,10 @@ func (w witness) identities(witnessName string) (all []string, _ error) {
 // isCopy reports whether the directory is other than the anchor left it. One that has never had a witness tells nothing.
 // It also reports whether the witness was made by a release that keeps no counter.
 func (w witness) isCopy() (copied, inherited bool, _ error) {
-	data, err := readPatiently(w.dir, witnessFile)
+	data, err := host.ReadFile(w.dir, witnessFile)
+	if errors.Is(err, syscall.EIO) {
+		data, err = host.ReadFile(w.dir, witnessFile)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return w.disk.state.Witnessed, false, nil

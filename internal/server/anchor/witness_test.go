@@ -223,14 +223,18 @@ func TestAnUnreadableWitnessCountsAsACopy(t *testing.T) {
 	r.waits("anchor-0, anchor-1 run on copies")
 }
 
-func TestAnUnreadableFileOfRecordsCountsAsDamaged(t *testing.T) {
+func TestAnUnreadableFileOfRecordsIsSetAside(t *testing.T) {
 	for _, name := range []string{"promises-0", "promises-1"} {
 		r := newWitnessedRig(t, 3)
 		r.life(1, 2)
 		for i, s := range r.anchors {
-			s.badReads = map[string]int{name: []int{100, 1, 1}[i]}
+			s.badReads = map[string]int{name: []int{12, 8, 8}[i]} // On the last two the error passes, and must leave no mark.
 			r.restart(s, s.disk)
+		}
+		r.RunFor(11 * time.Second)
+		for i, s := range r.anchors {
 			must.Equal(t, s.err, nil)
+			must.Equal(t, slices.Contains(s.disk.Names(), name+".unreadable"), i == 0)
 		}
 		r.life(2, 3)
 	}
@@ -242,6 +246,7 @@ func TestAnAnchorThatCanReadNoRecordsKeepsThem(t *testing.T) {
 	s.badReads = map[string]int{"promises-0": 2, "promises-1": 2}
 	r.restart(s, s.disk)
 	must.Equal(t, errors.Is(s.err, syscall.EIO), true)
+	s.badReads = nil
 	r.restart(s, s.disk)
 	r.life(1, 2)
 }

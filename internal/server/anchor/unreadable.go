@@ -1,0 +1,44 @@
+package anchor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// readTries is for how many seconds a file of records must stay unreadable to count as damaged.
+// Going on without it marks the anchor as a copy, which is too much for an error that passes.
+const readTries = 10
+
+// openPastBadSector is openDisk, and goes on without one file of records if only that can't be read. It keeps the file.
+func openPastBadSector(ctx context.Context, rt host.Runtime, dir host.Dir, log *slog.Logger) (*disk, error) {
+	d, err := openDisk(dir)
+	if !errors.Is(err, syscall.EIO) || len(unreadableSlots(dir)) != 1 {
+		return d, err
+	}
+	log.Warn("cannot read a file of records", "error", err)
+	for try := 1; host.Sleep(ctx, rt, time.Second); try++ {
+		if unread := unreadableSlots(dir); len(unread) != 1 {
+			return openDisk(dir)
+		} else if try == readTries {
+			if err := dir.Rename(unread[0], unread[0]+".unreadable"); err != nil {
+				return nil, err
+			}
+			return openDisk(dir)
+		}
+	}
+	return nil, err
+}
+
+func unreadableSlots(dir host.Dir) (names []string) {
+	for _, name := range []string{slotName(0), slotName(1)} {
+		if _, err := host.ReadFile(dir, name); errors.Is(err, syscall.EIO) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
