@@ -52,7 +52,22 @@ func (s *sim) returnRoot(refusal error) {
 	}
 }
 
+// rootsOf returns the keys in a node's folder.
+func (s *sim) rootsOf(m *member) seal.RootKeys {
+	if m.leftWith != nil {
+		return m.leftWith
+	}
+	return s.roots
+}
+
+// restartWithRoots changes the folders of the cluster's nodes. One that has been removed keeps its keys:
+// no change of the root key reaches its disk, and it may never learn that it was removed.
 func (s *sim) restartWithRoots(roots seal.RootKeys) {
+	for _, m := range s.nodes {
+		if s.current.Node(uint32(m.index+1)) == nil {
+			m.leftWith = s.rootsOf(m)
+		}
+	}
 	s.roots = roots
 	for _, p := range s.programs(pki.Node) {
 		s.kill(p)

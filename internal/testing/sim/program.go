@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -30,6 +31,7 @@ type member struct {
 	folder              *pb.ClusterMap  // of a node that was added later
 	newestIncarnation   uint64          // of a node, among those that have anchored anything
 	heldDown            bool            // it stays down through an admin's change
+	leftWith            seal.RootKeys   // of a node that had left the cluster when the others' root keys changed
 	forgetting
 }
 
@@ -155,7 +157,7 @@ func (s *sim) runAnchor(p *program) error {
 func (s *sim) runNode(p *program) error {
 	process := p.process
 	return node.Run(process.Context(), node.Config{
-		ID: uint32(p.index + 1), Map: cmp.Or(p.folder, s.cluster), Credentials: p.credentials, Signer: p.signer, RootKeys: s.roots,
+		ID: uint32(p.index + 1), Map: cmp.Or(p.folder, s.cluster), Credentials: p.credentials, Signer: p.signer, RootKeys: s.rootsOf(p.member),
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
 		LogDir: watchedLog{process.Dir(p.data.disk), s, p}, StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
 		Logger: s.log.With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
