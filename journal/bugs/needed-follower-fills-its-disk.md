@@ -16,7 +16,6 @@ A node's status names a shortage beside any other problem (`admin/status.go`).
 
 **Test.** `scenario.TestAFollowerThatIsNeededForAMomentTakesNoBacklogThatFillsItsDisk`, `admin.TestNoOtherProblemHidesAShortageOfSpace`.
 
-**Not covered.** With the fix, the end-to-end test still failed once in 20 runs under the same stops. There the disk of 48 MiB filled within a second of the replica's falling behind the leader's log, so probably by its copy.
-A copy holds the entries of its source's log in memory and writes them at its end, and `fitsRows` does not count those. That is a guess, and has no test. It did not show in any run without the stops.
+With the fix, the end-to-end test still failed once in 20 runs under the same stops. [A copy can fill the disk too](copied-entries-fill-the-disk.md).
 
 **Cost.** If the other follower stays away, the shard waits for it or for room, as it does when more than 48 entries are lacking. The size is an estimate, so entries of very unequal sizes can mislead it either way.

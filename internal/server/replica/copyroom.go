@@ -44,20 +44,21 @@ type copyRoom struct {
 }
 
 // fitsRows reports whether a copy may take in one more frame. A short one may use the reserve, as after a restart.
-func (r *Replica) fitsRows(log *pb.Offer, size int) bool {
+// The copy holds some bytes of entries, with this frame's. No measurement shows those, since it writes them at its end.
+func (r *Replica) fitsRows(log *pb.Offer, size int, held int64) bool {
 	disk := r.Log.Disk()
 	switch needed := !r.newcomer() && !r.uninitialized() || r.ready || log.Bequest || r.Shard().Loss != nil; {
 	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
 		return true
 	case needed:
-		return !disk.exhausted()
+		return !disk.exhausted() && disk.fitsEntries(held)
 	}
-	return disk.FitsCopy(int64(size))
+	return disk.FitsCopy(max(int64(size), held))
 }
 
 // awaitRoom returns once the disk has room for a frame, or the copy has to start again.
 // The source may have given up by then, and the copy goes on from there with the next.
-func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer) error {
+func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, held int64) error {
 	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.spare() < unwrittenRows {
 		if err := rows.Flush(); err != nil {
 			return err
@@ -75,7 +76,7 @@ func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Off
 	defer func() { r.resumed = r.Runtime.Elapsed() }()
 	// Under a standing retention the sources always sweep on. So a copy that never fits rests longer after each attempt.
 	askAt := r.elections(askSweptEvery) + time.Duration(min(r.restarts, maxRestartRest))*r.worked
-	for !r.fitsRows(log, size) {
+	for !r.fitsRows(log, size, held) {
 		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
 			r.Logger.Warn("a copy waits for disk space")
 		}

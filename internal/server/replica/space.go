@@ -63,6 +63,9 @@ func (d *Disk) spare() int64 { return d.Free + d.Ballast - d.Reserve }
 // FitsCopy reports whether a new replica has room for so many more bytes.
 func (d *Disk) FitsCopy(size int64) bool { return d.spare()-size >= d.Reserve/4 }
 
+// fitsEntries reports whether a quarter of the reserve would be left after so many bytes of entries. A retention needs that.
+func (d *Disk) fitsEntries(size int64) bool { return d.Free+d.Ballast-size >= d.Reserve/4 }
+
 // exhausted reports whether half of the reserve is gone.
 func (d *Disk) exhausted() bool { return d.spare() < -d.Reserve/2 }
 

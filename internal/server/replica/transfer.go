@@ -201,6 +201,7 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 	defer r.closeOwnDisk()
 	r.copied, r.resumed = 0, r.Runtime.Elapsed()
 	pacer := r.newCopyPacer(r.newcomer() || r.uninitialized() && !r.ready)
+	var held int64
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
 		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
@@ -210,7 +211,12 @@ func (r *Replica) receive(ctx context.Context, rows *store.Import, log *pb.Offer
 		if err := r.recoverLost(frame.Rows); err != nil {
 			return nil, err
 		}
-		if err := r.awaitRoom(ctx, rows, log, frame); err != nil {
+		for _, e := range frame.Entries {
+			if e.Index > stored {
+				held += int64(len(e.Data))
+			}
+		}
+		if err := r.awaitRoom(ctx, rows, log, frame, held); err != nil {
 			return nil, err
 		}
 		pacer.begin()

@@ -1,11 +1,13 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -28,4 +30,35 @@ func TestAFollowerThatIsNeededForAMomentTakesNoBacklogThatFillsItsDisk(t *testin
 		t.Errorf("the follower has %d bytes left", free)
 	}
 	must.Equal(t, strings.Contains(c.c.status().GetProblem(), "a write has waited"), false)
+}
+
+// A copy ends with the entries that its source has not stored yet. They are written all at once, so no measurement of the disk shows them before.
+func TestACopyTakesNoEntriesThatFillItsDisk(t *testing.T) {
+	const versions = 38 // The source stores its entries first only if they take 4 MiB, and only if it is quick.
+	c := newCluster(t)
+	k := c.newClient()
+	put := func(from, to, size int) {
+		for version := from; version <= to; version++ {
+			c.ends(k.put(strings.Repeat("x", size)), fmt.Sprint("v", version))
+		}
+	}
+	c.c.kill()
+	put(1, 20, 9<<10) // The others drop these from their logs.
+	c.sizes.Segment, c.sizes.Checkpoint = 32<<10, 16<<20
+	each([]*server{c.a, c.b}, (*server).restart)
+	put(21, versions, 200<<10)
+	c.c.disk.Limit(diskSize, short)
+	c.c.start()
+	if !c.c.waitsForSpace() {
+		t.Errorf("the follower's copy does not wait for space: %s", c.c.status().GetProblem())
+	}
+
+	operator := c.newClientOn(adminID, c.NewDisk("state"))
+	get(operator, func(ctx context.Context) (*admin.RetentionStatus, error) {
+		return operator.Admin().SetRetention(ctx, func(r *admin.Retention) { r.Contents = time.Second })
+	})
+	c.RunFor(patience)
+	must.Equal(t, c.c.joins(), true)
+	c.b.kill()
+	put(versions+1, versions+1, 1)
 }
