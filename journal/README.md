@@ -228,6 +228,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [concurrent-deletes-both-commit](bugs/concurrent-deletes-both-commit.md): Two delete commands both deleted one object.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
 - [confirmed-move-is-copy-after-upgrade](bugs/confirmed-move-is-copy-after-upgrade.md): A move that the second release confirmed counted as a copy at the next upgrade.
+- [copied-entries-fill-the-disk](bugs/copied-entries-fill-the-disk.md): The entries of a copy filled a follower's disk for good.
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
 - [damaged-deletion-is-deleted-again](bugs/damaged-deletion-is-deleted-again.md): A deleted object was deleted again if its deletion's request was damaged.
 - [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
@@ -424,6 +425,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
+- [simulator-took-a-removed-nodes-root-key](bugs/simulator-took-a-removed-nodes-root-key.md): The simulator took a root key from a removed node.
 - [size-estimate-races-with-compaction](bugs/size-estimate-races-with-compaction.md): Estimating a store's size raced with its compactions.
 - [slow-dial-leaves-retention-unnoted](bugs/slow-dial-leaves-retention-unnoted.md): After a slow dial, `retention` did not note its change.
 - [slow-download-taken-for-silence](bugs/slow-download-taken-for-silence.md): A download on a thin link was taken for silence.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** The simulator, seeds 4, 9, 16 and 31 of `TestSeveralPutsOnASlowLinkGetTheirTurns`.
+**Found by:** The simulator, seeds 4, 9, 16, 31 and 105 of `TestSeveralPutsOnASlowLinkGetTheirTurns`.
 
 **How it showed.** A link delivered 16 KiB every 0.9 s. After many seconds of reported progress, the client gave its connection up, and began its uploads again.
 

@@ -146,7 +146,7 @@ func (test slowPuts) run(t *testing.T) {
 // The link delivers 16 KiB at a time, as a buffering proxy does. So the node's reports of progress are far apart, and twice as far between two requests.
 func TestUploadsThatArriveInBurstsKeepTheirConnection(t *testing.T) {
 	defer func(given uint64) { *seed = given }(*seed)
-	for _, *seed = range []uint64{4, 9, 16, 31} {
+	for _, *seed = range []uint64{4, 9, 16, 31, 105} {
 		t.Run(fmt.Sprint(*seed), slowPuts{3, 128 << 10, 18 << 10, 1}.run)
 	}
 }
