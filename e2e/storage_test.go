@@ -214,7 +214,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	admin.run(failed, "get", "config").says("rolled back")
 
 	backup := t.TempDir()
-	admin.run(failed, "backup", "create", backup, "--timeout", "2s").says("--salvage")
+	admin.run(failed, "backup", "create", backup, "--timeout", "10s").says("--salvage")
 	admin.run(ok, "backup", "create", backup, "--salvage").says("salvaged")
 	accept := []string{"accept-loss", "1", "--from", backup}
 	if shown := admin.run(failed, append(accept, "--confirm", "yes")...).says("does not confirm", "an earlier one may have more"); shown.said("STILL HAS") {

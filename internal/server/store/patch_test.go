@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -135,11 +136,18 @@ func garbled(t *testing.T, row string, offset int, change ...byte) *store.Store 
 }
 
 // agreedRows reads a store's heads and values, with the guesses that a peer confirms. It returns nil if those don't do.
-func agreedRows(own, peer *store.Store) map[string]string {
+// Even then, no row that it has read may be wrong.
+func agreedRows(t *testing.T, want map[string]string, own, peer *store.Store) map[string]string {
 	ours, all := must.Get(own.Snapshot(0)), map[string]string{}
+	take := func(rows []*pb.Transfer_Row) {
+		for _, row := range rows {
+			must.Equal(t, string(row.Value), want[string(row.Key)])
+			all[string(row.Key)] = string(row.Value)
+		}
+	}
 	for ours.SkipToNamed(); !ours.Done(); {
 		rows, err := ours.Next(200)
-		if err != nil {
+		if take(rows); err != nil {
 			guess := ours.Guess(300)
 			if guess == nil {
 				return nil
@@ -147,12 +155,9 @@ func agreedRows(own, peer *store.Store) map[string]string {
 			view := must.Get(peer.Unflipped(guess.Undone))
 			more, moved := ours.TakeAgreed(must.Get(must.Get(view.Snapshot(0)).Patch(ours.NamedFrom(), ours.Index, store.Changes{}, 200)), guess)
 			must.Do(view.Close())
-			if rows = append(rows, more...); !moved {
+			if take(more); !moved {
 				return nil
 			}
-		}
-		for _, row := range rows {
-			all[string(row.Key)] = string(row.Value)
 		}
 	}
 	return all
@@ -164,8 +169,8 @@ func TestOneFlippedBitAmongTheHeadsIsUndoneAndNoMore(t *testing.T) {
 	row := want["hobject-2"]
 	peer := garbled(t, row, 9, 1)
 	for offset := -4; offset < len(row)+12; offset += 3 { // This takes in the key, and the block's trailer.
-		must.Equal(t, maps.Equal(agreedRows(garbled(t, row, offset, 0b100), peer), want), true)
-		must.Equal(t, agreedRows(garbled(t, row, offset, 0b101), peer) == nil, true)
+		must.Equal(t, maps.Equal(agreedRows(t, want, garbled(t, row, offset, 0b100), peer), want), true)
+		must.Equal(t, agreedRows(t, want, garbled(t, row, offset, 0b101), peer) == nil, true)
 	}
 }
 
@@ -199,11 +204,12 @@ func TestAReceiptConfirmsOnlyABitThatHadFlipped(t *testing.T) {
 
 func TestAGuessThatAPeerContradictsIsNotTaken(t *testing.T) {
 	twin := storedInSmallBlocks(t, 10)
-	row := namedRows(twin.Store, twin.Store, nil)["hobject-2"]
+	want := namedRows(twin.Store, twin.Store, nil)
+	row := want["hobject-2"]
 	flipped, misleading := garbled(t, row, 9, 1), garbled(t, row, 12, 0xf1, 0x76, 0xec, 0x05) // A CRC-32C takes that for the next bit.
-	must.Equal(t, agreedRows(flipped, misleading) == nil, true)
-	must.Equal(t, agreedRows(misleading, flipped) == nil, true)
-	must.Equal(t, agreedRows(misleading, misleading) == nil, true)
+	must.Equal(t, agreedRows(t, want, flipped, misleading) == nil, true)
+	must.Equal(t, agreedRows(t, want, misleading, flipped) == nil, true)
+	must.Equal(t, agreedRows(t, want, misleading, misleading) == nil, true)
 	must.Equal(t, namedRows(misleading, misleading, nil) == nil, true) // No guess has stayed in its cache.
 }
 

@@ -86,6 +86,7 @@ func nobodyGivesWay(t *testing.T, runs int, steady bool) {
 			}
 			must.Equal(t, c.a.terms(), terms)
 			t.Logf("%d commits, and the slowest took %v", l.commits-before, l.worst)
+			must.Equal(t, l.commits-before >= writers*writes/4*7/8, true) // Two good runs must not hide a stall in the third.
 			commits[path.Base(t.Name())] += l.commits - before
 		})
 	})
