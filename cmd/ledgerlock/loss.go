@@ -106,12 +106,12 @@ func describePlan(p *rescue.Plan) string {
 	if kept == 0 {
 		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
 	} else if !p.Part.Current {
-		b.WriteString("This backup was salvaged, so an earlier one may have more. Try each, and compare the entries at which they end.\n")
+		b.WriteString("This backup was salvaged, so an earlier one may have more. Try each, and compare the entries at which they end, if those are of one shard.\n")
 	}
 	if p.Child != 0 {
 		fmt.Fprintf(&b, "MISSING TOO: all that shard %d has decided, which is being split from it, and does not serve.\n", p.Child)
 	}
-	if best.Committed > kept {
+	if ofParent := p.Unborn && p.Part.LogOf().Id != p.Shard; best.Committed > kept || ofParent && best.Committed > 0 {
 		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
 	}
 	return harmless(b.String()) + "\n" + lossConsequences

@@ -23,6 +23,8 @@ type Plan struct {
 	Census   Census
 	// Promised is the last entry that any replica is known to have acknowledged.
 	Promised uint64
+	// Unborn is set if the shard's split has not ended. A part of its parent then counts entries that are not its own.
+	Unborn bool
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
@@ -120,6 +122,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		if err := a.checkUnborn(ctx, v, lost, p); err != nil {
 			return nil, err
 		}
+		p.Unborn = true
 		p.endSplit = &pb.MapChange{IfVersion: &v.Map.Version, Settle: &pb.MapChange_Settle{Shard: shard, Version: lost.Version}}
 	}
 	if offers = a.withAsides(ctx, v, lost, offers); len(offers) > 0 {

@@ -3,11 +3,13 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -41,6 +43,19 @@ func TestARestoredClusterServesOnSlowDisks(t *testing.T) {
 			c.ends(c.newClient().put("v2"), "v2")
 		})
 	}
+}
+
+func TestARestoredClusterServesEveryReadOnVerySlowDisks(t *testing.T) {
+	defer func(given uint64) { *seed = given }(*seed)
+	var broken error
+	for *seed = 1; *seed <= 40 && broken == nil; *seed++ { // About one seed in three shows it.
+		t.Run(fmt.Sprint(*seed), func(t *testing.T) {
+			c, restore := backedUp(t)
+			c.startSlowly(restore(), 1200*time.Millisecond)
+			_, broken = c.newClient().head()
+		})
+	}
+	known.Issue(t, "restored-cluster-refuses-some-reads", broken)
 }
 
 // servesWithinASlowCall has another restore decide IDs while a slow one lacks its anchors, for no longer than its calls

@@ -34,8 +34,8 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
-	// destroyed names the one version, if any, whose contents a final read may find on no replica.
-	destroyed string
+	// destroyed names the versions, if any, whose contents a final read must find on no replica.
+	destroyed []string
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer
@@ -59,9 +59,9 @@ type sim struct {
 	watchers
 }
 
-// destroyedBy has the seeds whose faults are known to take away the last disk with some contents. The read must say so, and all else must hold.
-var destroyedBy = map[uint64]string{
-	242: `version 4 of "site/1"`, // Within 0.4 s, one node gets an older log beside its store, and the other two are restored.
+// destroyedBy has the seeds that are known to lose the last copy of some contents. The read must say so, and all else must hold.
+var destroyedBy = map[uint64][]string{
+	242: {`version 1 of "site/1"`, `version 3 of "site/1"`, `version 4 of "site/1"`}, // See journal/bugs/returned-log-loses-last-copy.md.
 }
 
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
