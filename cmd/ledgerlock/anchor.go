@@ -32,6 +32,9 @@ That takes a write from every node of the set, so the command refuses the next w
 	cmd.Flags().BoolVar(&wish.ExceedBudget, "exceed-budget", false, "the nodes that are down will never return: replace it though other anchors lack their records")
 	cmd.MarkFlagsMutuallyExclusive("others-intact", "address")
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
+		if r.dir == "" {
+			return errNoDir
+		}
 		machine.Name, wish.Name, wish.Address = args[0], args[0], machine.Address
 		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, wish); err != nil {
 			return err
@@ -85,6 +88,9 @@ In a cluster on loopback, no address means three on free ports.`,
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if _, _, err := net.SplitHostPort(args[0]); err == nil {
 			return usageErrorf("%s is an address: put a name for the set before it", quote(args[0]))
+		}
+		if r.dir == "" {
+			return errNoDir
 		}
 		addresses := args[1:]
 		if len(addresses) == 0 {

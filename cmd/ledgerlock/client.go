@@ -22,7 +22,8 @@ type clientFlags struct {
 	profile, state string
 	timeout        time.Duration
 	json           bool
-	deletesOnce    bool // The client never deletes what is not there.
+	deletesOnce    bool                // The client never deletes what is not there.
+	piped          *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -40,11 +41,21 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	return f
 }
 
+// errPiped says why a command can't use the files that belong beside the profile.
+var errPiped = errors.New("the profile is not a plain file")
+
 func (f *clientFlags) loadProfile() (*ledgerlock.Profile, error) {
 	if f.profile == "" {
 		return nil, usageErrorf("no profile: give --profile FILE, or set LEDGERLOCK_PROFILE")
 	}
-	return ledgerlock.LoadProfile(f.profile)
+	if f.piped != nil { // A pipe can't be read twice.
+		return f.piped, nil
+	}
+	p, err := ledgerlock.LoadProfile(f.profile)
+	if err == nil && p.Path == "" {
+		f.piped = p
+	}
+	return p, err
 }
 
 // awaitProfile waits, out of the time-out, for a profile that up has yet to write.
@@ -66,11 +77,12 @@ func (f *clientFlags) awaitProfile(cmd *cobra.Command) {
 type invocation struct {
 	*ledgerlock.Client
 	*clientFlags
-	cmd       *cobra.Command
-	ctx       context.Context // This ends with the time-out, or a signal.
-	timer     *time.Timer
-	directory *intent.Directory
-	told      []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop or mark.
+	cmd        *cobra.Command
+	ctx        context.Context // This ends with the time-out, or a signal.
+	timer      *time.Timer
+	firstAdmin bool // The profile is that of the first admin.
+	directory  *intent.Directory
+	told       []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop or mark.
 }
 
 // withClient runs talk with a client, within the time-out.
@@ -89,7 +101,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	if err != nil {
 		return err
 	}
-	c := &invocation{Client: client, clientFlags: f, cmd: cmd, directory: directory}
+	c := &invocation{Client: client, clientFlags: f, cmd: cmd, directory: directory, firstAdmin: profile.Credentials.Identity.FirstAdmin()}
 	defer func() {
 		err := client.Close()
 		if err != nil {

@@ -46,6 +46,9 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 		cmd.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	return resizeCommand(cmd, func(r *resizing, _ []string) error {
+		if r.dir == "" {
+			return errNoDir
+		}
 		m, err := r.resizer.Change(r.ctx, nil)
 		if err != nil {
 			return err
@@ -63,6 +66,9 @@ With --topology it adds every [[node]] of that file that the cluster lacks.`,
 			if r.timer.Reset(r.timeout); len(nodes) > 1 {
 				note(cmd, "added %s, %d of %d", nodes[i].Name, i+1, len(nodes))
 			}
+		}
+		if r.piped != nil {
+			note(cmd, "%v, so add the new addresses to it yourself, if it lists the nodes", errPiped)
 		}
 		if node.Zone != "" && !slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return n.Zone == node.Zone }) {
 			note(cmd, "no other node is in the zone %s. Groups will count on it to fail apart from all of them, so if that is a mistake, remove the node", quote(node.Zone))
@@ -126,11 +132,15 @@ Once it has begun, the cluster finishes the job even if this command is interrup
 		if err != nil {
 			return fmt.Errorf("%s is not removed yet: %w", name, err)
 		}
-		if err := r.resizer.Forget(r.ctx, node.GetAddress()); err != nil {
+		if r.piped != nil {
+			note(r.cmd, "%v, so take the node's address out of it yourself", errPiped)
+		} else if err := r.resizer.Forget(r.ctx, node.GetAddress()); err != nil {
 			note(r.cmd, "its address is still in the profile: %v", err)
 		}
-		if err := deploy.RemoveAbandoned(r.dir); err != nil {
-			note(r.cmd, "cannot clear away the keys that an interrupted node add may have left: %v", err)
+		if r.dir != "" {
+			if err := deploy.RemoveAbandoned(r.dir); err != nil {
+				note(r.cmd, "cannot clear away the keys that an interrupted node add may have left: %v", err)
+			}
 		}
 		return r.print(r.cmd, map[string]any{"removed": name}, name+" is removed. Switch it off, and destroy its folder, which holds the root keys.")
 	})

@@ -20,17 +20,24 @@ import (
 )
 
 func openRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Registrar, error) {
+	if admin.Path == "" && admin.Credentials.Identity.FirstAdmin() {
+		note(cmd, "%v, so %s can't be brought up to date, and a restore may lack the latest revocations and settings. Run ledgerlock clients with admin.toml itself",
+			errPiped, profile.RegisterDir)
+	}
 	return enrolment.OpenRegistrar(admin, func(format string, args ...any) { note(cmd, format, args...) })
 }
 
 // syncRegister brings the first admin's copy of the register and the cluster's up to date with each other, with a time-out of its own.
 // If a repeat could never succeed, because the copy is read-only or the cluster refuses its news, that gets a note and is no failure.
 func (c *invocation) syncRegister(ctx context.Context) error {
-	admin, err := c.loadProfile()
-	if err != nil || !admin.Credentials.Identity.FirstAdmin() {
+	if !c.firstAdmin {
 		return nil
 	}
-	registrar, err := openRegistrar(c.cmd, admin)
+	var registrar *enrolment.Registrar
+	admin, err := c.loadProfile()
+	if err == nil {
+		registrar, err = openRegistrar(c.cmd, admin)
+	}
 	if err == nil {
 		defer registrar.Close()
 		if err = registrar.Connect(ctx, c.timeout); err == nil {

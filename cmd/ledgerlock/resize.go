@@ -22,24 +22,28 @@ import (
 type resizing struct {
 	*invocation
 	resizer *deploy.Resizer
-	dir     string
+	dir     string // This is empty if the profile is not a plain file, and --dir was not given.
 }
+
+var errNoDir = fmt.Errorf("%w, so give --dir for the new folders", errPiped)
 
 // resizeCommand makes a command that changes the map. With --dir, its profile is that directory's admin.toml.
 func resizeCommand(cmd *cobra.Command, run func(r *resizing, args []string) error) *cobra.Command {
 	f := addClientFlags(cmd)
 	dir := cmd.Flags().String("dir", "", "the cluster's `directory`, which holds admin.toml (default: the profile's)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *dir == "" {
-			*dir = filepath.Dir(f.profile)
-		} else if !cmd.Flags().Changed("profile") {
+		if *dir != "" && !cmd.Flags().Changed("profile") {
 			f.profile = filepath.Join(*dir, profile.AdminFile)
 		}
 		return f.withClient(cmd, func(c *invocation) error {
-			resizer, err := deploy.NewResizer(f.profile)
+			p, err := f.loadProfile()
 			if err != nil {
 				return err
 			}
+			if *dir == "" && f.piped == nil {
+				*dir = filepath.Dir(f.profile)
+			}
+			resizer := deploy.ResizerOf(p, f.profile)
 			defer resizer.Close()
 			return run(&resizing{c, resizer, *dir}, args)
 		})

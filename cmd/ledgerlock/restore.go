@@ -47,6 +47,9 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.rescue(cmd, func(c *invocation, rescuer *rescue.Admin) error {
 			c.timer.Stop() // Nothing here waits for a cluster.
+			if f.piped != nil {
+				return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", errPiped)
+			}
 			profile, err := f.loadProfile()
 			if err != nil {
 				return err

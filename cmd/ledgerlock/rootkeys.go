@@ -73,6 +73,9 @@ func rootUseCommand() *cobra.Command {
 					note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
 				}
 			}
+			if f.piped != nil {
+				warn(errPiped)
+			}
 			warn(deploy.NoteRootKeyAsked(profile, status.InUse, id, time.Now(), f.timeout))
 			for _, n := range status.Nodes {
 				if !slices.Contains(n.Keys, id) {

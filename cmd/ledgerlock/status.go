@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -55,9 +54,6 @@ It exits 0 only if every shard serves and every replica has joined.`,
 
 // noteAddresses lets a later restore look for the machines where they are now. The status stands even if they can't be noted.
 func (f *clientFlags) noteAddresses(s *admin.Status) {
-	if info, err := os.Stat(f.profile); err != nil || !info.Mode().IsRegular() {
-		return // A pipe can't be read twice.
-	}
 	var nodes, anchors []string
 	for _, n := range s.Nodes {
 		nodes = append(nodes, n.Address)

@@ -38,7 +38,12 @@ func NewResizer(path string) (*Resizer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Resizer{path: path, profile: p, pool: connect(p)}, nil
+	return ResizerOf(p, path), nil
+}
+
+// ResizerOf is NewResizer for a profile that has been loaded from that path.
+func ResizerOf(p *profile.Profile, path string) *Resizer {
+	return &Resizer{path: path, profile: p, pool: connect(p)}
 }
 
 // Close ends its connections.
@@ -153,6 +158,9 @@ func without(addresses []string, address string) []string {
 
 // changeAddresses reads the profile afresh, since its certificate and key may have been replaced while the command waited.
 func (r *Resizer) changeAddresses(ctx context.Context, change func([]string) []string) error {
+	if r.profile.Path == "" {
+		return nil // There is no file to change.
+	}
 	if r.profile.Credentials.Identity.FirstAdmin() {
 		lock, err := lockRotation(r.profile)
 		for errors.Is(err, host.ErrLocked) && host.Sleep(ctx, host.Real, 50*time.Millisecond) {
