@@ -155,7 +155,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
-- [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged record or value in a shard's last store makes a salvage take nothing.
+- [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
 - [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
@@ -239,6 +239,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [damaged-drop-swallows-later-change](bugs/damaged-drop-swallows-later-change.md): A flipped bit in the state directory revived an intent that had been told.
 - [damaged-header-commits-twice](bugs/damaged-header-commits-twice.md): One bit in the state directory's header made a repeated line commit twice.
 - [damaged-label-swallows-later-change](bugs/damaged-label-swallows-later-change.md): A flipped bit in a label, or in a drop that was set aside, revived an intent.
+- [damaged-record-salvages-nothing](bugs/damaged-record-salvages-nothing.md): A damaged record or key in a shard's last store made a salvage take nothing.
 - [damaged-store-not-deleted](bugs/damaged-store-not-deleted.md): Deleting a store that was aside could fail with "directory not empty".
 - [damaged-table-hides-earlier-records](bugs/damaged-table-hides-earlier-records.md): A damaged table hid the intact records before it.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
@@ -397,8 +398,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-empty-on-one-damaged-head](bugs/salvage-empty-on-one-damaged-head.md): One damaged head on the last disk left a salvage with nothing.
 - [salvage-fails-when-control-nodes-are-gone](bugs/salvage-fails-when-control-nodes-are-gone.md): One shard without a disk made the whole salvage fail.
 - [salvage-hides-doubt-of-its-map](bugs/salvage-hides-doubt-of-its-map.md): A salvage could take an epoch that was given up, and name no gap.
+- [salvage-hides-silent-ancestor](bugs/salvage-hides-silent-ancestor.md): A salvage did not name a parent's copies that it could not search.
 - [salvage-ignores-former-replicas](bugs/salvage-ignores-former-replicas.md): A salvage neither read nor named the stores of former replicas.
 - [salvage-ignores-kept-replicas-log](bugs/salvage-ignores-kept-replicas-log.md): A salvage read a former replica's kept store, but not its log.
+- [salvage-ignores-logs-of-storeless-child](bugs/salvage-ignores-logs-of-storeless-child.md): A salvage ignored the logs of a child whose stores were gone.
 - [salvage-ignores-parent-disk](bugs/salvage-ignores-parent-disk.md): A salvage could not reach a child's versions in its parent's stores.
 - [salvage-ignores-removed-nodes](bugs/salvage-ignores-removed-nodes.md): A salvage could not read the stores that a removed node had kept.
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.

@@ -1,17 +1,26 @@
-# A damaged record or value in a shard's last store makes a salvage take nothing
+# A damaged value in a shard's last store makes a salvage take nothing
 
 Status: open
 
 **Found by:** Independent testing of the fixes to salvages, as a lead, and then a scenario.
 
-**How it showed.** One disk was left, with two bits flipped in one receipt, or among the values. The salvage took none of the shard's 30 objects.
+**How it showed.** One disk was left, with two bits flipped among the values. The salvage took none of the shard's 30 objects.
 
-**Cause.** A salvage takes a store as of one entry, with every chain of receipts whole. Only heads can be remade from other rows. The values hold the shard's keys and state, and nothing else has those.
+**Cause.** The values hold the shard's keys and state, and no other row has those.
 
-**What was tried.** Undoing a flipped bit by the block's checksum saved such a store, if its values had only that damage. But [wider damage can pass for one bit](undone-bit-gives-wrong-head.md), and with no second store nothing confirms a value, so that was taken out.
+**What is fixed.** [Damaged records, and a flipped bit in a key](damaged-record-salvages-nothing.md).
 
-**What is left to try.** A salvage could end before the damaged record, and remake all heads from the records before it. The values would then be of a later entry, and a retention may have dropped those heads' contents. That was not built.
+**What was tried.** Undoing any flipped bit by the block's checksum saved such a store. But [wider damage can pass for one bit](undone-bit-gives-wrong-head.md), so that was taken out.
+In a last store only the wrapped keys can confirm a bit. Nothing confirms the floor, the epoch's cuts, a row's name or Pebble's own bytes.
 
-**Test.** `scenario.TestASalvageTakesTheRestOfALastStoreWithADamagedRecordOrValue` is expected to fail.
+Ending before a damaged record is refused in three cases:
 
-Known issue: If the same block of records, or of the shard's keys and state, is damaged in every store that is left, a salvage takes nothing of that shard. One flipped bit in the last store is enough. Nothing is deleted, but only a backup brings the shard back, so take backups, and replace a lost disk without delay.
+- A history retention has passed that record. An object's receipt of that time may be gone, and the part would deny that it had one.
+- No record of the shard's own log and epoch comes before it. The new epoch would note the wrong place as the end of the old one.
+- The shard is being split.
+
+**What is left to try.** The keys could come from another shard or the control group, with a state that is made afresh from the map. That was not built.
+
+**Test.** The case `value` of `scenario.TestASalvageTakesTheRestOfALastStoreWithADamagedRecordOrValue` is expected to fail.
+
+Known issue: If the block with a shard's keys and state is damaged in every store that is left, a salvage takes nothing of that shard, unless the damage is one flipped bit within a key. If a block of records is, the salvage ends before it, unless a hash confirms one flipped bit; it takes nothing if that block is the shard's first, is older than the history retention, or the shard is being split. Nothing is deleted, but only a backup brings the rest back, so take backups, and replace a lost disk without delay.

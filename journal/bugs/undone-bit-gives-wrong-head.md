@@ -18,5 +18,5 @@ A manifest in which a bit was undone counts only if each table that it lists is 
 
 **Test.** `scenario.TestWiderDamageThatPassesForAFlippedBitGivesNoWrongHead`, `store.TestAGuessThatAPeerContradictsIsNotTaken`, `store.TestAReceiptConfirmsOnlyABitThatHadFlipped` and `store.TestWiderDamageToAManifestThatPassesForAFlippedBitHidesNoRow`.
 
-**Cost.** A flipped bit that neither a receipt nor a peer confirms is not undone, such as one in a name in a shard's last store. The shard refuses service, and a salvage remakes the heads from their records. [Values can't be remade](last-store-damaged-salvages-nothing.md).
+**Cost.** A flipped bit that no receipt, wrapped key or peer confirms is not undone, such as one in a name in a shard's last store. The shard refuses service, and a salvage remakes the heads from their records. [Values can't be remade](last-store-damaged-salvages-nothing.md).
 A request for a patch has one more field.

@@ -56,6 +56,9 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	part := c.part
 	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
 	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
+	if source.Bequest {
+		request = asHeir(request, part.Shard)
+	}
 	first, log, err := c.ask(ctx, source.node, request)
 	if err != nil {
 		return nil, failed(err)
@@ -80,6 +83,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	last := log.Commit + uint64(len(rest))
 	// The term of the last entry is in the manifest only, since it is not known yet.
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
+	part.Log.Bequest = log.Bequest // A replica that is seeded with it then adds its founders.
 	term, size, values := log.StoreTerm, 0, map[string][]byte{}
 	receive := func(frame *pb.Transfer) error {
 		if err := p.next(ctx, frame); err != nil {

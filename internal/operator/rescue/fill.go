@@ -64,7 +64,7 @@ func (c *copier) fillFromLogs(ctx context.Context, now view, saved *pb.Part) (*p
 }
 
 // searchAncestor asks the stores and the logs of a shard that once held a part's range, since a split ends without a replica that is down.
-// It names those that fail to answer.
+// It names those that it can't read.
 func (c *copier) searchAncestor(ctx context.Context, now view, ancestor *pb.ShardInfo, gaps []store.Gap, f filler) (unread []string) {
 	m := mender{Admin: c.Admin, shard: ancestor.Id, failed: map[offer]bool{}}
 	copies := c.withAsides(ctx, now, ancestor, c.offers(ctx, now.Map, ancestor))
@@ -79,7 +79,7 @@ func (c *copier) searchAncestor(ctx context.Context, now view, ancestor *pb.Shar
 			}
 		}
 	}
-	if unread = m.silent; len(f.found) < len(gaps) {
+	if unread = append(c.unopened(now, ancestor, copies), m.silent...); len(f.found) < len(gaps) {
 		unread = append(unread, c.searchLogs(ctx, ancestor.Id, copies, gaps, f)...)
 	}
 	for i, line := range unread {

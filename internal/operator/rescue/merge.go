@@ -53,9 +53,7 @@ type stream struct {
 // next reads a frame. It is marked as damaged only if it is the last.
 func (s *stream) next(ctx context.Context, frame *pb.Transfer) (err error) {
 	if len(s.rest) > 0 {
-		for size := 0; len(s.rest) > 0 && size < transport.MaxFrame/2; s.rest = s.rest[1:] {
-			frame.Rows, size = append(frame.Rows, s.rest[0]), size+s.rest[0].SizeVT()+8
-		}
+		frame.Rows, s.rest = fillFrame(s.rest)
 		frame.End = len(s.rest) == 0
 		return nil
 	}
@@ -67,6 +65,15 @@ func (s *stream) next(ctx context.Context, frame *pb.Transfer) (err error) {
 		frame.Damaged = len(s.rest) == 0
 	}
 	return err
+}
+
+// fillFrame splits off as many rows as go in one frame.
+func fillFrame(rows []*pb.Transfer_Row) (first, rest []*pb.Transfer_Row) {
+	n := 0
+	for size := 0; n < len(rows) && size < transport.MaxFrame/2; n++ {
+		size += rows[n].SizeVT() + 8
+	}
+	return rows[:n:n], rows[n:]
 }
 
 func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {

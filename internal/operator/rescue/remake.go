@@ -119,8 +119,16 @@ func (m *remaking) rest(ctx context.Context) ([]*pb.Transfer_Row, error) {
 	if _, _, err := m.readHeads(ctx, m.Wanted()); err != nil {
 		return nil, err
 	}
-	all := m.Heads(m.read, m.shard.Last)
-	for from := max(m.Next, store.FirstValueKey); from < store.PastValues; {
+	values, err := m.readValues(ctx, max(m.Next, store.FirstValueKey))
+	if err != nil {
+		return nil, err
+	}
+	return append(m.Heads(m.read, m.shard.Last), values...), nil
+}
+
+// readValues returns the store's values from a key on.
+func (m *remaking) readValues(ctx context.Context, from string) (all []*pb.Transfer_Row, _ error) {
+	for from < store.PastValues {
 		rows, until, err := m.readFrom(ctx, from)
 		if err == nil && until <= from {
 			err = errors.New("its values are damaged")

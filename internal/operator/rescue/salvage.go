@@ -94,11 +94,6 @@ func (a *Admin) offersFrom(ctx context.Context, node *pb.NodeInfo, shard, first,
 	return offers
 }
 
-// hasLog reports whether any disk has a log of a shard that is being split off. None has before its parent has given the range up.
-func (a *Admin) hasLog(ctx context.Context, v view, child *pb.ShardInfo) bool {
-	return slices.ContainsFunc(a.withAsides(ctx, v, child, a.offers(ctx, v.Map, child)), func(o offer) bool { return o.Commit > 0 })
-}
-
 // silent names the replicas that have made no offer, each with the reason.
 func (a *Admin) silent(v view, shard *pb.ShardInfo, offers []offer) (causes []string) {
 	for _, m := range shard.Members {
@@ -111,6 +106,17 @@ func (a *Admin) silent(v view, shard *pb.ShardInfo, offers []offer) (causes []st
 		}
 	}
 	return causes
+}
+
+// unopened names the silent replicas, and the stores that do not open.
+func (a *Admin) unopened(v view, shard *pb.ShardInfo, copies []offer) []string {
+	unread := a.silent(v, shard, copies)
+	for _, o := range copies {
+		if o.Unreadable != "" {
+			unread = append(unread, link.Printable(fmt.Sprintf("%s: %s", o, o.Unreadable)))
+		}
+	}
+	return unread
 }
 
 // unreadableError means that a salvage has given up on a shard.
@@ -126,13 +132,16 @@ type search struct {
 func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *pb.Part, err error) {
 	shard := now.Map.Shard(s.part.Shard.Id)
 	s.Progress(fmt.Sprintf("shard %d: comparing its copies", shard.Id))
-	if copies := s.withAsides(ctx, now, shard, offers); len(copies) > 0 {
+	copies := s.withAsides(ctx, now, shard, offers)
+	if len(copies) > 0 {
 		settle := s.failures >= silentLooks
 		saved, err = s.mergeOrPick(ctx, now, copies, settle)
 		if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && (err == nil || errors.As(err, new(sourceError))) {
 			if remade, replaced := s.remakeHeads(ctx, now, copies, last); remade != nil {
 				return remade, nil
-			} else if replaced {
+			} else if shorter, tried := s.salvagePrefix(ctx, now, copies, last); shorter != nil {
+				return shorter, nil
+			} else if replaced || tried {
 				saved, err = s.mergeOrPick(ctx, now, copies, settle)
 			}
 		}
@@ -144,6 +153,9 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 		if s.silences++; s.silences < silentLooks {
 			return nil, err
 		}
+	}
+	if saved, err := s.salvageLogs(ctx, now, copies); saved != nil || err != nil {
+		return saved, err
 	}
 	return s.salvageAncestor(ctx, now, unreadableError{err})
 }
@@ -196,12 +208,7 @@ func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadable
 // salvageBest saves the best of some copies. Only if it may settle for less does it go on to those that end earlier.
 func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, settle bool) (*pb.Part, error) {
 	shard := now.Map.Shard(c.part.Shard.Id)
-	unread := c.silent(now, shard, copies)
-	for _, o := range copies {
-		if o.Unreadable != "" {
-			unread = append(unread, link.Printable(fmt.Sprintf("%s: %s", o, o.Unreadable)))
-		}
-	}
+	unread := c.unopened(now, shard, copies)
 	failure := error(sourceError{fmt.Errorf("no store of it opens (%s)", strings.Join(unread, "; "))})
 	var failed []offer
 	reasons := map[offer]error{}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
@@ -256,6 +257,7 @@ func (h *Host) openHosted(rep *hosted) error {
 func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config {
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", g.Id), h.WAL.Pins(g.Id)
+	stores.Authentic = func(name string, data []byte) [][]byte { return ledger.AuthenticKeys(h.RootKeys.Current(), name, data) }
 	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()
 		stores.Rest = func(busy time.Duration) { compactions.Rest(h.Ctx, background.Routine, busy) }

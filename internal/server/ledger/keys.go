@@ -37,6 +37,24 @@ func (l *Ledger) use(shard *pb.ShardState) (err error) {
 
 func keyName(generation proof.KeyGeneration) string { return fmt.Sprintf("key/%d", generation) }
 
+// AuthenticKeys returns the keys in a stored value that unwrap, each without the ID of its root key, which is not authenticated.
+func AuthenticKeys(roots seal.RootKeys, name string, data []byte) (keys [][]byte) {
+	add := func(generation uint64, wrapped []byte) {
+		if _, err := roots.Unwrap(proof.KeyGeneration(generation), wrapped); err == nil {
+			keys = append(keys, wrapped[len(seal.RootOf(wrapped)):])
+		}
+	}
+	var generation uint64
+	if k := StateIn(map[string][]byte{name: data}).GetKeyring(); k != nil {
+		add(0, k.Secret)
+		add(k.Active, k.ActiveKey)
+		add(k.Next, k.NextKey)
+	} else if _, err := fmt.Sscanf(name, "key/%d", &generation); err == nil {
+		add(generation, data)
+	}
+	return keys
+}
+
 // gapName names the value that says where a long run of skipped generations ends.
 func gapName(first proof.KeyGeneration) string { return fmt.Sprintf("gap/%d", first) }
 

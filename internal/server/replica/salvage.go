@@ -127,6 +127,17 @@ func wholeCut(s *store.Store, since uint64) (*store.Cut, error) {
 	return snapshot.Whole(), nil
 }
 
+// patchForSalvage is patchNamed, which also gets past a flipped bit among the records, if a chain confirms it.
+func (r *Replica) patchForSalvage(ctx context.Context, own *store.Snapshot, failure error) ([]*pb.Transfer_Row, error) {
+	if store.IsDamage(failure) {
+		if rows, moved := own.UnflipRecords(transferFrame); moved {
+			r.Logger.Warn("undid a flipped bit in a receipt for a backup, which its chain has confirmed")
+			return rows, nil
+		}
+	}
+	return r.patchNamed(ctx, own, failure)
+}
+
 // narrowByPeers reports whether the peers have the values that say which ranges a whole cut has to leave out.
 func (r *Replica) narrowByPeers(ctx context.Context, s *store.Store, cut *store.Cut) bool {
 	own, err := s.Snapshot(0)

@@ -92,8 +92,8 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress()}
 			r.note(s, failure, r.advances(s, request.Promise.Replica, frame.Progress))
 			if failure != nil && request.PastDamage && conn.Peer().Role == pki.Admin { // A salvage has no other way to get heads.
-				rows, failure = snapshot.Narrow(r.patchNamed(ctx, snapshot.Snapshot, failure))
-				frame.Rows = append(frame.Rows, rows...)
+				rows, failure = snapshot.Narrow(r.patchForSalvage(ctx, snapshot.Snapshot, failure))
+				frame.Rows, frame.Progress = append(frame.Rows, rows...), snapshot.Progress()
 			}
 			store.Disinherit(frame.Rows, r.shard)
 			if frame.Damaged = failure != nil; frame.Damaged {

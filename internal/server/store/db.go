@@ -60,6 +60,8 @@ type Config struct {
 	Elapsed func() time.Duration // This reads the monotonic clock.
 	// Rest holds a compaction back after a step of some length. It may be nil.
 	Rest func(busy time.Duration)
+	// Authentic returns the parts of a value that authenticated encryption vouches for. It may be nil.
+	Authentic func(name string, data []byte) [][]byte
 	// Uncompacted is for a store whose compactions have met damage. It makes none, and takes checkpoints until its tables are too many.
 	Uncompacted bool
 }

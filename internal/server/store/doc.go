@@ -24,5 +24,6 @@
 //	aside.go, readonly.go                damaged stores, and reading them
 //	patch.go, forward.go                 filling their gaps from a peer's
 //	unflip.go, hidden.go                 undoing a flipped bit if that is confirmed, and contents below a damaged table
+//	unflip_records.go, prefix.go         a flipped bit in a receipt, and what comes before a damaged record
 //	check.go                             verifying a backup's rows
 package store

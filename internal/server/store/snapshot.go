@@ -23,6 +23,8 @@ type Snapshot struct {
 	// The rows with a position have been read up to these.
 	contents, records position
 	swept             position
+	unflipped         []*pb.Transfer_Row // UnflipRecords has confirmed these records, to get past their contents.
+	unflippedTo       position           // The next record after those is here.
 	// PastDamage makes Next give a placeholder for contents that it can't read, where it would fail.
 	PastDamage bool
 }

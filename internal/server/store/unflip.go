@@ -22,7 +22,7 @@ import (
 //
 // That is only a guess: other damage to a block of 4 KiB passes for one flipped bit about once in 100,000 times.
 // So a guessed row counts only if a peer, whose damage is different, arrives at the very same row from its own disk,
-// or if a receipt shows that the bit was indeed wrong. The block's checksum then vouches for the rest, as it does in any block.
+// or if a hash or a wrapped key shows that the bit was indeed wrong. The block's checksum then vouches for the rest, as it does in any block.
 // Guesses are made in a second view of a store, so that no other reader, cache or compaction ever sees one.
 
 // largeBlock is the size in bytes from which a block is left as it is, since the search for the bit takes long.
@@ -87,10 +87,11 @@ func (s *Snapshot) TakeAgreed(p Patch, g *Guess) (rows []*pb.Transfer_Row, moved
 	return rows, true
 }
 
-// TakeConfirmed goes on with a guess, if each bit that it has undone lies in a head, and is now as that head's receipt has it.
+// TakeConfirmed goes on with a guess, if each bit that it has undone lies in a head, and is now as that head's receipt has it,
+// or lies in a key that now unwraps.
 func (s *Snapshot) TakeConfirmed(g *Guess) (rows []*pb.Transfer_Row, moved bool) {
 	for _, bit := range g.bits {
-		if !slices.ContainsFunc(g.patch.Rows, func(row *pb.Transfer_Row) bool { return bit.liesIn(row.Value) && s.confirms(row, bit) }) {
+		if !slices.ContainsFunc(g.patch.Rows, func(row *pb.Transfer_Row) bool { return s.confirms(row, bit) }) {
 			return nil, false
 		}
 	}
@@ -98,10 +99,14 @@ func (s *Snapshot) TakeConfirmed(g *Guess) (rows []*pb.Transfer_Row, moved bool)
 }
 
 // confirms reports whether a bit lies in the hash of a row's receipt, or in all that this receipt would have made of the row.
+// In a value, it has to lie in an authentic part, which an overwritten row may have too.
 func (s *Snapshot) confirms(row *pb.Transfer_Row, bit undoneBit) bool {
 	name := string(row.Key[1:])
+	if authentic := s.store.config.Authentic; row.Key[0] == valueRow {
+		return authentic != nil && slices.ContainsFunc(authentic(name, namedValue(row.Value)), bit.liesIn)
+	}
 	guessed, err := parseObject(name, namedValue(row.Value))
-	if err != nil || row.Key[0] != objectRow {
+	if err != nil || !bit.liesIn(row.Value) {
 		return false
 	}
 	receipt, err := s.store.read(guessed.headAt)
@@ -117,6 +122,7 @@ func (s *Snapshot) confirms(row *pb.Transfer_Row, bit undoneBit) bool {
 type undoneBit struct {
 	block []byte
 	at    int
+	was   byte // The disk has this there.
 }
 
 // liesIn reports whether the block has some bytes in a place that includes the bit.
@@ -156,7 +162,7 @@ func (u *unflipper) unflip(data, checksum []byte) {
 	if !slices.Contains(u.undone, damage) {
 		u.undone = append(u.undone, damage)
 	}
-	u.bits = append(u.bits, undoneBit{bytes.Clone(data), at})
+	u.bits = append(u.bits, undoneBit{bytes.Clone(data), at, append(before, 0)[at]})
 }
 
 // unflippingFS undoes a flipped bit in each block that it reads. Pebble reads one whole block at a time.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -102,8 +103,8 @@ type sites struct {
 	verdicts []ledgerlock.Verdict // These are the heads'.
 }
 
-func newSites(t *testing.T) *sites {
-	c := &sites{cluster: newCluster(t), verdicts: make([]ledgerlock.Verdict, 30)}
+func newSites(t *testing.T, options ...func(*pb.ClusterMap)) *sites {
+	c := &sites{cluster: newCluster(t, options...), verdicts: make([]ledgerlock.Verdict, 30)}
 	c.sizes = replica.Sizes{Segment: 512 << 10, Checkpoint: 8 << 20, Keep: 2 << 10}
 	each(c.nodes, func(s *server) {
 		s.tune = func(o *pebble.Options) { o.Levels[0].BlockSize = 256 }

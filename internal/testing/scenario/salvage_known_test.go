@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -27,7 +28,10 @@ func TestASalvageTakesTheRestOfALastStoreWithADamagedRecordOrValue(t *testing.T)
 				}
 				return err
 			})
-			t.Log(err)
+			if name == "record" {
+				must.Do(err)
+				return
+			}
 			known.Issue(t, "last-store-damaged-salvages-nothing", err)
 		})
 	}
