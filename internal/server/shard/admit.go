@@ -75,6 +75,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 			c.Entry = slices.Grow(c.Entry[:0], size)[:size]
 			_, _ = logged.MarshalToSizedBufferVT(c.Entry) // It has room, so it can't fail.
 			c.Checksum = store.Checksum(c.Entry)
+			g.set.turns.Admitted(c)
 			b.add(g, c)
 		}
 	}

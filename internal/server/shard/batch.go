@@ -51,7 +51,7 @@ func (b *Batch) Flush() {
 	for i, s := range b.shards {
 		if r := s.replica.Load(); r == nil || !r.Submit(s.calls...) {
 			for _, c := range s.calls {
-				s.set.Router.Park(c.(*frontend.Call))
+				s.set.parkAdmitted(c)
 			}
 		}
 		clear(s.calls)

@@ -86,7 +86,7 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		}
 	}
 	for _, c := range calls {
-		m.set.Router.Park(c.(*frontend.Call))
+		m.set.parkAdmitted(c)
 	}
 	frontend.Decided(m.answers)
 	clear(m.answers)
@@ -148,7 +148,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	switch {
 	case c == nil:
 	case m.result.Readmit:
-		s.Router.Park(c)
+		s.parkAdmitted(c)
 		s.Router.Wake()
 	case request.GetInstallKeys() != nil:
 		c.Result = m.result

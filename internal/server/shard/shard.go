@@ -167,7 +167,7 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
 	c.LevelInUse, c.Rehearser = g.set.admitEnv.Level, g.openRehearser
 	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
-	c.Drop = func(call replica.Call) { router.Park(call.(*frontend.Call)) }
+	c.Drop = g.set.parkAdmitted
 	return c
 }
 

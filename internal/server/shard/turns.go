@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -14,6 +15,13 @@ func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
 	for _, c := range next {
 		g.set.Router.Route(c, b)
 	}
+}
+
+// parkAdmitted gives the router back a call that was admitted, but not decided.
+func (s *Set) parkAdmitted(call replica.Call) {
+	c := call.(*frontend.Call)
+	s.turns.Dropped(c)
+	s.Router.Park(c)
 }
 
 // Resubmit implements turns.Router.

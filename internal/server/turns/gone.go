@@ -12,7 +12,7 @@ import (
 // could stay longer than everyone's deadline for ever. Such a writer keeps its place, in case it comes back, but gets no turn.
 
 // takeLiveCalls is for a writer that has reached the front. It turns away the calls whose time is up, and returns the others.
-func (w *writer) takeLiveCalls(now time.Duration) (live []*frontend.Call) {
+func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*frontend.Call) {
 	hasTime := false
 	for _, c := range w.calls {
 		patience := time.Duration(c.Request.PatienceMs) * time.Millisecond
@@ -21,8 +21,8 @@ func (w *writer) takeLiveCalls(now time.Duration) (live []*frontend.Call) {
 			c.Busy("its time ran out while it waited for its turn")
 			continue
 		}
-		// In a line that is too long, the first call that is still live is always about to end.
-		hasTime = hasTime || patience == 0 || left >= min(needs(c.Request), patience/2)
+		// In a line that is too long, the first call that is still live is always about to end. A turn is two trips through the log.
+		hasTime = hasTime || patience == 0 || left >= min(needs(c.Request), patience/2)+2*logTime
 		live = append(live, c)
 	}
 	w.calls, w.presumedGone = nil, w.presumedGone || !hasTime

@@ -31,6 +31,7 @@ type line struct {
 	lapses  map[string]int           // This is how many turns in a row each name has left unused, while it has writers waiting.
 	// These names have left their turns unused since a turn was last used, or all who waited were presumed gone.
 	lapsedNames []string
+	logTime     time.Duration // This is how long a holder last waited for the log.
 	turn
 }
 
@@ -44,6 +45,10 @@ type turn struct {
 	lapsed   bool
 	answers  int
 	refused  uint32 // This attempt was the last to be refused, unless it is 0.
+
+	awaited   *frontend.Call // The clock stands still until this call leaves the log, unless it is nil. It is only compared.
+	stoppedAt time.Duration
+	stopped   time.Duration // This is how long the clock has stood still for earlier calls.
 }
 
 // writer is a Put or an Update, whose requests all have one token, or else one ID. Opens and single commits have nothing
@@ -107,7 +112,7 @@ func mustTryAgain(request *pb.Request, result *ledger.Result) bool {
 // keepsTurn takes an answer to the holder, and reports whether the line should go on waiting for it.
 func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Duration) bool {
 	length := pb.BriefTurn
-	if attempt := request.GetCommit().GetAttempt(); attempt == 0 || attempt > l.refused { // Otherwise it is a copy.
+	if !l.isCopy(request) {
 		l.answers++
 	}
 	switch {
@@ -120,8 +125,14 @@ func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Du
 	case result.Committed, l.holder.id != proof.ID{}, len(l.waiting) == 0, request.TurnMs == pb.NoTurnMs:
 		return false
 	}
-	l.deadline = min(now+length, l.began+pb.MaxTurn)
+	l.deadline = min(now+length, l.began+l.stopped+pb.MaxTurn)
 	return true
+}
+
+// isCopy reports whether a request of the holder is an attempt that has been refused already.
+func (l *line) isCopy(request *pb.Request) bool {
+	attempt := request.GetCommit().GetAttempt()
+	return attempt != 0 && attempt <= l.refused
 }
 
 // needs is how long a request's client may take to follow it with another.
@@ -191,6 +202,6 @@ func (l *line) advance(now time.Duration) {
 	}
 	l.holder = l.waiting[0]
 	l.waiting = slices.Delete(l.waiting, 0, 1)
-	// Its first answer sets the deadline again, so the time that the log takes is not the writer's loss.
+	// This deadline is for reaching the log. Its first answer sets another.
 	l.turn = turn{began: now, deadline: now + defaultTurn, exclusive: true}
 }

@@ -9,7 +9,7 @@
 // Turns only delay requests on their way to the log, where the verdict table decides as ever. So they live in
 // the leader's memory alone, and losing them costs a writer an attempt at most.
 //
-// A node has one Table, which any goroutine may use. line.go has the rules for one object.
+// A node has one Table, which any goroutine may use. line.go has the rules for one object, and clock.go times a turn.
 package turns
 
 import (
@@ -107,7 +107,11 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 	if l == nil && lost && t.hasRoom(c) {
 		l = t.startLine(c)
 	}
-	if l != nil && l.holder.sent(c.Request) && !l.keepsTurn(c.Request, result, t.Runtime.Elapsed()) {
+	if l == nil || !l.holder.sent(c.Request) {
+		return
+	}
+	now := t.Runtime.Elapsed()
+	if l.restartClock(c, now); !l.keepsTurn(c.Request, result, now) {
 		t.released.Put(t.passOn(l)...)
 	}
 }
@@ -160,7 +164,9 @@ func (t *Table) review(now time.Duration) {
 			for l.holder != nil {
 				t.released.Put(t.passOn(l)...)
 			}
-		case now >= l.deadline:
+		case l.awaited != nil && l.holder.presumedGone: // No answer would keep its turn, and a slow log must not let the line grow.
+			t.released.Put(t.passOn(l)...)
+		case l.ranOut(now):
 			t.lapsed++
 			l.noteLapse()
 			t.released.Put(t.passOn(l)...)
@@ -209,7 +215,7 @@ func (t *Table) passOn(l *line) (calls []*frontend.Call) {
 				c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
 			}
 		}
-		calls = l.holder.takeLiveCalls(now)
+		calls = l.holder.takeLiveCalls(now, l.logTime)
 	}
 	t.given++
 	return calls
