@@ -164,7 +164,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
-- [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses some reads.
+- [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses reads for over a minute after its start.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deletes the last copy of contents from a log that is put back.
@@ -340,6 +340,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
 - [prefix-covers-its-neighbours](bugs/prefix-covers-its-neighbours.md): A prefix without a separator still covered its neighbours.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.
+- [quick-call-redates-restored-cluster](bugs/quick-call-redates-restored-cluster.md): A restored cluster on slow disks took new dates, and refused reads meanwhile.
 - [quota-refuses-same-size](bugs/quota-refuses-same-size.md): At its live limit, a client could not replace contents with as many bytes.
 - [quota-test-assumed-one-leader](bugs/quota-test-assumed-one-leader.md): The test of quotas assumed that a shard keeps its leader.
 - [rate-ignored-in-waves](bugs/rate-ignored-in-waves.md): `--rate` was not kept in waves.
@@ -457,6 +458,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.
 - [told-intent-swallows-later-change](bugs/told-intent-swallows-later-change.md): A verdict that `lookup` or an exit code had told answered a later change.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
+- [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [two-losses-overwrite-hotfix](bugs/two-losses-overwrite-hotfix.md): After two losses in a row, a rollout overwrote a hotfix.
 - [typescript-dead-calls-clog-the-uplink](bugs/typescript-dead-calls-clog-the-uplink.md): The TypeScript client uploaded every commit that had timed out.

@@ -1,4 +1,4 @@
-# A restored cluster on very slow disks refuses some reads
+# A restored cluster on very slow disks refuses reads for over a minute after its start
 
 Status: open
 
@@ -6,10 +6,14 @@ Status: open
 
 **How it showed.** With syncs of 1.2 s, a read a minute after the start was refused for 10 s, with 7 of 20 seeds. Syncs of 0.2 and 0.5 s passed with all 20.
 
-**Cause.** Not traced. It is what remains of [the wait for quick disks](restored-cluster-waits-for-quick-disks.md).
+**Cause.** The cluster has not finished starting. With 200 seeds, its first read was answered after 59 to 86 s. The control group first answers after about 40 s.
+Five entries of about 6 s then follow one another: a call that shows the node's touch, the date, its keys, and those keys and that date in each shard.
+Each node may also propose a later date than the one before it. Refusals after the first read had [another cause](quick-call-redates-restored-cluster.md), which is fixed.
 
-**Attempts.** None beyond that fix.
+**Attempts.** We proposed the date 2 s after the first answer, let only the first proposal take effect, and had the other nodes accept it.
+The first read then came after 56 to 86 s, and later than 70 s with 19 of 60 seeds. That was not worth a change to the rules for dates, so we left it out.
+Serving reads under the old date would skip those entries, but would give up the rule that each start takes a new date.
 
-**Test.** `scenario.TestARestoredClusterServesEveryReadOnVerySlowDisks` is expected to fail.
+**Test.** `scenario.TestARestoredClusterServesEveryReadOnVerySlowDisks` is expected to fail. `TestARestoredClusterServesOnSlowDisks/1.2s` fails with the same seeds, which its default is not among.
 
-Known issue: Until its first write, a restored cluster whose syncs take over a second refuses reads now and then, and says that it is taking its date. Nothing is lost. Make a write.
+Known issue: Until its first write, a restored cluster refuses reads after each start for as long as about 70 syncs take, and says that it is taking its date. With syncs of 1.2 s that is up to a minute and a half. Nothing is lost. Wait, and try again.

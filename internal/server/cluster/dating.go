@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,7 @@ func (d *Dating) Run() {
 	longestBreak := max(ledger.Spacing, 6*d.Election).Milliseconds()
 	var since, last int64 // The unbroken touch spans these times.
 	var stretchedAt int64 // This is the end of the latest gap that was excused.
-	var took int64        // The latest call that was answered took this long.
+	var took callTimes
 	clocks, warned := new(survey), false
 	for change := new(pb.MapChange); d.Ctx.Err() == nil && d.Map().Settings.Provisional; {
 		answered, ok := d.Runtime.NewSignal(), false
@@ -73,8 +74,7 @@ func (d *Dating) Run() {
 			return
 		}
 		now := d.Runtime.Now().UnixMilli()
-		// It takes two slow calls in a row, since a single one may have waited out a break.
-		excused := longestBreak + callsPerBreak*max(min(took, now-asked), 0)
+		excused := longestBreak + callsPerBreak*took.with(now-asked).pace()
 		if now-last > excused || now < since {
 			since, clocks = now, new(survey)
 		} else if now-last > longestBreak {
@@ -82,7 +82,7 @@ func (d *Dating) Run() {
 			d.stretched.Store(true)
 		}
 		if change = new(pb.MapChange); ok {
-			last, took = asked, now-asked
+			last, took = asked, took.with(now-asked)
 			lag, heard := d.lag(clocks)
 			epoch := ledger.EpochAt(since + lag)
 			if seen := d.seen.Load(); !d.wanted.Load() && seen < ledger.EpochAt(now+lag-ledger.Spacing.Milliseconds()) {
@@ -116,6 +116,22 @@ func (d *Dating) Run() {
 
 // callsPerBreak is how many slow calls a gap may last. It spans two, and their times vary.
 const callsPerBreak = 4
+
+// callTimes is how long the latest calls that were answered took, in milliseconds, newest first.
+type callTimes [5]int64
+
+func (c callTimes) with(latest int64) callTimes {
+	copy(c[1:], c[:])
+	c[0] = max(latest, 0)
+	return c
+}
+
+// pace is the time of the second slowest call. The slowest may have waited out a break,
+// and a quick one among slow ones does not show that the disks have recovered.
+func (c callTimes) pace() int64 {
+	slices.Sort(c[:])
+	return c[len(c)-2]
+}
 
 // lastDate returns a change that takes a new date and makes it final, or an empty one if that has to be tried again.
 // The control group has just answered, at now. The change is ready after ledger.Spacing, which is before any restore

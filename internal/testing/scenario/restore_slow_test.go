@@ -58,6 +58,24 @@ func TestARestoredClusterServesEveryReadOnVerySlowDisks(t *testing.T) {
 	known.Issue(t, "restored-cluster-refuses-some-reads", broken)
 }
 
+// A quick call to the control group beside a slow one is no break, so it must not have the cluster dated anew.
+func TestARestoredClusterKeepsServingWhileItsSyncsVary(t *testing.T) {
+	c, restore := backedUp(t)
+	c.startSlowly(restore(), 500*time.Millisecond)
+	servesFor := func(d, sync time.Duration) {
+		each(c.servers(), func(s *server) { s.disk.SyncTime, s.disk.Steady = sync, true })
+		for end := c.Now() + d; c.Now() < end; c.RunFor(moment) {
+			must.Equal(t, c.send(applianceID, c.a, readRequest()).wait().Status, pb.Reply_OK)
+		}
+	}
+	servesFor(20*time.Second, 700*time.Millisecond)
+	for range 10 {
+		servesFor(30*time.Second, 1200*time.Millisecond)
+		each(c.servers(), func(s *server) { s.disk.SyncTime = 200 * time.Millisecond })
+		c.RunFor(2 * time.Second)
+	}
+}
+
 // servesWithinASlowCall has another restore decide IDs while a slow one lacks its anchors, for no longer than its calls
 // may take anyway. The slow one's nodes run throughout, out of the clients' reach. It returns what decide does.
 func servesWithinASlowCall(t *testing.T) (*cluster, []ledgerlock.ID, *client) {
