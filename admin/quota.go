@@ -36,9 +36,9 @@ type QuotaStatus struct {
 	Clients []ClientQuota `json:"clients"`
 }
 
-// Quotas returns the quotas that are in force.
+// Quotas returns the quotas that are in force. It needs the control group.
 func (c *Client) Quotas(ctx context.Context) (*QuotaStatus, error) {
-	s, err := c.pool.ClusterStatus(ctx)
+	s, err := c.pool.CurrentStatus(ctx)
 	if err != nil {
 		return nil, err
 	}

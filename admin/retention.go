@@ -40,9 +40,9 @@ type ShardRetention struct {
 	Clock time.Time `json:"clock,omitzero"`
 }
 
-// Retention describes what the cluster keeps.
+// Retention describes what the cluster keeps. It needs the control group.
 func (c *Client) Retention(ctx context.Context) (*RetentionStatus, error) {
-	s, err := c.pool.ClusterStatus(ctx)
+	s, err := c.pool.CurrentStatus(ctx)
 	if err != nil {
 		return nil, err
 	}

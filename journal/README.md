@@ -214,6 +214,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
+- [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.
 - [ca-retire-misses-old-clients](bugs/ca-retire-misses-old-clients.md): `keys ca retire` shut out connected appliances without `--force`.
 - [ca-rotate-breaks-old-anchors](bugs/ca-rotate-breaks-old-anchors.md): `keys ca rotate` went ahead with anchors of the first release.
 - [ca-test-left-a-client-open](bugs/ca-test-left-a-client-open.md): The test of a leaked CA left a client open.
@@ -376,6 +377,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
+- [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.

@@ -72,13 +72,16 @@ func checkMinutes(c *invocation, contents, history retentionFlag) error {
 	if contents.minutes == "" && history.minutes == "" {
 		return nil
 	}
+	before, err := c.Admin().Retention(c.ctx)
+	if err != nil {
+		return err
+	}
 	status, err := c.Admin().Status(c.ctx)
 	if err != nil {
 		return err
 	}
-	before, err := c.Admin().Retention(c.ctx)
-	if err != nil {
-		return err
+	if status.Keys.Active == 0 { // The cluster's age is not known.
+		return codeUnavailable.errorf("the control group does not answer, so nothing was changed")
 	}
 	age := time.Duration(status.Keys.Active-min(status.Keys.Active, 1)) * status.Keys.RotateEvery
 	for _, node := range status.Nodes {

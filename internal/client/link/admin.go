@@ -20,6 +20,7 @@ func (p *Pool) Ask(ctx context.Context, request *pb.Request) (*pb.Reply, error) 
 
 // ClusterStatus has a node ask every other about itself, and every group commit an entry. It is for admins.
 // A node that is cut off would blame the others. So if it may be, the pool moves on, and returns the fullest view that it gets.
+// The map in it is that node's copy, which may be old. CurrentStatus has the current one.
 func (p *Pool) ClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	best, err := p.askStatus(ctx)
 	for asked := []string(nil); err == nil && mayBeCutOff(best) && p.moveOn(ctx, &asked); {

@@ -107,6 +107,13 @@ func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool
 	if err := pool.RequireLevel(ctx, pb.Level); err != nil {
 		return false, err
 	}
+	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return false, err
+	}
+	if !survey.isOf(m) {
+		return false, errors.New("nothing has changed, since the node that answered had an old list of the cluster's machines: run this again")
+	}
 	return true, r.replace(holders, drop)
 }
 

@@ -77,6 +77,18 @@ func (s CASurvey) checkAnchors() error {
 	return nil
 }
 
+// isOf reports whether the survey has exactly the machines of a map. It was made from one node's copy, which may be old.
+func (s CASurvey) isOf(m *pb.ClusterMap) bool {
+	var names []string
+	for _, n := range m.Nodes {
+		names = append(names, n.Name)
+	}
+	for _, a := range m.Anchors {
+		names = append(names, a.Name)
+	}
+	return slices.EqualFunc(s, names, func(machine CAMachine, name string) bool { return machine.Name == name })
+}
+
 func connect(admin *profile.Profile) *link.Pool {
 	return link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
 }

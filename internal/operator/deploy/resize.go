@@ -52,7 +52,7 @@ func (r *Resizer) Close() { r.pool.Close() }
 // Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
 func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
 	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // An operator gets the map only with a status.
-		status, err := r.pool.ClusterStatus(ctx)
+		status, err := r.pool.CurrentStatusForOperator(ctx)
 		return status.GetMap(), err
 	}
 	m, err := r.pool.ChangeMap(ctx, change)
