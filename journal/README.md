@@ -171,12 +171,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
-- [slow-clock-overwrites-hotfix](bugs/slow-clock-overwrites-hotfix.md): A node's slightly wrong clock lets a rollout overwrite a hotfix.
-- [slow-clock-refuses-next-region](bugs/slow-clock-refuses-next-region.md): A node's slightly slow clock makes a rollout's next region refuse.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
 - [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
+- [uncorrected-clock-overwrites-hotfix](bugs/uncorrected-clock-overwrites-hotfix.md): A clock that a node can't correct lets a rollout overwrite a hotfix.
 
 ## Fixed bugs
 
@@ -439,6 +438,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
 - [simulator-took-a-removed-nodes-root-key](bugs/simulator-took-a-removed-nodes-root-key.md): The simulator took a root key from a removed node.
 - [size-estimate-races-with-compaction](bugs/size-estimate-races-with-compaction.md): Estimating a store's size raced with its compactions.
+- [slow-clock-overwrites-hotfix](bugs/slow-clock-overwrites-hotfix.md): A node's slightly wrong clock let a rollout overwrite a hotfix.
+- [slow-clock-refuses-next-region](bugs/slow-clock-refuses-next-region.md): A node's slightly slow clock made a rollout's next region refuse.
 - [slow-dial-leaves-retention-unnoted](bugs/slow-dial-leaves-retention-unnoted.md): After a slow dial, `retention` did not note its change.
 - [slow-download-taken-for-silence](bugs/slow-download-taken-for-silence.md): A download on a thin link was taken for silence.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.

@@ -30,9 +30,9 @@ A field in the map's gossip would have saved the handshake, but a released node 
 A survey asks at most four nodes about every 7 s, whatever the cluster's size.
 Nodes tell each other their own clocks, and never the median, or an error could circle for ever.
 
-A node keeps to its own clock while that is within 30 s of the median. So a healthy cluster dates things exactly as before, and the error of a reading,
+Within 30 s of the median, a node [corrects its clock](bugs/slow-clock-overwrites-hotfix.md) only by as much as most clocks are certainly ahead or behind. So right clocks date things exactly as before, and the error of a reading,
 up to a round trip, never shows. The floor after a loss already allows a minute for that.
-Reading the time takes 139 ns on an AMD EPYC VM, and a commit does so once, out of about 56 µs.
+Reading the time takes 247 ns on an AMD EPYC VM, and a commit does so once, out of about 56 µs.
 
 ## When there are only two clocks
 

@@ -23,6 +23,8 @@ const (
 	surveyEvery = 32
 	// A clock that moves by more than maxDrift against monotonic time, between two looks, has jumped.
 	maxDrift = 2 * time.Second
+	// A jump or a correction of up to negligible brings no survey forward.
+	negligible = 50 * time.Millisecond
 )
 
 // UnknownTime is why a node that does not know the time turns a call away.
@@ -61,11 +63,11 @@ func (t *Timekeeper) Run() {
 		t.surveyedFor.Store(&bootTime)
 		if pause = min(2*pause, surveyEvery*t.Election); !t.KnowsTime() {
 			pause = t.Election / 2
-		} else if t.Clock.Skew() != 0 { // It relies on what it has heard, so that must be fresh.
+		} else if t.Clock.Correction().Abs() > negligible { // It relies on what it has heard, so that must be fresh.
 			pause = 2 * t.Election
 		}
 		for due := t.Runtime.Elapsed() + host.Jitter(pause); t.Sleep(t.Election / 2); {
-			if t.Runtime.Elapsed() >= due || !t.surveyed() {
+			if t.Runtime.Elapsed() >= due || t.bootTime().Sub(bootTime).Abs() > negligible {
 				break
 			}
 		}
@@ -97,7 +99,7 @@ type clockSource struct {
 	who     pki.Identity
 	address string
 	purpose pb.Hello_Purpose
-	note    func(name string, unixMillis int64)
+	note    func(name string, unixMillis int64, asked clock.Moment)
 }
 
 // askClocks returns how many of the machines answer promptly. Later answers are noted too.
@@ -106,9 +108,10 @@ func (t *Timekeeper) askClocks(sources []clockSource) int {
 	done := t.Runtime.NewSignal()
 	for _, source := range sources {
 		t.Goroutines.Go(func() {
+			asked := t.Clock.Moment()
 			if hello, err := t.askClock(source); err == nil {
 				if hello.TimeMs != 0 {
-					source.note(source.who.Name, hello.TimeMs)
+					source.note(source.who.Name, hello.TimeMs, asked)
 				}
 				answered.Add(1)
 			}

@@ -47,7 +47,8 @@ type readings struct{ nodes, anchors []reading }
 type reading struct {
 	machine string
 	millis  int64         // This is what the machine's clock said.
-	at      time.Duration // This is the monotonic time at which it said so.
+	asked   Moment        // It said so no earlier than this.
+	at      time.Duration // This is the monotonic time at which its answer came.
 }
 
 // New returns a clock that has heard of no other.
@@ -80,7 +81,7 @@ func Describe(skew time.Duration) string {
 }
 
 // Read is Now, with what that rests on.
-func (c *Clock) Read() (time.Time, Basis) { return c.decide(c.Runtime.Now()) }
+func (c *Clock) Read() (time.Time, Basis) { return c.corrected(c.Runtime.Now()) }
 
 func (c *Clock) decide(own time.Time) (time.Time, Basis) {
 	heard, elapsed := c.heard.Load(), c.Elapsed()
@@ -115,7 +116,12 @@ func (c *Clock) decide(own time.Time) (time.Time, Basis) {
 func leads(list []int64, readings []reading, own time.Time, elapsed time.Duration) []int64 {
 	for _, r := range readings {
 		if age := elapsed - r.at; age < maxAge {
-			list = append(list, r.millis+age.Milliseconds()-own.UnixMilli())
+			lead := r.millis + age.Milliseconds() - own.UnixMilli()
+			// An answer that came late, as after a pause, does not show that its clock is behind.
+			if atMost := min(lead+(r.at-r.asked.elapsed).Milliseconds(), 0); lead < 0 && agrees(atMost) {
+				lead = atMost
+			}
+			list = append(list, lead)
 		}
 	}
 	return list
@@ -123,20 +129,20 @@ func leads(list []int64, readings []reading, own time.Time, elapsed time.Duratio
 
 func agrees(leadMillis int64) bool { return max(leadMillis, -leadMillis) <= Tolerance.Milliseconds() }
 
-// NoteNode takes what another node's clock says now.
-func (c *Clock) NoteNode(name string, unixMillis int64) {
+// NoteNode takes what another node's clock has said, at some time between asked and now.
+func (c *Clock) NoteNode(name string, unixMillis int64, asked Moment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.heard.Load()
-	c.heard.Store(&readings{with(old.nodes, reading{name, unixMillis, c.Elapsed()}), old.anchors})
+	c.heard.Store(&readings{with(old.nodes, reading{name, unixMillis, asked, c.Elapsed()}), old.anchors})
 }
 
-// NoteAnchor takes what an anchor's clock says now.
-func (c *Clock) NoteAnchor(name string, unixMillis int64) {
+// NoteAnchor takes what an anchor's clock has said, at some time between asked and now.
+func (c *Clock) NoteAnchor(name string, unixMillis int64, asked Moment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.heard.Load()
-	c.heard.Store(&readings{old.nodes, with(old.anchors, reading{name, unixMillis, c.Elapsed()})})
+	c.heard.Store(&readings{old.nodes, with(old.anchors, reading{name, unixMillis, asked, c.Elapsed()})})
 }
 
 func with(old []reading, latest reading) []reading {

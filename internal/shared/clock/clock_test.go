@@ -49,10 +49,10 @@ func TestTimeIsTheMedian(t *testing.T) {
 			m := &machine{skew: c.own}
 			cluster := clock.New(m)
 			for i, skew := range c.nodes {
-				cluster.NoteNode(fmt.Sprint(i), epoch.Add(skew).UnixMilli())
+				cluster.NoteNode(fmt.Sprint(i), epoch.Add(skew).UnixMilli(), cluster.Moment())
 			}
 			for i, skew := range c.anchors {
-				cluster.NoteAnchor(fmt.Sprint(i), epoch.Add(skew).UnixMilli())
+				cluster.NoteAnchor(fmt.Sprint(i), epoch.Add(skew).UnixMilli(), cluster.Moment())
 			}
 			m.elapsed = time.Minute
 			now, basis := cluster.Read()
@@ -66,9 +66,9 @@ func TestTimeIsTheMedian(t *testing.T) {
 func TestMachineHasOneVoteWhichLapses(t *testing.T) {
 	m := new(machine)
 	cluster := clock.New(m)
-	cluster.NoteNode("right", epoch.UnixMilli())
+	cluster.NoteNode("right", epoch.UnixMilli(), cluster.Moment())
 	for range 5 {
-		cluster.NoteNode("wrong", epoch.Add(day).UnixMilli())
+		cluster.NoteNode("wrong", epoch.Add(day).UnixMilli(), cluster.Moment())
 	}
 	must.Equal(t, cluster.Now(), epoch)
 	m.elapsed = time.Hour
@@ -79,7 +79,7 @@ func TestMachineHasOneVoteWhichLapses(t *testing.T) {
 func BenchmarkNow(b *testing.B) {
 	cluster := clock.New(host.Real)
 	for _, name := range []string{"a", "b", "c", "d"} {
-		cluster.NoteNode(name, time.Now().UnixMilli())
+		cluster.NoteNode(name, time.Now().UnixMilli(), cluster.Moment())
 	}
 	for b.Loop() {
 		cluster.Now()

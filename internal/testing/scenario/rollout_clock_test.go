@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// slightly is too little for a status to name a node's clock as wrong.
+const slightly = 20 * time.Second
+
+// The slow node leads, and dates the hotfix's ID and its receipt. The region can't read the first run's record.
+func TestASlightlySlowClockLetsNoRolloutReplaceAHotfix(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.writerOf("site/us/"), r.plan("new", "site/us/", "site/us/1"), 1)
+	r.a.Skew = -slightly
+	r.newClientOf([]string{"a"}, adminID, r.NewDisk("state")).putTo("site/eu/2", "hotfix")
+	r.RunFor(slightly)
+	r.refuses(r.eu, r.plan("new", "site/eu/"), `"site/eu/2" may have changed after the ID was minted`)
+	must.Equal(t, r.contentsOf("site/eu/2"), "hotfix")
+}
+
+// The slow node dates the ID's first commit, which must not seem older than the heads that the region replaces.
+func TestASlightlySlowClockStopsNoRegion(t *testing.T) {
+	r := newRegions(t)
+	r.a.Skew = -slightly
+	must.Equal(t, must.Get(r.admin.put("new", withID(r.id)).wait()).Outcome, ledgerlock.Committed)
+	r.RunFor(slightly)
+	must.Get(r.eu.rollout(r.plan("new", "site/eu/")).wait())
+	must.Equal(t, r.contentsOf("site/eu/2"), "new")
+}
+
+// greetsWithin requires a node to tell the true time, give or take a margin.
+func (c *cluster) greetsWithin(margin time.Duration, s *server) {
+	c.t.Helper()
+	earliest := machine.Epoch.Add(c.Now() - margin).Truncate(time.Millisecond)
+	told := time.UnixMilli(c.connect(applianceID, s).hello.GetTimeMs())
+	if now := machine.Epoch.Add(c.Now()); told.Before(earliest) || told.After(now.Add(margin)) {
+		c.t.Fatalf("the greeting of %s is off by %v", s.Name, told.Sub(now))
+	}
+}
+
+func TestOneSlightlyWrongClockIsCorrected(t *testing.T) {
+	for _, skew := range []time.Duration{slightly, -slightly, time.Second, -time.Second} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			c := newCluster(t)
+			c.RunFor(time.Minute)
+			for _, step := range []func(){func() { c.a.Skew = skew }, c.a.restart, func() { c.c.kill(); c.RunFor(time.Minute) }, c.a.restart} {
+				step()
+				c.RunFor(time.Second)
+				c.greetsWithin(moment, c.a)
+				c.greetsWithin(0, c.b)
+			}
+		})
+	}
+}
+
+// What a node has heard before the clocks were set must not keep it at their old time. A leap second sets them all.
+func TestNodesFollowWhenMostClocksAreSetSlightly(t *testing.T) {
+	for _, wrong := range []int{2, 3} {
+		c := newCluster(t)
+		each(c.nodes[:wrong], func(s *server) { s.Skew = time.Second })
+		c.RunFor(time.Minute)
+		each(c.nodes, func(s *server) { s.Skew = 0 })
+		c.RunFor(time.Second)
+		each(c.nodes, func(s *server) { c.greetsWithin(0, s) })
+	}
+}
+
+func TestSlowAnswersMoveNoRightClock(t *testing.T) {
+	for _, slow := range []func(*cluster){
+		func(c *cluster) { c.b.Delay, c.c.Delay = 4*moment, 4*moment },
+		func(c *cluster) { c.a.DialTime = 4 * moment },
+	} {
+		c := newCluster(t)
+		slow(c)
+		for range 20 {
+			c.RunFor(time.Second)
+			c.greetsWithin(0, c.a)
+		}
+	}
+}
