@@ -51,3 +51,20 @@ func TestARunKeepsAHotfixFromBeforeTheIDsDateIfTheShardsCannotSearch(t *testing.
 	}
 	known.Issue(t, "old-run-of-fast-id-overwrites-hotfix", broken)
 }
+
+// stoppedClock tells one time.
+type stoppedClock struct {
+	Client
+	now time.Time
+}
+
+func (c stoppedClock) Clock() time.Time { return c.now }
+
+// Where the shards can't search for an earlier run, only this keeps a hotfix from before the ID's date.
+func TestARunMayBeOlderThanAnIDAtALossesFloorThoughThatHasPassed(t *testing.T) {
+	floor := time.UnixMilli(1 << 41)
+	for date, lead := range map[time.Time]time.Duration{floor: floorLead, floor.Add(time.Minute): 0} {
+		s := &survey{Fleet: Fleet{Client: stoppedClock{now: floor.Add(time.Hour)}}, id: proof.NewID(date)}
+		must.Equal(t, date.Sub((&run{survey: s, lossFloor: floor}).earliestStart()), lead)
+	}
+}
