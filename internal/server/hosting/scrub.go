@@ -14,6 +14,7 @@ func (h *Host) Scrub() {
 				}
 				r.Mend(h.Ctx)
 				r.MendFromElsewhere(h.Ctx, h.Map())
+				r.MendFromLog()
 			}
 		}
 	}

@@ -31,7 +31,9 @@ const (
 
 type scrubber struct {
 	scrubbing     sync.Mutex
+	noting        sync.Mutex // Whoever saves the list of unmended chunks holds this. It is taken before scrubbing.
 	unmended      []unmended
+	logSearch     *logSearch        // This is nil unless the node's log is held for a search.
 	found         error             // This is damage that only a new store can repair.
 	foundIn       *store.Store      // This is the store in which that damage was found.
 	notBefore     time.Duration     // The replica does not act on that damage before this time.
@@ -81,8 +83,8 @@ func (r *Replica) toMend(u unmended) {
 func (r *Replica) suspect(s *store.Store) {
 	damaged, err := s.Suspect()
 	r.note(s, err, false)
-	noted, err := s.NotedDamage()
-	r.note(s, err, false)
+	noted, unread := s.NotedDamage()
+	r.note(s, unread, false)
 	damaged = append(noted, damaged...)
 	slices.Sort(damaged)
 	damaged = slices.Compact(damaged)
@@ -92,6 +94,7 @@ func (r *Replica) suspect(s *store.Store) {
 	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
 		r.unmended = append(r.unmended, unmended{chunk: chunk})
 	}
+	r.beginLogSearch(s, err != nil || unread != nil)
 }
 
 // note takes the outcome of a read that was for a scrub or a peer.
@@ -189,7 +192,7 @@ func (r *Replica) Mend(ctx context.Context) {
 	var allMended, newlyLeft int
 	var failed []store.Chunk
 	for _, u := range due[:min(len(due), mendStep)] {
-		asked := len(peers)
+		asked, held := len(peers), s.Holds(u.chunk)
 		mended, left, answers, err := r.mendChunk(ctx, s, u.chunk, &peers)
 		if len(peers) < asked {
 			failed = append(failed, u.chunk)
@@ -207,7 +210,7 @@ func (r *Replica) Mend(ctx context.Context) {
 		r.counts.mended += uint64(mended)
 		r.unmended = slices.DeleteFunc(r.unmended, func(other unmended) bool { return other.chunk == u.chunk })
 		// A store that is still being copied may not have written a placeholder yet.
-		if left > 0 || err != nil || u.imported && !s.Holds(u.chunk) {
+		if left > 0 || err != nil || u.imported && !held {
 			u.count, u.retry = left, r.elections(mendAgainAfter)
 			r.unmended = append(r.unmended, u)
 		}
@@ -244,16 +247,26 @@ func (r *Replica) syncMended(s *store.Store) {
 }
 
 // saveUnmended lets the next start know of the damage at once. A scrub may take hours to find it again.
+// The list is left as it is while a search of the log has to go to its end, so that the next start searches again.
 func (r *Replica) saveUnmended(s *store.Store) {
+	r.scrubbing.Lock()
+	searching := r.logSearch != nil && r.logSearch.toTheEnd && r.logSearch.untried > 0
+	r.scrubbing.Unlock()
+	if !r.Log.Disk().Short && !searching {
+		r.note(s, r.noteUnmended(s), false)
+	}
+}
+
+func (r *Replica) noteUnmended(s *store.Store) error {
+	r.noting.Lock()
+	defer r.noting.Unlock()
 	var chunks []store.Chunk
 	r.scrubbing.Lock()
 	for _, u := range r.unmended {
 		chunks = append(chunks, u.chunk)
 	}
 	r.scrubbing.Unlock()
-	if !r.Log.Disk().Short {
-		r.note(s, s.NoteDamage(chunks), false)
-	}
+	return s.NoteDamage(chunks)
 }
 
 // keepsQuorum reports whether the group has a leader, and would have no majority without this replica.
@@ -361,6 +374,6 @@ func (r *Replica) DescribeStore(status *pb.StoreStatus) {
 	}
 	for _, u := range r.unmended {
 		status.Unmended += uint64(u.count)
-		status.Seeking = status.Seeking || !u.peersAnswered || !u.othersAnswered
+		status.Seeking = status.Seeking || !u.peersAnswered || !u.othersAnswered || r.logSearch != nil && r.logSearch.untried > 0
 	}
 }

@@ -110,7 +110,7 @@ func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
 			return err
 		}
 	}
-	if err := rows.Finish(at); err != nil {
+	if err := r.finishImport(rows, at); err != nil {
 		return err
 	}
 	return r.noteInitialized()

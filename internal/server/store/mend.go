@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -138,6 +140,34 @@ func (s *Store) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended i
 	})
 	if err == nil && len(rows) > 0 {
 		mended, _, err = s.Mend(chunk, rows)
+	}
+	return mended, err
+}
+
+// MendFromEntry is Mend for the requests of an entry in a log. That may be another shard's, or one that was never committed.
+// So a request counts only if a receipt of the store's own entry with that index is for it.
+func (s *Store) MendFromEntry(index uint64, requests []Request) (mended int, err error) {
+	bound, decoder := map[proof.Hash][][]byte{}, new(pb.RequestDecoder)
+	for _, request := range requests {
+		if decoded, err := decoder.Decode(request.Data); err == nil && decoded.GetCommit() != nil {
+			binding := proof.HashOf(decoded.GetCommit().Binding)
+			bound[binding] = append(bound[binding], request.Data)
+		}
+	}
+	rows := map[Chunk][]*pb.Transfer_Row{}
+	err = s.db.lookUp(func(p *pebble.DB) error {
+		return scan(p, firstOf(index).key(recordsRow), firstOf(index+1).key(recordsRow), func(key, records []byte) error {
+			chunk := Chunk(positionIn(key))
+			return eachRecord(key, records, func(r *Found) {
+				for _, request := range bound[r.Binding] {
+					rows[chunk] = append(rows[chunk], &pb.Transfer_Row{Key: r.position.key(contentsRow), Value: request})
+				}
+			})
+		})
+	})
+	for _, chunk := range slices.Sorted(maps.Keys(rows)) {
+		more, _, failure := s.Mend(chunk, rows[chunk])
+		mended, err = mended+more, cmp.Or(err, failure)
 	}
 	return mended, err
 }

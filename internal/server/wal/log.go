@@ -33,6 +33,7 @@ type Log struct {
 	mu       sync.Mutex
 	segments []*segment        // The oldest is first. The last is never removed.
 	stored   map[uint32]uint64 // Each shard's store is durable up to this index.
+	holds    map[uint32]*Hold  // This is the last hold of each shard.
 	// fragments are what Open found of each shard's log, until its replica has joined.
 	fragments map[uint32][]*Record
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
@@ -49,7 +50,10 @@ type segment struct {
 }
 
 func newLog(dir host.Dir, segmentSize int) *Log {
-	return &Log{dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, overlooked: overlooked{searched: map[uint32]bool{}}}
+	return &Log{
+		dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, holds: map[uint32]*Hold{},
+		overlooked: overlooked{searched: map[uint32]bool{}},
+	}
 }
 
 // Write makes records durable, with one fsync. After an error the log can only be closed.
@@ -177,7 +181,7 @@ func (l *Log) Collect() (err error) {
 	if n := len(l.segments); n > 0 && l.segments[n-1].used > 0 {
 		last := l.segments[n-1]
 		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
-			if s == last || len(s.pinnedBy) > 0 || l.needed(s) {
+			if s == last || len(s.pinnedBy) > 0 || l.needed(s) || l.held(s) {
 				return false
 			}
 			unused = append(unused, s.id)
@@ -206,6 +210,7 @@ func (l *Log) Drop(shard uint32) {
 	defer l.mu.Unlock()
 	delete(l.promises, shard)
 	delete(l.stored, shard)
+	delete(l.holds, shard)
 	delete(l.fragments, shard)
 	l.searched[shard] = true
 	for _, s := range l.segments {

@@ -14,7 +14,7 @@ import (
 type overlooked struct {
 	opened       []SegmentID     // Open found these segments. This is never changed.
 	openedInPart bool            // Open met an I/O error.
-	ioErrors     atomic.Int64    // This counts the batches that could not be read.
+	ioErrors     atomic.Int64    // This counts the reads that have met one.
 	searched     map[uint32]bool // There is no more to find for these shards. The log's lock guards this.
 }
 

@@ -62,7 +62,7 @@ func (l *Log) readSegment(id SegmentID, visit func(b batch, afterGap bool) bool)
 			if errors.Is(failure, syscall.EIO) {
 				l.ioErrors.Add(1)
 			}
-			at, err = skipDamage(f, size, at)
+			at, err = l.skipDamage(f, size, at)
 			afterGap = true
 		default:
 			err = failure
@@ -76,11 +76,13 @@ func (l *Log) readSegment(id SegmentID, visit func(b batch, afterGap bool) bool)
 
 // skipDamage returns the next place after a damaged batch at which another may start, or the end of the file.
 // The batch's length may be what is damaged, so it tries every block. A checksum covers its batch's place.
-func skipDamage(f io.ReaderAt, size int64, at Place) (Place, error) {
+func (l *Log) skipDamage(f io.ReaderAt, size int64, at Place) (Place, error) {
 	window := make([]byte, min(size, 256*host.BlockSize))
 	for at = at.Plus(host.BlockSize); at.Offset < size; {
 		n, err := f.ReadAt(window, at.Offset)
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		if errors.Is(err, syscall.EIO) {
+			l.ioErrors.Add(1)
+		} else if err != nil && !errors.Is(err, io.EOF) {
 			return at, err
 		}
 		for block := 0; block+batchHeader <= n; block += host.BlockSize {

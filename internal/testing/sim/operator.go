@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -158,29 +159,21 @@ func (s *sim) settle(c *caller) bool {
 		}
 		tasks.Wait()
 	})
-	var damaged []string
+	audited := ledgerlock.Version(3)
+	if s.readsAll {
+		audited = math.MaxUint64
+	}
 	for _, object := range s.names {
 		c.within(2*progressBound, func(ctx context.Context) {
 			_, failure := c.Get(ctx, object) // no retention drops a head's contents
 			if failure == nil || errors.Is(failure, ledgerlock.ErrNotFound) {
-				failure = c.Audit(ctx, object, 3)
+				failure = c.Audit(ctx, object, audited)
 				s.checkFinalChain(ctx, c, object)
-			}
-			if s.destroyed != nil && (failure == nil || errors.Is(failure, ledgerlock.ErrDamaged)) {
-				var found []string
-				found, failure = damagedVersions(ctx, c, object)
-				damaged = append(damaged, found...)
 			}
 			if failure != nil {
 				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 			}
 		})
-	}
-	if len(damaged) > 0 {
-		s.counts["version destroyed"] = len(damaged)
-	}
-	if !slices.Equal(damaged, s.destroyed) {
-		err = errors.Join(err, fmt.Errorf("%v are damaged on every replica, but destroyedBy has %v", damaged, s.destroyed))
 	}
 	for inspector := s.compareStores(); inspector.Alive(); {
 		host.Sleep(context.Background(), c.process, s.election/10)
@@ -195,20 +188,6 @@ func (s *sim) settle(c *caller) bool {
 		s.Fail(err)
 	}
 	return err == nil
-}
-
-// damagedVersions reads every version of an object, and names those whose contents no replica has.
-func damagedVersions(ctx context.Context, c *caller, object string) (damaged []string, _ error) {
-	head, err := c.Head(ctx, object)
-	for version := ledgerlock.Version(1); err == nil && version <= head.Version; version++ {
-		switch _, failure := c.GetVersion(ctx, object, version); {
-		case errors.Is(failure, ledgerlock.ErrDamaged):
-			damaged = append(damaged, fmt.Sprintf("version %d of %q", version, object))
-		case !errors.Is(failure, ledgerlock.ErrDropped) && !errors.Is(failure, ledgerlock.ErrDeleted):
-			err = failure
-		}
-	}
-	return damaged, err
 }
 
 // rollBackEverything restores every node and every anchor at once, in a way that no anchor can tell or that an admin overrules.

@@ -34,8 +34,6 @@ type sim struct {
 	shape
 	log    *slog.Logger
 	counts map[string]int
-	// destroyed names the versions, if any, whose contents a final read must find on no replica.
-	destroyed []string
 
 	cluster *pb.ClusterMap
 	issuer  *pki.Issuer
@@ -52,6 +50,7 @@ type sim struct {
 	aim
 	officer  *machine.Process // nil if the seed has none
 	rationer *machine.Process // nil if the seed has none
+	readsAll bool             // The final audit reads the contents of every version, and not only of a few.
 	reshaping
 	copies
 	disaster
@@ -59,15 +58,10 @@ type sim struct {
 	watchers
 }
 
-// destroyedBy has the seeds that are known to lose the last copy of some contents. The read must say so, and all else must hold.
-var destroyedBy = map[uint64][]string{
-	242: {`version 1 of "site/1"`, `version 3 of "site/1"`, `version 4 of "site/1"`}, // See journal/bugs/returned-log-loses-last-copy.md.
-}
-
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
-func Run(t *testing.T, seed uint64, out io.Writer) Result {
-	s := newSim(t, seed, out)
-	s.destroyed = destroyedBy[seed]
+func Run(t *testing.T, seed uint64, out io.Writer) Result { return newSim(t, seed, out).runSeed(seed) }
+
+func (s *sim) runSeed(seed uint64) Result {
 	s.collectEagerly()
 	s.begin()
 	s.startFaults()
