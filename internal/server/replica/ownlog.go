@@ -14,14 +14,17 @@ import (
 // the store may have copied a placeholder for an entry that the log has. So whenever a store that lacks contents is opened
 // or ends a copy, the whole log is held. Unless the peers have all that it lacks, a segment goes only once it has been searched.
 
+// searchAgainAfter is the rest before a segment that has failed is read again, in election time-outs.
+const searchAgainAfter = 50
+
 // logSearch is one such search. Once it has been made, it belongs to the goroutine that mends.
 type logSearch struct {
 	store *store.Store
 	hold  *wal.Hold
 	left  []wal.SegmentID // The next one to read is first. One that fails goes to the end.
-	// untried counts those that have never been read. The scrubber's lock guards it.
+	// untried counts those that have never been read. The scrubber's lock guards it, and toTheEnd.
 	untried int
-	// toTheEnd says that the store may lack more than is listed as unmended, so the search goes on when that list is empty.
+	// toTheEnd says that the store may lack more than is listed as unmended, so each segment is tried even if that list is empty.
 	toTheEnd  bool
 	unsynced  bool // The search has mended contents that are not durable yet.
 	notBefore time.Duration
@@ -36,6 +39,17 @@ func (r *Replica) beginLogSearch(s *store.Store, unsure bool) {
 	unsure = unsure || len(r.unmended) >= maxUnmended-mendStep || r.logSearch != nil && r.logSearch.toTheEnd
 	hold, segments := r.Log.wal.Hold(r.shard)
 	r.logSearch = &logSearch{store: s, hold: hold, left: segments, untried: len(segments), toTheEnd: unsure}
+}
+
+// suspectOlderLog has a log searched that may be older than the store, even if no damage is noted. Earlier releases noted none.
+func (r *Replica) suspectOlderLog(disk *wal.Record) {
+	s := r.store.Load()
+	stored, behind := s.Stored().Index, r.diskStamp.Compare(r.promise.Stamp) < 0
+	if behind && r.shard != 0 && stored > 0 && (disk == nil || disk.Promise.LastIndex <= stored) { // The control group has no contents.
+		r.scrubbing.Lock()
+		defer r.scrubbing.Unlock()
+		r.beginLogSearch(s, true)
+	}
 }
 
 // finishImport makes a copy durable. Its placeholders are noted first, so that the next start holds the log for them too.
@@ -55,7 +69,7 @@ func (r *Replica) finishImport(rows *store.Import, at store.Point) error {
 func (r *Replica) MendFromLog() {
 	r.scrubbing.Lock()
 	search := r.logSearch
-	over := search != nil && (len(search.left) == 0 || len(r.unmended) == 0 && !search.toTheEnd)
+	over := search != nil && (len(search.left) == 0 || len(r.unmended) == 0 && !search.toTheEnd && !search.unsynced)
 	if over {
 		r.logSearch = nil
 	}
@@ -95,11 +109,12 @@ func (r *Replica) searchNextSegment(search *logSearch) {
 	r.scrubbing.Lock()
 	defer r.scrubbing.Unlock()
 	r.counts.mended += uint64(mended)
-	search.left, search.untried, search.toTheEnd = search.left[1:], max(search.untried-1, 0), search.toTheEnd || mended > 0
+	search.left, search.untried = search.left[1:], max(search.untried-1, 0)
+	search.toTheEnd = (search.toTheEnd || mended > 0) && search.untried > 0
 	if err == nil {
 		search.hold.Release(segment)
 	} else if search.left = append(search.left, segment); search.untried == 0 {
-		search.notBefore = max(search.notBefore, r.elections(mendAgainAfter))
+		search.notBefore = max(search.notBefore, r.elections(searchAgainAfter))
 	}
 }
 

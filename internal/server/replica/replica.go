@@ -140,6 +140,7 @@ func Open(c Config, anchored *pb.Promise, disk *wal.Record) (*Replica, error) {
 		return nil, err
 	}
 	r.loadLog(disk)
+	r.suspectOlderLog(disk)
 	if !r.fresh && anchored.Stamp != nil {
 		r.holdSegments()
 	} else {

@@ -250,7 +250,7 @@ func (r *Replica) syncMended(s *store.Store) {
 // The list is left as it is while a search of the log has to go to its end, so that the next start searches again.
 func (r *Replica) saveUnmended(s *store.Store) {
 	r.scrubbing.Lock()
-	searching := r.logSearch != nil && r.logSearch.toTheEnd && r.logSearch.untried > 0
+	searching := r.logSearch != nil && r.logSearch.toTheEnd
 	r.scrubbing.Unlock()
 	if !r.Log.Disk().Short && !searching {
 		r.note(s, r.noteUnmended(s), false)

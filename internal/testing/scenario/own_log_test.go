@@ -37,13 +37,19 @@ func (c *cluster) loseOneOfTwelveVersions() *machine.Disk {
 }
 
 func TestLostContentsAreTakenFromALogThatIsPutBack(t *testing.T) {
-	c := newCluster(t)
-	old := c.loseOneOfTwelveVersions()
-	c.a.restore(data{old, c.a.store})
-	c.RunFor(time.Minute)
-	c.a.hasNoneOf(segmentsOn(old))
-	must.Equal(t, c.unreadable(12), 0)
-	c.eachHasAll(12)
+	for _, noted := range []bool{true, false} {
+		c := newCluster(t)
+		old := c.loseOneOfTwelveVersions()
+		if c.a.kill(); !noted { // An earlier release has made the placeholder.
+			must.Do(c.a.store.Remove("store/shard-1/UNMENDED"))
+		}
+		c.a.disk = old.Copy()
+		c.a.start()
+		c.RunFor(time.Minute)
+		c.a.hasNoneOf(segmentsOn(old))
+		must.Equal(t, c.unreadable(12), 0)
+		c.eachHasAll(12)
+	}
 }
 
 // The node is not stale, since it keeps its current segments too. It loses power as soon as it has deleted the old ones.
