@@ -13,7 +13,7 @@ Status: fixed
 Seed 301468 met it later. One node got an older log beside its current store, which pointed into a part of the log that was then gone. It rejoined, and left those contents to be mended in the background.
 The other two nodes were wiped within 80 ms of its opening that store, before it had mended them.
 
-Seed 242 was wrongly put down to this too. There [a node deletes the last copy](returned-log-loses-last-copy.md).
+Seed 242 was wrongly put down to this too. There [a node deleted the last copy](returned-log-loses-last-copy.md).
 
 **Test.** `sim.TestSeeds`.
 
