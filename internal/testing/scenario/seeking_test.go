@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -110,4 +112,28 @@ func TestARepairOfAParentWaitsUntilItsChildHasTakenTheLastCopies(t *testing.T) {
 	c.RunFor(time.Minute)
 	must.Equal(t, c.c.storesNamed("shard-1"), "shard-1")
 	must.Equal(t, c.unreadable(12), 0)
+}
+
+// As above, but the last copy is in a table of that store, and in no log.
+func TestARepairOfAParentWaitsUntilItsChildHasSearchedItsTables(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(40, 1500)
+	each(c.nodes, (*server).kill)
+	intact := c.c.save().store
+	each(c.nodes, func(s *server) { s.rotInStore(pieces[5]) })
+	each(c.nodes, (*server).start)
+	c.RunFor(2 * time.Minute)
+	c.beginSplit()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.c.hasJoined(2) && c.unreadable(40) > 0, true)
+	c.c.kill()
+	c.RunFor(patience)
+	must.Do(c.c.store.RemoveAll("store/shard-1.unreadable")) // The first damage has left this.
+	must.Do(c.c.store.RemoveAll("store/shard-1"))
+	must.Get(vfs.Clone(intact, c.c.store, "store/shard-1", "store/shard-1"))
+	c.c.rotInStore(appliedRow)
+	c.c.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.c.storesNamed("shard-1"), "shard-1")
+	must.Equal(t, c.unreadable(40), 0)
 }
