@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `scenario.TestACopyDuringReadErrorsKeepsTheLogThatItCouldNotSearch`
 
-**Cost.** A segment with a bad sector stays while any replica on its node lacks contents, and is read again every 50 election time-outs.
+**Cost.** A segment with a bad sector stays while such a replica lacks contents, and is read again every 50 election time-outs.

@@ -38,8 +38,12 @@ func (c *compactions) await(f func() error) error {
 }
 
 // compact gives back the space of the rows that were dropped between two keys.
+// It gives up once a flush or a compaction has failed, since Pebble may retry that one for ever, ahead of this one.
 func (d *db) compact(p *pebble.DB, from, to []byte) error {
-	err := d.compactions.await(func() error { return p.Compact(context.Background(), from, to, true) })
+	err := d.compactions.await(func() error { return p.Compact(d.sound, from, to, true) })
+	if errors.Is(err, context.Canceled) {
+		return d.pastFailure()
+	}
 	if errors.Is(err, errPutOff) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ type db struct {
 	failOnce sync.Once
 	failed   chan struct{} // This is closed after a flush or a compaction has failed.
 	failure  error         // This says why it failed.
+	// sound is cancelled just after failed is closed.
+	sound  context.Context
+	cancel context.CancelFunc
 }
 
 const pebbleFormat = pebble.FormatValueSeparation
@@ -102,6 +106,7 @@ func openDB(c Config) (*db, error) {
 		return nil, classify(err)
 	}
 	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}, sparing: holdAll(files, names)}
+	d.sound, d.cancel = context.WithCancel(context.Background())
 	options := &pebble.Options{
 		FS: pacedFS{bufferedFS{d.sparing}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
 		FormatMajorVersion: pebbleFormat,
@@ -171,6 +176,7 @@ func (d *db) fail(err error) {
 	d.failOnce.Do(func() {
 		d.failure = classify(err)
 		close(d.failed)
+		d.cancel()
 	})
 }
 
