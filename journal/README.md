@@ -225,6 +225,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [closed-client-error-does-not-match](bugs/closed-client-error-does-not-match.md): A closed client's error was not always ErrClientClosed.
 - [closed-commits-hold-the-object](bugs/closed-commits-hold-the-object.md): Commits that are closed again and again hold up an object's other writers.
 - [combine-drops-contents-the-backup-has](bugs/combine-drops-contents-the-backup-has.md): `backup combine` left out contents that the other backup had.
+- [combine-drops-unborn-child](bugs/combine-drops-unborn-child.md): A combined backup left out a child whose split had not ended.
 - [combine-prefers-parent-over-child](bugs/combine-prefers-parent-over-child.md): `backup combine` replaced a child's part with its parent's older one.
 - [commit-takes-rollouts-intent](bugs/commit-takes-rollouts-intent.md): A first commit took an interrupted rollout's intent for its own.
 - [commits-total-misses-failover](bugs/commits-total-misses-failover.md): `commits_total` lost commits at a failover.
@@ -478,6 +479,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [typescript-starves-on-thin-link](bugs/typescript-starves-on-thin-link.md): The TypeScript client could not move 1 MiB over 100 kB/s.
 - [typescript-stuck-on-silent-node](bugs/typescript-stuck-on-silent-node.md): With short time-outs, the TypeScript client never left a silent node.
 - [typescript-verify-accepts-removed-digest](bugs/typescript-verify-accepts-removed-digest.md): The TypeScript `verify` took a reused verdict that named no rejected contents.
+- [unborn-plan-claims-every-verdict](bugs/unborn-plan-claims-every-verdict.md): A plan dated a child's verdicts by its parent's log.
 - [unborn-plan-counts-parents-entries](bugs/unborn-plan-counts-parents-entries.md): The plan for a lost child hid commits that its replicas still had.
 - [undone-bit-gives-wrong-head](bugs/undone-bit-gives-wrong-head.md): Damage that passed for a flipped bit gave an object a wrong head.
 - [unfinished-copy-keeps-follower-full](bugs/unfinished-copy-keeps-follower-full.md): An unfinished copy kept a follower's disk full for ever.

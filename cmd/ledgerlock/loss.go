@@ -70,7 +70,8 @@ func unconfirmed(given, command string) error {
 func planJSON(p *rescue.Plan) any {
 	return map[string]any{
 		"shard": p.Shard, "problem": p.Problem, "replicas": p.Replicas, "backup_taken": time.UnixMilli(p.Backup.TakenMs).UTC(),
-		"backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised, "begun": p.Begun, "confirm": p.Token(),
+		"backup_shard": p.Part.LogOf().Id, "backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised,
+		"begun": p.Begun, "confirm": p.Token(),
 	}
 }
 
@@ -87,19 +88,25 @@ func describePlan(p *rescue.Plan) string {
 			best = r
 		}
 	}
-	kept := p.Part.Log.LastIndex
+	// A parent's log goes on after a split, so neither its last date nor its last index says anything of the child.
+	kept, ownLog := p.Part.Log.LastIndex, p.Part.LogOf().Id == p.Shard
 	fmt.Fprintf(&b, "Shard %d does not serve: %s\n\n%s\n", p.Shard, p.Problem, &t)
 	fmt.Fprintf(&b, "The backup was begun at %s, and ends at entry %d of shard %d.\n", date(time.UnixMilli(p.Backup.TakenMs)), kept, p.Part.LogOf().Id)
-	if p.Census.NewestMillis != 0 {
+	if p.Census.NewestMillis != 0 && !ownLog {
+		fmt.Fprintf(&b, "It has none of the verdicts that shard %d gave itself.\n", p.Shard)
+	} else if p.Census.NewestMillis != 0 {
 		fmt.Fprintf(&b, "It has every verdict up to %s, and at least %d versions of %d objects.\n",
 			date(time.UnixMilli(p.Census.NewestMillis)), p.Census.Receipts, p.Census.Objects)
 	}
 	if c := p.Census; c.LoggedCommits > 0 {
 		fmt.Fprintf(&b, "The log after its last checkpoint adds up to %s and %s.\n", plural(c.LoggedCommits, "version"), plural(c.LoggedObjects, "new object"))
 	}
-	if p.Promised > kept {
+	switch {
+	case !ownLog && p.Promised > 0:
+		fmt.Fprintf(&b, "MISSING: shard %d's own entries up to %d, which replicas have acknowledged, and any later ones.\n", p.Shard, p.Promised)
+	case p.Promised > kept:
 		fmt.Fprintf(&b, "MISSING: entries %d to %d, which replicas have acknowledged, and any later ones that none can tell of.\n", kept+1, p.Promised)
-	} else {
+	default:
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
 	b.WriteString(describeGaps(p.Part, p.Census))

@@ -140,6 +140,9 @@ func describeSalvage(r *deploy.Restore) (text string) {
 		case part.Current:
 		case part.Log.GetLastIndex() == 0:
 			text += fmt.Sprintf("\nMISSING TOO: ALL of shard %d, of which nothing was salvaged. An earlier backup would have more.", part.Shard.Id)
+		case part.LogOf().Id != part.Shard.Id:
+			text += fmt.Sprintf("\nMISSING TOO: all that shard %d decided itself. It goes on from entry %d of shard %d. Another backup may have more.",
+				part.Shard.Id, part.Log.LastIndex, part.LogOf().Id)
 		default:
 			text += fmt.Sprintf("\nMISSING TOO: whatever followed entry %d of shard %d, which was salvaged. An earlier backup may have more.", part.Log.LastIndex, part.Shard.Id)
 			if newest != 0 {

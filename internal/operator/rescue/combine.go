@@ -40,7 +40,7 @@ func Combine(dir, one, other host.Dir) (err error) {
 	defer removeOnError(dir, &written, &err)
 	b := newer.CloneVT()
 	b.Parts, b.KeyGeneration = nil, max(newer.KeyGeneration, older.KeyGeneration)
-	for _, shard := range newer.shards() {
+	for _, shard := range newer.shards(older) {
 		from, part, err := further(newer, older, shard)
 		if err != nil {
 			return err
@@ -61,6 +61,7 @@ func Combine(dir, one, other host.Dir) (err error) {
 		if from.Backup == older.Backup {
 			part = standIn(part, shard, newer.partOf(shard))
 		}
+		part.Shard = shard
 		b.Parts = append(b.Parts, part)
 	}
 	written = append(written, backup.Manifest)
@@ -75,13 +76,18 @@ func (b loaded) partOf(shard *pb.ShardInfo) *pb.Part {
 }
 
 // shards returns those of the backup's map, in the order of their ranges, each with the range that its part was taken with.
-func (b loaded) shards() (shards []*pb.ShardInfo) {
+// A child that the map calls unborn takes its range from its parent if this backup has a part of it, or the other has its log.
+func (b loaded) shards(other loaded) (shards []*pb.ShardInfo) {
 	for _, s := range b.Map.Shards[1:] {
-		if part := b.partOf(s); part != nil {
-			shards = append(shards, part.Shard)
-		} else if !s.Unborn {
-			shards = append(shards, s)
+		part, others := b.partOf(s), other.partOf(s)
+		if s.Unborn {
+			if part == nil && (others.GetLog().GetLastIndex() == 0 || others.LogOf().Id != s.Id) {
+				continue
+			}
+			parent := shards[len(shards)-1]
+			parent.Origin, parent.Last = parent.AsMade(), s.First-1
 		}
+		shards = append(shards, cmp.Or(part.GetShard(), s).CloneVT())
 	}
 	return shards
 }

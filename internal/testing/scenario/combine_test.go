@@ -38,3 +38,32 @@ func TestACombinedBackupHasTheContentsThatEitherHas(t *testing.T) {
 		})
 	}
 }
+
+// The later salvage is of one shard, and its map still gives the child's range to the parent.
+func TestACombinedBackupKeepsAChildThatTheMapCallsUnborn(t *testing.T) {
+	for name, shard := range map[string]uint32{"the parent again": 1, "the child again": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, inUpperHalf, controlOnA)
+			c.fill(1, 1)
+			c.splitUnrecorded()
+			must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.Shard, 3)
+			each(c.anchors, (*server).kill)
+			each(c.nodes, (*server).restart)
+			whole, later, both := c.newDesk(), c.newDesk(), c.newDesk()
+			want := whole.backUp(true).Parts
+			later.salvage(shard)
+
+			both.Do(adminID, patience, func(p *machine.Process) {
+				must.Do(rescue.Combine(p.Dir(both.disk), p.Dir(later.disk), p.Dir(whole.disk)))
+				parts := must.Get(rescue.Load(p.Dir(both.disk))).Parts
+				must.Equal(t, len(parts), len(want))
+				for i, part := range parts {
+					must.Get(rescue.Verify(p.Dir(both.disk), part))
+					must.Equal(t, part.Shard.Last, want[i].Shard.Last)
+					must.Equal(t, part.LogOf().Id, want[i].Shard.Id)
+					must.Equal(t, part.Log.LastIndex, want[i].Log.LastIndex)
+				}
+			})
+		})
+	}
+}
