@@ -33,6 +33,7 @@ import (
 //
 //   - It never makes its date final. The first write takes a new date, and makes that final in the same change.
 //   - It serves no client that has seen a later epoch, until the date is past that. Its proof would halt the shard.
+//   - It ends like a break once the calls are quick again, so that the first write need not take a date past its own ID.
 //
 // And a shard serves only once it has logged the map's date.
 
@@ -75,7 +76,8 @@ func (d *Dating) Run() {
 		}
 		now := d.Runtime.Now().UnixMilli()
 		excused := longestBreak + callsPerBreak*took.with(now-asked).pace()
-		if now-last > excused || now < since {
+		recovered := stretchedAt > since && !d.wanted.Load() && max(slices.Max(took[:]), now-asked) < d.Election.Milliseconds()
+		if now-last > excused || now < since || recovered {
 			since, clocks = now, new(survey)
 		} else if now-last > longestBreak {
 			stretchedAt = now

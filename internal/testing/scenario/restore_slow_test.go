@@ -114,3 +114,27 @@ func TestAProofOfARestoreThatSlowDisksHideHaltsNoShard(t *testing.T) {
 	}
 	must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
 }
+
+func TestAFreshIDCommitsOnceARestoredClustersDisksAreQuickAgain(t *testing.T) {
+	c, restore := backedUp(t)
+	c.startSlowly(restore(), 400*time.Millisecond)
+	each(c.servers(), func(s *server) { s.disk.SyncTime = time.Millisecond })
+	c.RunFor(20 * time.Second)
+	c.ends(c.newClient().put("v2", ledgerlock.WithID(c.mintedID())), "v2")
+}
+
+func TestAFreshIDIsNotTooOldForARestoredClusterOnSlowDisks(t *testing.T) {
+	c, restore := backedUp(t)
+	c.startSlowly(restore(), 400*time.Millisecond)
+	var broken error
+	if status := c.resolvesInTheEnd(c.a, c.mintedID()); status != pb.Reply_OK {
+		broken = fmt.Errorf("the answer for a fresh ID is %v", status)
+	}
+	known.Issue(t, "first-id-on-slow-disks-is-too-old", broken)
+}
+
+// mintedID is what `ledgerlock id` prints.
+func (c *cluster) mintedID() ledgerlock.ID {
+	k := c.newClient()
+	return get(k, k.NewID)
+}
