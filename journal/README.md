@@ -161,6 +161,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
+- [passing-read-errors-mark-anchors](bugs/passing-read-errors-mark-anchors.md): Read errors that pass leave two anchors marked as copies.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
@@ -336,7 +337,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [parallel-expect-commits-both-win](bugs/parallel-expect-commits-both-win.md): Two commit lines with the same contents both won.
 - [parent-repair-deletes-childs-last-copy](bugs/parent-repair-deletes-childs-last-copy.md): A repair of a parent could delete the last copy of its child's contents.
 - [passing-read-errors-delete-contents](bugs/passing-read-errors-delete-contents.md): Read errors that passed made a retention delete the contents of heads.
-- [passing-read-errors-mark-anchors](bugs/passing-read-errors-mark-anchors.md): Read errors that passed left two anchors marked as copies.
 - [paused-leader-gives-way](bugs/paused-leader-gives-way.md): A leader took a short pause of its process for a hung disk.
 - [piped-profile-is-read-twice](bugs/piped-profile-is-read-twice.md): Commands read a piped profile twice.
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.

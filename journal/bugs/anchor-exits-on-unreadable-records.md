@@ -11,7 +11,6 @@ Status: fixed
 **Fix.** If only one file stays unreadable for 10 s, the anchor renames it and goes on (`internal/server/anchor/unreadable.go`). The witness then shows a copy. If it can read neither, it exits and changes nothing, as `confirm-move` does for either.
 
 The first fix deleted the file after two errors in a row. Independent testing of that fix showed that an error which passed, on two anchors, then cost their newest records, and stopped the cluster.
-Errors that outlasted the 10 s [still did](passing-read-errors-mark-anchors.md), so the rename now waits for a node's write.
 
 **Test.** `anchor.TestAnUnreadableFileOfRecordsIsSetAside`, `anchor.TestAnAnchorThatCanReadNoRecordsKeepsThem`.
 

@@ -9,7 +9,6 @@ Status: fixed
 **Cause.** A witness that was missing or garbled counted as a sign of a copy, but one that could not be read was a fatal error.
 
 **Fix.** After two I/O errors in a row it counts as garbled (`internal/server/anchor/witness.go`). The anchor marks its records as a copy's, replaces the file, and serves. Other errors, such as wrong permissions, still stop it, since mending those needs no mark.
-Since [errors that pass](passing-read-errors-mark-anchors.md) must leave no mark, that now waits for a node's write.
 
 **Test.** `anchor.TestAnUnreadableWitnessCountsAsACopy`
 

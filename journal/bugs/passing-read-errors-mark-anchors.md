@@ -1,27 +1,25 @@
-# Read errors that passed left two anchors marked as copies
+# Read errors that pass leave two anchors marked as copies
 
-Status: fixed
+Status: open
 
 **Found by** independent testing of the anchors.
 
 **How it showed.** Two of three anchors started while reads of `witness` failed with EIO, or reads of one file of records did for over 10 s. The errors passed, and the nodes still waited for an admin.
 
-**Cause.** The anchor saved the marks of a copy at once, and replaced the files that could have proved it wrong.
+**Cause.** The anchor saves the marks of a copy at once, and replaces the files that could have proved it wrong.
 
-**Fix.** Such an anchor is undecided (`internal/server/anchor/unreadable.go`). It answers claims as a copy does, stores nothing, and reads the file again each second. Once it can, it makes the usual check.
-It gives up the file only for a request that it must keep: a write, a confirmation, news of a replaced anchor, or a claim from a node of which it has no record. Nodes write only after a sufficient round, which two copies among three don't give.
-It acknowledges none of those before it has decided, and then takes a new boot.
+**Attempt.** In c8f8704b such an anchor stayed undecided. It answered claims as a copy does, stored nothing, and read the file again each second. It marked itself only for a request that it had to keep. That ended the stall on real processes.
 
-It may forget the claims that it answered as a copy. A sufficient round has as many other replies as a round with no suspect needs, and those anchors stored the claim.
+Independent testing then got a wrong answer from it, 3 times of 3. A stale copy whose witness was unreadable kept no mark. So `confirm-move` of a later, true move cleared both copies, and the cluster signed `closed` for a confirmed commit.
+That took a restore beyond the budget, but a wrong answer is worse than a stall, so we undid the change.
 
 | Not built | Drawback |
 |---|---|
+| Stay undecided only if the counter and the files' identities show no copy | It would mend the case that was shown. We could not rule out others that need the saved mark. |
 | Wait longer | That only moves the limit. |
 | Answer nobody until the file can be read | After a power cut the nodes need all three anchors, so one lasting bad sector would stop the cluster. |
 | Save the marks, and take them back later | That needs a new format, and a merge of two states. An earlier release could mark a real copy in between. |
 
-**Test.** `anchor.TestReadErrorsThatPassLeaveNoMark` and `anchor.TestReadErrorsThatEndWithARestartLeaveNoMark` fail without the fix.
-`anchor.TestReadErrorsThatPassHideNoCopy`, `anchor.TestAnchorsWithLastingBadSectorsMendOneByOne` and `anchor.TestAnUndecidedAnchorAcknowledgesNothingThatItMustKeep` guard it.
+**Test.** `anchor.TestReadErrorsThatPassLeaveNoMark` is expected to fail.
 
-**Cost.** An anchor with a lasting bad sector needs one more round of claims. If more anchors than the budget have one in a file of records, they never rename it, so `confirm-move` refuses them.
-A mark that a node's write has caused stays for the nodes that are down, even if the error passes later.
+Known issue: An anchor that can't read its witness as it starts, or for 10 s a file of records, counts as a copy even if the errors pass. If that happens to more anchors than the budget at once, their nodes wait until an admin acts. No answer is wrong. Restart anchors one at a time, and wait until `ledgerlock status` exits 0.

@@ -54,7 +54,7 @@ func (s *server) accept(ctx context.Context, conns *transport.Conns, stream tran
 		transport.Refuse(ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes, and you are %s", peer))
 		return
 	}
-	conn := transport.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot.Load(), TimeMs: s.Runtime.Now().UnixMilli()})
+	conn := transport.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot, TimeMs: s.Runtime.Now().UnixMilli()})
 	release := conns.Add(conn, nil)
 	hello, err := conn.ReceiveHello()
 	if err == nil && hello.Purpose == pb.Hello_ANCHOR && conn.Drain(ctx, 0) == nil {
@@ -73,18 +73,13 @@ func (s *server) warnOfProtocol(stream transport.Stream, err error) {
 
 // run takes turns until ctx ends, or a write to the disk fails.
 func (s *server) run(ctx context.Context) error {
-	defer s.poller.Close()
-	defer s.closeCallers()
+	defer s.closeAll()
 	s.in = make([]byte, readSize+transport.ReadSlack)
 	events := make([]transport.Event, 0, maxEvents)
 	for ctx.Err() == nil {
 		if events = s.poller.Await(events[:0], busyWait); len(events) == 0 {
 			s.poller.Arm()
-			pause := host.Forever
-			if s.undecided {
-				pause = rereadEvery
-			}
-			s.arrivals.Wait(ctx, pause)
+			s.arrivals.Wait(ctx, host.Forever)
 			events = s.poller.Poll(events)
 		}
 		for _, e := range events {
@@ -96,14 +91,9 @@ func (s *server) run(ctx context.Context) error {
 		for _, c := range s.arrivals.Take() {
 			s.adopt(c)
 		}
-		if s.undecided {
-			if err := s.decide(ctx); err != nil {
-				return err
-			}
-		}
 		began := s.Runtime.Elapsed()
 		if err := s.answer(s.requests); err != nil {
-			return fmt.Errorf("cannot write to %s: %w", s.Dir, err)
+			return err
 		}
 		if round := s.pace.round(began, len(s.requests), len(s.callers)); round > 0 {
 			host.Sleep(ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
@@ -171,10 +161,11 @@ func (s *server) close(c *caller) {
 	c.release()
 }
 
-func (s *server) closeCallers() {
+func (s *server) closeAll() {
 	for _, c := range s.callers {
 		if c != nil {
 			s.close(c)
 		}
 	}
+	s.poller.Close()
 }

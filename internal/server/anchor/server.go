@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -54,15 +53,11 @@ func Register(dir host.Dir, m *pb.ClusterMap, anchorName string) error {
 type server struct {
 	Config
 	disk    *disk
-	boot    atomic.Uint64
+	boot    uint64
 	vouched map[voucher]bool
 	unsaved bool             // A request of this batch may have changed the state.
 	saves   [2]time.Duration // This is how long the last two took. A request may have waited for both.
 	loop
-
-	closeDisk func()
-	undecided bool          // The disk is closed, and its state is never saved: see unreadable.go.
-	rereadAt  time.Duration // An undecided anchor tries its files again then.
 }
 
 // voucher is a node that has written since this boot, and the place that it wrote to. A process that is
@@ -75,14 +70,20 @@ type voucher struct {
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
 func Serve(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
-	c.Metrics = cmp.Or(c.Metrics, new(Metrics))
-	s := &server{Config: c, closeDisk: func() {}, vouched: map[voucher]bool{}}
-	err := s.openAtStart(ctx)
+	d, err := openPastBadSector(ctx, c.Runtime, c.Dir, c.Logger)
 	if err != nil {
 		return err
 	}
-	defer func() { s.closeDisk() }()
-	s.newBoot()
+	defer d.close()
+	if c.Identify != nil {
+		stop, err := witness{c.Dir, c.Identify, d}.start(ctx, c.Runtime, c.Logger)
+		if err != nil {
+			return fmt.Errorf("cannot check whether %s is a copy: %w", c.Dir, err)
+		}
+		defer stop()
+	}
+	c.Metrics = cmp.Or(c.Metrics, new(Metrics))
+	s := &server{Config: c, disk: d, boot: host.Random() | 1, vouched: map[voucher]bool{}}
 	s.arrivals = host.NewMailbox[*caller](c.Runtime)
 	if c.NewPoller == nil {
 		c.NewPoller = transport.NewGoroutinePoller
@@ -96,11 +97,12 @@ func Serve(ctx context.Context, c Config) error {
 	c.Runtime.Go(func() {
 		_ = c.Listener.Serve(func(stream transport.Stream) { s.accept(ctx, &conns, stream) })
 	})
-	c.Logger.Info("anchor is serving", "nodes", len(s.disk.state.Nodes))
-	return s.run(ctx)
+	c.Logger.Info("anchor is serving", "nodes", len(d.state.Nodes))
+	if err := s.run(ctx); err != nil {
+		return fmt.Errorf("cannot write to %s: %w", c.Dir, err)
+	}
+	return nil
 }
-
-func (s *server) newBoot() { s.boot.Store(host.Random() | 1) }
 
 // answer handles requests with one fsync, and only then replies.
 func (s *server) answer(requests []request) error {
@@ -143,7 +145,7 @@ func (s *server) holdings(moves uint32) *pb.AnchorHoldings {
 }
 
 func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
-	if r.Boot != s.boot.Load() {
+	if r.Boot != s.boot {
 		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_OTHER_BOOT}
 	}
 	node := s.node(name)
@@ -153,7 +155,7 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	if r.Confirm && r.Incarnation == node.Claimed {
 		return &pb.AnchorReply{Tag: r.Tag}
 	}
-	node.Claimed, node.Nonce, s.unsaved = r.Incarnation, r.Nonce, !s.undecided
+	node.Claimed, node.Nonce, s.unsaved = r.Incarnation, r.Nonce, true
 	if r.Record == nil {
 		node.Moved = latest(node.Moved, r.Moved)
 		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Copied: node.Copies > 0, Record: node.Record, Moved: node.Moved}

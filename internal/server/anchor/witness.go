@@ -49,8 +49,7 @@ func (w witness) identities(witnessName string) (all []string, _ error) {
 
 // isCopy reports whether the directory is other than the anchor left it. One that has never had a witness tells nothing.
 // It also reports whether the witness was made by a release that keeps no counter.
-// It fails if it can't read the witness, unless giveUp is set.
-func (w witness) isCopy(giveUp bool) (copied, inherited bool, _ error) {
+func (w witness) isCopy() (copied, inherited bool, _ error) {
 	data, err := host.ReadFile(w.dir, witnessFile)
 	if errors.Is(err, syscall.EIO) {
 		data, err = host.ReadFile(w.dir, witnessFile)
@@ -58,8 +57,6 @@ func (w witness) isCopy(giveUp bool) (copied, inherited bool, _ error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return w.disk.state.Witnessed, false, nil
-	case errors.Is(err, syscall.EIO) && !giveUp:
-		return false, false, errUnreadableWitness
 	case errors.Is(err, syscall.EIO): // A bad sector is damage like any other, and a damaged witness vouches for nothing.
 		return true, false, nil
 	case err != nil:
@@ -72,9 +69,9 @@ func (w witness) isCopy(giveUp bool) (copied, inherited bool, _ error) {
 }
 
 // check marks a copy, and then has the counter follow every save. It must come before the witness is replaced.
-func (w witness) check(giveUp bool) (copied bool, err error) {
+func (w witness) check() (copied bool, err error) {
 	c := &counter{dir: w.dir, identify: w.identify}
-	copied, inherited, err := w.isCopy(giveUp)
+	copied, inherited, err := w.isCopy()
 	if !copied && err == nil {
 		copied, err = c.showsCopy(w.disk, inherited)
 	}
@@ -123,8 +120,8 @@ func (w witness) replace() error {
 
 // start checks the directory, and then keeps its witness fresh until stop is called.
 // A witness that can't be replaced, as on a full disk, stays valid. So that does not stop the anchor, whose writes need no space.
-func (w witness) start(ctx context.Context, rt host.Runtime, log *slog.Logger, giveUp bool) (stop func(), err error) {
-	if copied, err := w.check(giveUp); err != nil {
+func (w witness) start(ctx context.Context, rt host.Runtime, log *slog.Logger) (stop func(), err error) {
+	if copied, err := w.check(); err != nil {
 		return nil, err
 	} else if copied {
 		log.Warn("the data directory is a copy, so this anchor counts against anchor_budget until every node has written to it")
@@ -172,7 +169,7 @@ func ConfirmMove(dir host.Dir, identify Identify, earlier bool) (marked []string
 	if !slices.ContainsFunc(d.state.Nodes, func(n *pb.AnchorState_Node) bool { return n.Record != nil }) {
 		return nil, errors.New("it holds no record, so it can't be the anchor's data")
 	}
-	if _, err := w.check(true); err != nil {
+	if _, err := w.check(); err != nil {
 		return nil, err
 	}
 	if err := w.replace(); err != nil {

@@ -3,7 +3,6 @@ package anchor_test
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,13 +25,7 @@ func (r *rig) identify(disk *machine.Disk) anchor.Identify {
 	if !slices.Contains(r.witnessed, disk) {
 		r.witnessed = append(r.witnessed, disk)
 	}
-	return func(name string) (string, error) {
-		identity := fmt.Sprint(slices.Index(r.witnessed, disk))
-		if slices.Contains(disk.Names(), name+".unreadable") {
-			identity += " made anew"
-		}
-		return identity, nil
-	}
+	return func(string) (string, error) { return fmt.Sprint(slices.Index(r.witnessed, disk)), nil }
 }
 
 // newWitnessedRig upgrades anchors that had no witness, and has the node anchor term 1.
@@ -215,15 +208,6 @@ func (d badSector) Open(name string) (host.File, error) {
 	return d.Dir.Open(name)
 }
 
-// Rename takes a bad sector along with its file, and ends that of a file which is replaced.
-func (d badSector) Rename(from, to string) error {
-	err := d.Dir.Rename(from, to)
-	if err == nil && d.left != nil {
-		d.left[to], d.left[from] = d.left[from], 0
-	}
-	return err
-}
-
 func TestAnUnreadableWitnessCountsAsACopy(t *testing.T) {
 	r := newWitnessedRig(t, 3)
 	restart := func(badReads int, anchors ...*server) {
@@ -244,16 +228,15 @@ func TestAnUnreadableFileOfRecordsIsSetAside(t *testing.T) {
 		r := newWitnessedRig(t, 3)
 		r.life(1, 2)
 		for i, s := range r.anchors {
-			s.badReads = map[string]int{name: []int{math.MaxInt, 8, 8}[i]} // On the last two the error passes, and must leave no mark.
+			s.badReads = map[string]int{name: []int{12, 8, 8}[i]} // On the last two the error passes, and must leave no mark.
 			r.restart(s, s.disk)
 		}
 		r.RunFor(11 * time.Second)
-		r.life(2, 3)
 		for i, s := range r.anchors {
 			must.Equal(t, s.err, nil)
 			must.Equal(t, slices.Contains(s.disk.Names(), name+".unreadable"), i == 0)
 		}
-		r.life(3, 4)
+		r.life(2, 3)
 	}
 }
 
