@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 func deleteCommand() *cobra.Command {
@@ -58,13 +57,16 @@ func (c *invocation) checkDeletable(ch change) error {
 	case ch.id == (ledgerlock.ID{}):
 		return absent
 	}
-	earlier, err := c.DeletionsInDoubt(c.ctx, ch.object)
-	for _, r := range earlier {
-		if r.ID() == ch.id {
-			return nil
+	switch saved, err := c.directory.Load(c.ctx, ch.object, ch.id); {
+	case err != nil:
+		return err
+	case new(ledgerlock.Request).UnmarshalBinary(saved) == nil:
+		return nil
+	case saved != nil: // Damage has left only the ID, so there is no request to send again.
+		v, err := c.Resolve(c.ctx, ch.object, ch.id)
+		if err == nil && v.Outcome == ledgerlock.Unknown {
+			err = fmt.Errorf("cannot resolve the ID, whose intent is damaged: %w", v.Cause)
 		}
-	}
-	if err != nil && !errors.Is(err, intent.ErrShown) { // This line has an ID, so it need not guess.
 		return err
 	}
 	switch v, err := c.Lookup(c.ctx, ch.object, ch.id); {
