@@ -1,11 +1,12 @@
 package agent
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // runCheck gives the check a copy of the new contents. The copy has the file's own name, since some programs go by its
@@ -14,12 +15,12 @@ func (a *agent) runCheck(value ledgerlock.Value) error {
 	if a.Check == "" {
 		return nil
 	}
-	dir := filepath.Join(a.records.path, "check")
-	v := a.versionOf(value)
-	v.File = filepath.Join(dir, filepath.Base(a.target.named))
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+	dir, err := a.records.emptyCheckFolder()
+	if err != nil {
 		return err
 	}
+	v := a.versionOf(value)
+	v.File = filepath.Join(dir, filepath.Base(a.target.named))
 	defer func() { _ = os.RemoveAll(dir) }() // The next check starts by removing it too.
 	if err := os.WriteFile(v.File, value.Contents, 0o600); err != nil {
 		return err
@@ -32,4 +33,18 @@ func (a *agent) runCheck(value ledgerlock.Value) error {
 	cmd := shell(a.Check, "sh", v.File)
 	cmd.Stdin = input
 	return a.runCommand(&a.checkRunner, cmd, v, a.lookAfterFile)
+}
+
+// emptyCheckFolder makes the folder for a check's copy. Root gives it to the state directory's user, who may have to remove it.
+// If root has left something there that only root can remove, the user has a folder beside it.
+func (r *records) emptyCheckFolder() (string, error) {
+	dir := filepath.Join(r.path, "check")
+	if os.RemoveAll(dir) != nil {
+		dir = fmt.Sprint(dir, "-", os.Geteuid())
+		if err := os.RemoveAll(dir); err != nil {
+			return "", err
+		}
+	}
+	_, _ = host.OpenUsersDir(dir) // Its sync may fail, since the folder need not be durable. MkdirAll meets any other error.
+	return dir, os.MkdirAll(dir, 0o700)
 }
