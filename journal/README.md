@@ -453,6 +453,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks lost their first leader after a power cut.
+- [small-backlog-declined-stops-reads](bugs/small-backlog-declined-stops-reads.md): A nearly full follower declined a backlog that would have fitted.
 - [split-fails-beside-accepted-loss](bugs/split-fails-beside-accepted-loss.md): `shard split` failed while a loss was being accepted.
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.

@@ -18,4 +18,4 @@ A node's status names a shortage beside any other problem (`admin/status.go`).
 
 With the fix, the end-to-end test still failed once in 20 runs under the same stops. [A copy can fill the disk too](copied-entries-fill-the-disk.md).
 
-**Cost.** If the other follower stays away, the shard waits for it or for room, as it does when more than 48 entries are lacking. The size is an estimate, so entries of very unequal sizes can mislead it either way.
+**Cost.** If the other follower stays away, the shard waits for it or for room, as it does when more than 48 entries are lacking. The size was an estimate, which [entries of unequal sizes misled](small-backlog-declined-stops-reads.md).

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,7 @@ import (
 // Heartbeats and their answers carry one more bit, in a field that Raft ignores in them, as the first release does.
 // In an answer it says that the follower is short of space. In a heartbeat it says that the leader refuses new commits.
 // A short follower's acknowledgements carry it too, so that a new leader knows before it serves.
+// In a refusing leader's entries, that field holds the weight of all the committed entries that the follower lacks.
 
 const noRoomHint = 1
 
@@ -44,11 +46,14 @@ func (r *Replica) Lacking() uint32 {
 // Size estimates what the replica takes on its node's disk, in bytes.
 func (r *Replica) Size() int64 { return r.store.Load().Size() + int64(r.unstoredAfter(0)) }
 
-// tellSpace adds the bit to a message that is about to be sent.
+// tellSpace adds the bit, or the weight, to a message that is about to be sent.
 func (m *member) tellSpace(message *raftpb.Message) {
 	t := message.GetType()
 	if (t == raftpb.MsgHeartbeatResp || acknowledges(message)) && m.Log.Disk().Short || t == raftpb.MsgHeartbeat && m.Lacking() != 0 {
 		message.RejectHint = new(uint64(noRoomHint))
+	}
+	if t == raftpb.MsgApp && m.short[message.GetTo()] && m.Lacking() != 0 && message.GetCommit() <= message.GetIndex()+closeEnough {
+		message.RejectHint = new(m.tail.weigh(message.GetIndex(), message.GetCommit()))
 	}
 }
 
@@ -143,13 +148,13 @@ func (m *member) declines(message *raftpb.Message) bool {
 		return true
 	}
 	// Even a few entries may not fit, and a log that waits for room can't apply the retention that would make some.
-	// The entries that the group has committed without this follower are taken to be as large as this message's.
+	// If the leader does not say what those that it has committed weigh, they are taken to be as large as this message's.
 	size := 0
 	for _, e := range message.Entries {
 		size += len(e.Data)
 	}
 	behind := int64(message.GetCommit()) - int64(last.Index)
-	return behind*int64(size/len(message.Entries)) > (disk.Free+disk.Ballast)/2
+	return cmp.Or(int64(message.GetRejectHint()), behind*int64(size/len(message.Entries))) > (disk.Free+disk.Ballast)/2
 }
 
 // fitsCheckpoint reports whether the disk has room for a write of the store. One that finds none holds up all later ones.

@@ -87,6 +87,17 @@ func (t *tail) outweighs(after, through uint64, limit int) bool {
 	return limit < 0
 }
 
+// weigh returns the weight of the entries after one index, through another, or 0 if the log lacks any. It is for the replica's goroutine.
+func (t *tail) weigh(after, through uint64) (total uint64) {
+	if after < t.base.Index || through > lastOf(t.base, t.entries).Index {
+		return 0
+	}
+	for i := after; i < through; i++ {
+		total += uint64(weight(t.entries[i-t.base.Index]))
+	}
+	return total
+}
+
 // after returns the state, and the entries that follow one. It fails if the log doesn't hold that one.
 func (t *tail) after(p store.Point) (hardState, []*raftpb.Entry, bool) {
 	t.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -30,6 +31,25 @@ func TestAFollowerThatIsNeededForAMomentTakesNoBacklogThatFillsItsDisk(t *testin
 		t.Errorf("the follower has %d bytes left", free)
 	}
 	must.Equal(t, strings.Contains(c.c.status().GetProblem(), "a write has waited"), false)
+}
+
+// The follower lacks one large entry and many small ones. All of them fit, though as many large ones would not.
+func TestAFollowerThatIsNeededTakesAnUnevenBacklogThatFits(t *testing.T) {
+	c := newCluster(t)
+	c.sizes.Segment, c.sizes.Checkpoint, c.sizes.Keep = 32<<10, 16<<20, 16<<20
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	c.c.disk.Limit(16*diskSize, 10*exhausted)
+	c.RunFor(3 * time.Second)
+	k := c.newClient()
+	for version := range 20 {
+		c.ends(k.put(strings.Repeat("x", map[bool]int{true: 900 << 10, false: 1}[version < 2])), fmt.Sprint("v", version+1))
+	}
+	_, free := c.c.disk.Space()
+	must.Equal(t, free > 9*exhausted+exhausted/2, true) // It has not followed so far.
+	c.b.kill()
+	c.RunFor(10 * time.Second)
+	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }).Version, 20)
 }
 
 // A copy ends with the entries that its source has not stored yet. They are written all at once, so no measurement of the disk shows them before.
