@@ -14,7 +14,7 @@ Status: fixed
 - In a value, the bit must lie in a wrapped key that then unwraps. A replica that rebuilds its store does this too.
 
 After any other damage to a record, the part ends with the last whole entry before it, and names the gap (`rescue/prefix.go`). All heads are remade, so only a new epoch can go on from it.
-A head whose contents a retention has dropped gets a placeholder. The values are those of the store's later entry, so no entry of a log follows such a part.
+There is no such part if a retention has [dropped the contents of one of its heads](prefix-displaces-readable-copy.md). The values are those of the store's later entry, so no entry of a log follows such a part.
 [Some damage still leaves nothing](last-store-damaged-salvages-nothing.md).
 
 **Wrong guesses.** We first confirmed a bit only in a value's newest row, but overwritten rows in older tables have the same secret, and are read too.

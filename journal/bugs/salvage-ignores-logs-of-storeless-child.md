@@ -15,4 +15,4 @@ Once the parent's stores have ended the split, or the logs have dropped the chil
 
 **Test.** `scenario.TestASalvageTakesTheLogsOfAChildWhoseStoresAreGone`.
 
-**Cost.** The child's part needs one store of the parent that can be copied. If there is none, that part is `EMPTY`, and only a salvage of the parent alone covers its range.
+**Cost.** The child's part needs one store of the parent that can be copied. If there is none, a salvage of the whole cluster [leaves an unborn child's range in its parent's part](storeless-child-is-empty.md), without the child's entries.

@@ -41,6 +41,8 @@ type Admin struct {
 	newest    *pb.ClusterMap  // No look goes back behind this map.
 	removed   []*pb.NodeInfo  // A salvage asks these too, though they have left the cluster.
 	askedMap  map[uint32]bool // These nodes do not report their map's version, and have been asked for the map.
+	// In a salvage, these are the unborn children that have logs but no store, and those whose logs it has given up.
+	onlyLogs, uselessLogs map[uint32]bool
 }
 
 // New returns an admin, which must be closed.

@@ -35,10 +35,13 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (*pb.Back
 		return nil, err
 	}
 	defer lock.Close()
+	a.onlyLogs, a.uselessLogs = map[uint32]bool{}, map[uint32]bool{}
 	for sameMap, version := 0, uint64(0); ; {
 		b := &pb.Backup{Rehearsal: a.CA.Rehearsal() != ""}
 		err := a.copyAll(ctx, dir, scope, b)
-		if !errors.Is(err, errReshaped) {
+		if errors.Is(err, errUselessLogs) {
+			continue
+		} else if !errors.Is(err, errReshaped) {
 			if err != nil {
 				return nil, err
 			}
@@ -75,7 +78,10 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 		written = append(written, backup.PartName(shard.Id))
 		c := a.newCopier(dir, v, shard.Id, shard)
 		part, err := c.copyShard(ctx, scope.Salvage)
-		if errors.As(err, new(unreadableError)) {
+		unreadable := errors.As(err, new(unreadableError))
+		if (err == nil || unreadable) && a.givesUpLogs(shard.Id, part) {
+			return errUselessLogs
+		} else if unreadable {
 			// The other shards must not be lost with this one.
 			if nothingRead++; nothingRead < len(shards) {
 				part, err = a.newCopier(dir, v, shard.Id, shard).saveNothing(err)

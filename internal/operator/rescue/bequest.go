@@ -64,8 +64,21 @@ func asHeir(request *pb.TransferRequest, child *pb.ShardInfo) *pb.TransferReques
 func (a *Admin) hasLog(ctx context.Context, v view, child *pb.ShardInfo) bool {
 	copies := a.withAsides(ctx, v, child, a.offers(ctx, v.Map, child))
 	found := slices.ContainsFunc(copies, func(o offer) bool { return o.Commit > 0 })
-	if !found {
+	if !found && !a.uselessLogs[child.Id] {
 		(&copier{Admin: a, start: v}).readLogs(ctx, child.Id, copies, 0, func(frame *pb.Transfer) { found = found || len(frame.Pieces) > 0 })
+		a.onlyLogs[child.Id] = found
 	}
 	return found
+}
+
+var errUselessLogs = errors.New("a child's logs follow no snapshot that can be read")
+
+// givesUpLogs reports whether a child was given a part only for logs that the part, which may be nil, does not have.
+// The next attempt then leaves its range in its parent's part, for which stores are merged and heads are remade.
+func (a *Admin) givesUpLogs(child uint32, part *pb.Part) bool {
+	if !a.onlyLogs[child] || part.GetLog().GetLastIndex() > 0 && part.Source == nil {
+		return false
+	}
+	a.onlyLogs[child], a.uselessLogs[child] = false, true
+	return true
 }

@@ -32,7 +32,7 @@ type prefix struct {
 func (s *search) salvagePrefix(ctx context.Context, now view, copies []offer, beyond uint64) (_ *pb.Part, replaced bool) {
 	var found []*prefix
 	for _, o := range copies {
-		if p := (&prefix{Prefix: store.NewPrefix(), copier: s.copier, source: o}); o.StoreIndex > beyond && p.survey(ctx, copies) == nil && p.Last.Index > beyond {
+		if p := (&prefix{Prefix: new(store.Prefix), copier: s.copier, source: o}); o.StoreIndex > beyond && p.survey(ctx, copies) == nil && p.Last.Index > beyond {
 			found, beyond = append(found, p), p.Last.Index-1
 		}
 	}

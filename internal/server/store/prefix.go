@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -18,15 +16,10 @@ import (
 // Prefix finds that entry, and cuts a copy's rows down to it.
 type Prefix struct {
 	// Last is the last record of the last entry whose records are all known.
-	Last    proof.Statement
-	lastAt  position
-	unsure  []Found                     // The entry of these records may have more.
-	heads   map[string]*pb.Transfer_Row // Each object has a placeholder for its head, until the contents begin.
-	awaited []*pb.Transfer_Row          // These are placeholders for the heads that the contents have yet to reach, in order.
+	Last   proof.Statement
+	lastAt position
+	unsure []Found // The entry of these records may have more.
 }
-
-// NewPrefix starts before the first record.
-func NewPrefix() *Prefix { return &Prefix{heads: map[string]*pb.Transfer_Row{}} }
 
 // Survey takes the next rows of a first reading, which may leave out the contents.
 func (p *Prefix) Survey(rows []*pb.Transfer_Row) error {
@@ -54,9 +47,7 @@ func (p *Prefix) Survey(rows []*pb.Transfer_Row) error {
 
 func (p *Prefix) endEntry() {
 	for _, r := range p.unsure {
-		if p.Last, p.lastAt = r.Statement, r.position; r.Kind == proof.Receipt {
-			p.heads[r.Object] = &pb.Transfer_Row{Key: r.position.key(contentsRow), Value: placeholderOf(&r)}
-		}
+		p.Last, p.lastAt = r.Statement, r.position
 	}
 	p.unsure = p.unsure[:0]
 }
@@ -65,8 +56,6 @@ func isPositioned(row *pb.Transfer_Row, kind byte) bool {
 	return len(row.Key) == len(position(0).key(0)) && row.Key[0] == kind
 }
 
-func compareRows(a, b *pb.Transfer_Row) int { return bytes.Compare(a.Key, b.Key) }
-
 func (p *Prefix) end() position { return firstOf(p.Last.Index + 1) }
 
 func (p *Prefix) keep(rows []*pb.Transfer_Row, kind byte) []*pb.Transfer_Row {
@@ -74,17 +63,9 @@ func (p *Prefix) keep(rows []*pb.Transfer_Row, kind byte) []*pb.Transfer_Row {
 }
 
 // Contents returns the prefix's among the rows with which a copy has got so far, and whether they are the last.
-// A head gets a placeholder if a later version has replaced it, and a retention has dropped its contents.
+// If a retention has dropped those of a head of that time, the prefix fails its check. It would displace older copies that can read the object.
 func (p *Prefix) Contents(rows []*pb.Transfer_Row, reached *pb.Progress) (_ []*pb.Transfer_Row, done bool) {
-	if p.heads != nil {
-		p.awaited, p.heads = slices.SortedFunc(maps.Values(p.heads), compareRows), nil
-	}
-	rows = p.keep(rows, contentsRow)
-	for ; len(p.awaited) > 0 && uint64(positionIn(p.awaited[0].Key)) < reached.GetContents(); p.awaited = p.awaited[1:] {
-		rows = append(rows, p.awaited[0])
-	}
-	slices.SortStableFunc(rows, compareRows) // Contents then come before their placeholder.
-	return slices.CompactFunc(rows, func(a, b *pb.Transfer_Row) bool { return compareRows(a, b) == 0 }), reached.GetContents() >= uint64(p.end())
+	return p.keep(rows, contentsRow), reached.GetContents() >= uint64(p.end())
 }
 
 // Records is the same for records.

@@ -2,9 +2,12 @@ package scenario
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -40,6 +43,36 @@ func TestASalvageTakesTheLogsOfAChildWhoseStoresAreGone(t *testing.T) {
 			c.fill(5, 5)
 		})
 	}
+}
+
+// No store of the parent can send the split snapshot, so the child's logs are of no use.
+func TestASalvageLeavesAStorelessChildsRangeToAParentWithADamagedHead(t *testing.T) {
+	c := newSites(t, inUpperHalf, controlOnA)
+	c.fill(1, 2)
+	c.RunFor(30 * time.Second)
+	each(c.nodes, (*server).restart)
+	c.RunFor(patience)
+	damaged := c.headRow(slices.IndexFunc(c.verdicts, func(v ledgerlock.Verdict) bool { return v.Receipt.Shard == 1 }))
+	c.splitUnrecorded()
+	c.fill(3, 4)
+	each(c.servers(), (*server).kill)
+	for _, s := range c.nodes {
+		if name := s.storesNamed("shard-3"); name != "" {
+			s.move("store/"+name, "gone")
+		}
+		s.rotInStore(damaged)
+		s.start()
+	}
+	d := c.newDesk()
+	b := d.backUp(true)
+	f := c.writeFolders(d, b)
+	for i, part := range b.Parts {
+		from, seed := backup.PartName(part.Shard.Id), backup.SeedName(f.layout.Shards[i+1].Id)
+		each(f.nodes, func(s *server) { d.disk.CopyFileAs(from, s.disk, seed) })
+	}
+	c.switchTo(f)
+	c.readsSites(len(c.verdicts))
+	c.holds(2)
 }
 
 // The last copy of a head is in the parent on node c, which is down while the split is ended, and for ten retentions.

@@ -36,3 +36,13 @@ func TestASalvageTakesTheRestOfALastStoreWithADamagedRecordOrValue(t *testing.T)
 		})
 	}
 }
+
+func TestASalvageTakesTheRestOfALastStoreWithADamagedRecordAndDroppedContents(t *testing.T) {
+	c := newSites(t)
+	c.dropContentsOfSite3("v2")
+	d := c.newDesk()
+	known.Issue(t, "last-store-damaged-salvages-nothing", d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
+		_, err := admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true})
+		return err
+	}))
+}

@@ -117,19 +117,27 @@ func TestALossCanBeAcceptedFromASalvageThatEndsEarly(t *testing.T) {
 	c.putAll()
 }
 
-func TestASalvageThatEndsEarlyNamesTheHeadsWhoseContentsWereDropped(t *testing.T) {
+// Site 3's second version is its head as of the damaged record, and its contents are gone. Only node b has its first.
+func TestASalvageDoesNotEndAtAHeadWhoseContentsWereDropped(t *testing.T) {
 	c := newSites(t)
-	c.ends(c.beginPut(c.newClient(), 3), "v2")
+	first, older := slices.Clone(c.verdicts), c.b.save()
+	c.putAll()
+	c.dropContentsOfSite3("v3")
+	c.b.restore(older)
+	d := c.newDesk()
+	c.switchTo(c.writeFolders(d, d.backUp(true)))
+	c.verdicts = first
+	c.readsSites(len(first))
+}
+
+// dropContentsOfSite3 replaces that site's head, and lets a retention pass. It leaves only node a running, with site 17's record damaged.
+func (c *sites) dropContentsOfSite3(next string) {
+	c.ends(c.beginPut(c.newClient(), 3), next)
 	c.retainContents(time.Minute)
 	c.RunFor(10 * time.Minute)
 	c.stopWithShortLogs()
-	c.a.rotInStore(c.verdicts[17].Receipt.Binding[:])
+	c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
 	c.a.start()
-	d := c.newDesk()
-	b := d.backUp(true)
-	must.Equal(t, d.census(b).Gaps[0].Object, site(3))
-	c.switchTo(c.writeFolders(d, b))
-	must.Equal(t, c.ends(c.beginPut(c.newClient(), 3), "v2").Receipt.Previous, c.verdicts[3].Receipt.Hash)
 }
 
 // Site 3's first receipt is gone, so a part that ended before its second would deny that it had one.
