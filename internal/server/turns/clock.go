@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A turn's clock stands still while the holder waits for the log. Otherwise, on slow disks, each turn would lapse before
@@ -46,10 +47,18 @@ func (l *line) stopClock(c *frontend.Call, now time.Duration) {
 // restartClock takes a call that has left the log.
 func (l *line) restartClock(c *frontend.Call, now time.Duration) {
 	if l.awaited == c {
-		l.awaited, l.logTime = nil, now-l.stoppedAt
+		l.awaited, l.logTime, l.measuredAt = nil, now-l.stoppedAt, now
 		l.stopped += l.logTime
 		l.deadline += l.logTime
 	}
+}
+
+// expectedLogTime forgets an old wait. After one stall no caller may seem to have time for a turn, and only a turn measures the log again.
+func (l *line) expectedLogTime(now time.Duration) time.Duration {
+	if now >= l.measuredAt+pb.MaxTurn {
+		return 0
+	}
+	return l.logTime
 }
 
 // ranOut reports whether the holder's time is up.

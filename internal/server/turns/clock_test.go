@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -60,5 +62,26 @@ func TestCallerWithoutTimeForTwoTripsThroughTheLogKeepsNoTurn(t *testing.T) {
 		w := &writer{calls: []*frontend.Call{c}}
 		must.Equal(t, len(w.takeLiveCalls(time.Second, logTime)), 1)
 		must.Equal(t, w.presumedGone, gone)
+	}
+}
+
+type stoppedClock struct {
+	host.Runtime
+	now time.Duration
+}
+
+func (c stoppedClock) Elapsed() time.Duration { return c.now }
+
+// The stall takes half of a caller's time, so by that measure nobody has time for two trips through the log.
+func TestCallersGetTurnsAgainAfterOneStallOfTheLog(t *testing.T) {
+	const stall = 1500 * time.Millisecond
+	for after, gone := range map[time.Duration]bool{0: true, pb.MaxTurn: false} {
+		l, stalled := admitted()
+		l.restartClock(stalled, stall)
+		table, fresh := &Table{Env: &nodeenv.Env{Runtime: stoppedClock{now: stall + after}}, weights: map[string]int{}}, callOf(1)
+		fresh.Arrived, fresh.Request.PatienceMs = stall+after, 3000
+		table.hold(l, fresh)
+		must.Equal(t, len(table.passOn(l)), 1)
+		must.Equal(t, l.holder.presumedGone, gone)
 	}
 }

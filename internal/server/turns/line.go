@@ -32,6 +32,7 @@ type line struct {
 	// These names have left their turns unused since a turn was last used, or all who waited were presumed gone.
 	lapsedNames []string
 	logTime     time.Duration // This is how long a holder last waited for the log.
+	measuredAt  time.Duration // This is when that wait ended.
 	turn
 }
 

@@ -215,7 +215,7 @@ func (t *Table) passOn(l *line) (calls []*frontend.Call) {
 				c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
 			}
 		}
-		calls = l.holder.takeLiveCalls(now, l.logTime)
+		calls = l.holder.takeLiveCalls(now, l.expectedLogTime(now))
 	}
 	t.given++
 	return calls
