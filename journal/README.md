@@ -163,6 +163,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [passing-read-errors-mark-anchors](bugs/passing-read-errors-mark-anchors.md): Read errors that pass leave two anchors marked as copies.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
+- [quick-spells-redate-restored-cluster](bugs/quick-spells-redate-restored-cluster.md): Each quick spell of slow disks makes a restored cluster refuse reads.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.

@@ -133,6 +133,22 @@ func TestAFreshIDIsNotTooOldForARestoredClusterOnSlowDisks(t *testing.T) {
 	known.Issue(t, "first-id-on-slow-disks-is-too-old", broken)
 }
 
+func TestARestoredClusterKeepsServingThroughQuickSpellsOfItsDisks(t *testing.T) {
+	c, restore := backedUp(t)
+	c.startSlowly(restore(), 400*time.Millisecond)
+	must.Equal(t, c.send(applianceID, c.a, readRequest()).wait().Status, pb.Reply_OK)
+	each(c.servers(), func(s *server) { s.disk.SyncTime = time.Millisecond })
+	c.RunFor(4 * time.Second)
+	each(c.servers(), func(s *server) { s.disk.SyncTime = 400 * time.Millisecond })
+	var broken error
+	for end := c.Now() + 10*time.Second; c.Now() < end && broken == nil; c.RunFor(moment) {
+		if status := c.send(applianceID, c.a, readRequest()).wait().GetStatus(); status != pb.Reply_OK {
+			broken = fmt.Errorf("after a quick spell, the answer to a read is %v", status)
+		}
+	}
+	known.Issue(t, "quick-spells-redate-restored-cluster", broken)
+}
+
 // mintedID is what `ledgerlock id` prints.
 func (c *cluster) mintedID() ledgerlock.ID {
 	k := c.newClient()
