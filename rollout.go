@@ -30,7 +30,7 @@ type Rollout struct {
 	// Match is the pattern of path.Match that chose Objects, if one did. ShowRollout then leaves the other objects out.
 	Match string
 	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
-	// It is also called for the other objects under Prefix that match, and returns an error for those that get none.
+	// It is also called for the other objects under Prefix that match or have a commit of the ID, and returns an error for those that get none.
 	ContentsOf func(object string) ([]byte, error)
 
 	// Waves, if set, takes Objects in their order, and after each wave waits for the agents' reports on all that have

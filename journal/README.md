@@ -359,7 +359,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reconcile-beside-line-swallows-later-change](bugs/reconcile-beside-line-swallows-later-change.md): After `reconcile` had shown a running line's verdict, a later change was never made.
 - [reconcile-drops-running-lines-intent](bugs/reconcile-drops-running-lines-intent.md): `reconcile` dropped the intent of a line that was still running.
 - [regional-abort-misses-new-objects](bugs/regional-abort-misses-new-objects.md): A regional abort does not stop a wider run that is creating objects there.
+- [regional-from-passes-failed-canary](bugs/regional-from-passes-failed-canary.md): A regional run with `--from` went past a failed canary.
+- [regional-from-says-reused](bugs/regional-from-says-reused.md): A regional run with `--from` called the same contents reused.
 - [regional-rerun-skips-wider-waves](bugs/regional-rerun-skips-wider-waves.md): A region that had begun a rollout went past the admin's failed canary.
+- [regional-revert-skips-deletion](bugs/regional-revert-skips-deletion.md): A regional revert of a revert skipped a deleted object.
 - [regional-rollout-refused-after-loss](bugs/regional-rollout-refused-after-loss.md): After a restore, a regional profile could not roll out twice.
 - [regional-run-commits-after-abort](bugs/regional-run-commits-after-abort.md): A regional profile's run committed after the admin's abort.
 - [regional-run-overwrites-hotfix-after-loss](bugs/regional-run-overwrites-hotfix-after-loss.md): After an accepted loss, a regional run overwrote a hotfix.

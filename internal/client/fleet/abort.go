@@ -45,7 +45,7 @@ func (s *survey) checkWhole() error {
 
 func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 	objects := s.objects()
-	if len(objects) == 0 {
+	if len(objects) == 0 && len(s.unlisted(nil, s.Identity.CanWrite)) == 0 {
 		return Report{}, fmt.Errorf("no object starts with %q", s.prefix)
 	}
 	for _, object := range objects {
@@ -57,7 +57,7 @@ func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := s.report(ctx, q, "closing", s.Client.Resolve)
+	report, err := s.report(ctx, q, "closing", s.Identity.CanWrite, s.Client.Resolve)
 	if err != nil || recorded {
 		return report, err
 	}
@@ -65,7 +65,7 @@ func (s *survey) abort(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return report, fmt.Errorf("%w: %w", errAbortUnrecorded, err)
 	}
-	return s.report(ctx, q, "closing", s.Client.Resolve)
+	return s.report(ctx, q, "closing", s.Identity.CanWrite, s.Client.Resolve)
 }
 
 // stopRecords notes the abort in the homes' records, and then in those further down, whose writers may not be able to

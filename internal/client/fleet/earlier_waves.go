@@ -88,7 +88,7 @@ func (r *run) earlierWaves(ctx context.Context) ([]Status, error) {
 	for _, head := range all.heads {
 		mayHaveIt := func(other *record) bool {
 			e, listed := other.entries[head.Object]
-			return listed && other.change == r.change && head.Version > e.Start
+			return (listed || all.noticed[head.Object]) && other.change == r.change && head.Version > e.Start
 		}
 		if _, found := slices.BinarySearch(named, head.Object); !found && !head.Deleted && all.covered(head.Object, mayHaveIt) {
 			objects = append(objects, head.Object)
@@ -96,6 +96,15 @@ func (r *run) earlierWaves(ctx context.Context) ([]Status, error) {
 	}
 	statuses, judge := make([]Status, len(objects)), &judge{survey: all, asking: r.contentsSweep(nil)}
 	err := judge.asking.run(ctx, len(objects), func(ctx context.Context, i int) error {
+		hasDigest := func(other *record) bool { return !other.entries[objects[i]].Digest.IsZero() }
+		if r.change.PerObject && !r.Identity.CanRead("") && !all.covered(objects[i], hasDigest) {
+			// A record that the profile can't read may have the contents, so any commit of the ID counts.
+			a, err := r.Client.Lookup(ctx, objects[i], r.id)
+			statuses[i] = Status{Object: objects[i], State: a.State, Version: a.Version, hash: a.Hash}
+			if err == nil && a.Cause == nil {
+				return nil
+			}
+		}
 		statuses[i] = judge.ask(ctx, objects[i], r.Client.Lookup)
 		return statuses[i].Cause
 	})

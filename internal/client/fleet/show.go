@@ -65,7 +65,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := s.report(ctx, q, "checking", f.Client.Lookup)
+	report, err := s.report(ctx, q, "checking", f.Identity.CanRead, f.Client.Lookup)
 	if err == nil && len(s.lengths) == 0 && !slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State != Pending }) {
 		return Report{}, s.noRollout()
 	} else if err != nil {
@@ -82,8 +82,12 @@ func (s *survey) noRollout() error {
 }
 
 // report makes a call on every object, and sorts the answers. After an error, those that got none are Unknown.
-func (s *survey) report(ctx context.Context, q Query, stage string, call func(context.Context, string, proof.ID) (Answer, error)) (Report, error) {
-	objects := s.objects()
+// It also makes the call on each unlisted object that is allowed, and reports those where the ID has committed, or may have.
+func (s *survey) report(ctx context.Context, q Query, stage string, allowed func(object string) bool,
+	call func(context.Context, string, proof.ID) (Answer, error),
+) (Report, error) {
+	known := s.objects()
+	objects := slices.Concat(known, s.unlisted(known, allowed))
 	statuses, judge := make([]Status, len(objects)), &judge{survey: s, asking: s.contentsSweep(q.ticker(stage, len(objects)))}
 	err := judge.asking.run(ctx, len(objects), func(ctx context.Context, i int) error {
 		statuses[i] = judge.ask(ctx, objects[i], call)
@@ -94,10 +98,11 @@ func (s *survey) report(ctx context.Context, q Query, stage string, call func(co
 		if status.State == "" {
 			status = Status{Object: objects[i], State: Unknown, Cause: err}
 		}
-		if status.State == Committed || status.State == Unknown || s.aimsAt(status.Object) {
+		if status.State == Committed || status.State == Unknown || i < len(known) && s.aimsAt(status.Object) {
 			report.Objects = append(report.Objects, status)
 		}
 	}
+	slices.SortFunc(report.Objects, func(a, b Status) int { return cmp.Compare(a.Object, b.Object) })
 	return report, err
 }
 

@@ -276,6 +276,21 @@ func (s *survey) objects() []string {
 	return slices.Compact(objects)
 }
 
+// unlisted returns the deleted objects and the reports, apart from the known ones, that a record which the profile can't read
+// may list. A rollout gives notice of those, but a revert does not. Only a rollout's record says what it has passed by.
+func (s *survey) unlisted(known []string, allowed func(object string) bool) (objects []string) {
+	if s.Identity.CanRead("") {
+		return nil
+	}
+	for _, head := range s.heads {
+		_, found := slices.BinarySearch(known, head.Object)
+		if !found && allowed(head.Object) && !s.covered(head.Object, func(r *record) bool { return r.hasPassed }) {
+			objects = append(objects, head.Object)
+		}
+	}
+	return objects
+}
+
 // store has the homes record a change and its entries, and then refreshes the survey if any record has grown.
 func (s *survey) store(ctx context.Context, homes []string, c change, match string, entries []entry) error {
 	return s.amend(ctx, homes, func(ctx context.Context, r *record, answered func()) error {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 var errUnrecorded = errors.New("the ID has committed on some objects, but the rollout has no record that this profile can read, " +
@@ -14,6 +16,9 @@ var errUnrecorded = errors.New("the ID has committed on some objects, but the ro
 var errAbortedElsewhere = errors.New("the ID has been closed or aborted elsewhere, and no record that this profile can read " +
 	"shows whether an abort covers this prefix: give the objects that still need the change a new ID")
 
+// uncompared is the state of an object on which the ID has committed, and for which the run has no contents to compare.
+const uncompared State = "uncompared"
+
 // checkUnrecorded looks for an earlier use of the ID under a home that has no record yet. A record that was made now
 // would take the changes since that use for starting heads, and the rollout would overwrite them.
 func (r *run) checkUnrecorded(ctx context.Context, home string) error {
@@ -21,7 +26,7 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 		return nil
 	}
 	uses, err := r.earlierUses(ctx, home)
-	if err == nil && len(uses[Committed])+len(uses[Reused])+len(uses[Closed]) > 0 {
+	if err == nil && len(uses[Committed])+len(uses[Reused])+len(uses[uncompared])+len(uses[Closed]) > 0 {
 		err = r.refresh(ctx) // They may be the work of a run that has stored its record since the survey.
 	}
 	if err != nil || r.recorded(home) {
@@ -29,6 +34,7 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 	}
 	same, other := slices.DeleteFunc(uses[Committed], r.recorded), slices.DeleteFunc(uses[Reused], r.recorded)
 	closed := slices.DeleteFunc(uses[Closed], func(object string) bool { return r.recorded(object) || r.aborted(object) })
+	doubtful := slices.DeleteFunc(uses[uncompared], r.recorded)
 	agreeing, disagreeing := false, false
 	for prefix, narrower := range r.records {
 		if strings.HasPrefix(prefix, home) && narrower.change != (change{}) {
@@ -45,10 +51,24 @@ func (r *run) checkUnrecorded(ctx context.Context, home string) error {
 		return errUnrecorded
 	case !agreeing && (disagreeing || widespread(other)):
 		return errContentsChanged
+	case !agreeing && widespread(doubtful), !r.Identity.CanRead("") && len(doubtful) > 0:
+		return errUnrecorded
 	case !r.Identity.CanRead("") && (widespread(closed) || len(closed) > 0 && len(uses[""]) == 0):
 		return errAbortedElsewhere
+	case len(other) > 0:
+		return r.checkNoCanary(ctx)
 	}
 	return nil
+}
+
+// checkNoCanary refuses to take a commit of other contents for an appliance's own, once a run has gone in waves.
+// It may be that run's canary, whose file has been edited since.
+func (r *run) checkNoCanary(ctx context.Context) error {
+	marked, err := r.isMarked(ctx, proof.RolloutWaves)
+	if marked {
+		return errUnrecorded
+	}
+	return err
 }
 
 // createsUnrecorded reports whether the run has an object with no record, on which an abort would not have closed the ID.
@@ -102,11 +122,15 @@ func (r *run) earlierUses(ctx context.Context, home string) (uses map[State][]st
 	}
 	err = r.sweep(maxCalls, nil).run(ctx, len(unasked), func(ctx context.Context, i int) error {
 		a, err := r.Client.Lookup(ctx, unasked[i], r.id)
-		if a.State == Committed && (r.change.PerObject || !a.Verdict.Matches(r.plan.Contents)) {
-			a.State = Reused
-		}
-		r.mu.Lock()
+		r.mu.Lock() // This also keeps the contents of only one object in memory.
 		defer r.mu.Unlock()
+		if a.State == Committed {
+			if contents, _, err := r.contents(unasked[i]); err != nil {
+				a.State = uncompared
+			} else if !a.Verdict.Matches(contents) {
+				a.State = Reused
+			}
+		}
 		states[unasked[i]] = a.State
 		return fatal(err)
 	})
