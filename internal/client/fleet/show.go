@@ -171,7 +171,23 @@ func (j *judge) isOwn(ctx context.Context, object string, a Answer) (bool, error
 			return own, err
 		}
 	}
+	if head := j.listed(object); len(runs) == 0 && head.Deleted && head.Version == a.Version {
+		return j.mayBeARevertsDeletion(ctx, object, a.Version)
+	}
 	return len(runs) == 0, nil // With no record, there is nothing to compare.
+}
+
+// mayBeARevertsDeletion goes by the history alone. A revert deletes only an object that had been deleted before the version that it undoes.
+func (j *judge) mayBeARevertsDeletion(ctx context.Context, object string, deletion proof.Version) (bool, error) {
+	if deletion <= 2 {
+		return false, nil
+	}
+	contents, err := j.Client.Read(ctx, object, deletion-2)
+	j.asking.holds(contents)
+	if errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) || errors.Is(err, link.ErrDamaged) {
+		return true, nil
+	}
+	return false, err
 }
 
 // isWorkOf reports whether a commit has the contents that one record gives the object.

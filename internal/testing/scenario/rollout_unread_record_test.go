@@ -100,3 +100,17 @@ func TestARegionalRunFromFilesAwaitsACanaryThatItsRecordLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestARegionalRevertLeavesADeletionThatNoRevertCanHaveMade(t *testing.T) {
+	for _, versions := range []int{1, 2} {
+		r := newRegions(t)
+		for range versions {
+			r.admin.putTo("site/eu/retired", "old")
+		}
+		get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return r.admin.Delete(ctx, "site/eu/retired", ledgerlock.WithID(r.id))
+		})
+		r.commits(r.admin, r.plan("new", "site/"), 5)
+		must.Equal(t, states(must.Get(r.revert(r.eu, "site/eu/"))), "reverted reverted")
+	}
+}
