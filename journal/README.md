@@ -173,6 +173,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
+- [short-part-with-damaged-heads](bugs/short-part-with-damaged-heads.md): A salvage passes over an older version of an object whose head is damaged.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
@@ -363,6 +364,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [regional-from-says-reused](bugs/regional-from-says-reused.md): A regional run with `--from` called the same contents reused.
 - [regional-rerun-skips-wider-waves](bugs/regional-rerun-skips-wider-waves.md): A region that had begun a rollout went past the admin's failed canary.
 - [regional-revert-skips-deletion](bugs/regional-revert-skips-deletion.md): A regional revert of a revert skipped a deleted object.
+- [regional-revert-undeletes](bugs/regional-revert-undeletes.md): A regional revert brought back an object that no rollout had deleted.
 - [regional-rollout-refused-after-loss](bugs/regional-rollout-refused-after-loss.md): After a restore, a regional profile could not roll out twice.
 - [regional-run-commits-after-abort](bugs/regional-run-commits-after-abort.md): A regional profile's run committed after the admin's abort.
 - [regional-run-overwrites-hotfix-after-loss](bugs/regional-run-overwrites-hotfix-after-loss.md): After an accepted loss, a regional run overwrote a hotfix.
