@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** With no record that it could read, the revert took every commit of the ID for the rollout's.
 
 **Fix.** Only a revert deletes, and only an object that had been deleted two versions earlier. Without a record, no other deletion counts (`fleet/show.go`).
+We first read that version's contents. Independent testing showed that a contents retention then brought the bug back, so the revert reads the receipt.
 
 **Test.** `scenario.TestARegionalRevertLeavesADeletionThatNoRevertCanHaveMade`.
 
-**Cost.** One read for each such deletion. A `delete` with the rollout's ID that has that very history looks like a revert's to such a profile, and still counts, as its other commits of the ID do. So does one whose earlier version can't be read.
+**Cost.** One call for each such deletion. A plain one [can still pass for a revert's](deletion-passes-for-a-reverts.md).

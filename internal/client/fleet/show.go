@@ -182,12 +182,11 @@ func (j *judge) mayBeARevertsDeletion(ctx context.Context, object string, deleti
 	if deletion <= 2 {
 		return false, nil
 	}
-	contents, err := j.Client.Read(ctx, object, deletion-2)
-	j.asking.holds(contents)
-	if errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) || errors.Is(err, link.ErrDamaged) {
+	earlier, err := j.Client.Receipt(ctx, object, deletion-2)
+	if errors.Is(err, ErrDropped) {
 		return true, nil
 	}
-	return false, err
+	return err == nil && earlier.Deletes(), err
 }
 
 // isWorkOf reports whether a commit has the contents that one record gives the object.

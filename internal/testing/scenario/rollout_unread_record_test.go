@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -101,16 +102,37 @@ func TestARegionalRunFromFilesAwaitsACanaryThatItsRecordLacks(t *testing.T) {
 	}
 }
 
+// revertsBesideADeletion gives a plain deletion the rollout's ID, and returns what the region's revert then does.
+func (r *regions) revertsBesideADeletion(name string) string {
+	get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return r.admin.Delete(ctx, name, ledgerlock.WithID(r.id))
+	})
+	r.commits(r.admin, r.plan("new", "site/"), 5)
+	return states(must.Get(r.revert(r.eu, "site/eu/")))
+}
+
 func TestARegionalRevertLeavesADeletionThatNoRevertCanHaveMade(t *testing.T) {
 	for _, versions := range []int{1, 2} {
-		r := newRegions(t)
-		for range versions {
-			r.admin.putTo("site/eu/retired", "old")
+		for _, age := range []time.Duration{0, 10 * time.Minute} { // By then, the earlier version's contents are gone.
+			r := newRegions(t)
+			for range versions {
+				r.admin.putTo("site/eu/retired", "old")
+			}
+			r.retainContents(time.Minute)
+			r.RunFor(age)
+			must.Equal(t, r.revertsBesideADeletion("site/eu/retired"), "reverted reverted")
 		}
-		get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
-			return r.admin.Delete(ctx, "site/eu/retired", ledgerlock.WithID(r.id))
-		})
-		r.commits(r.admin, r.plan("new", "site/"), 5)
-		must.Equal(t, states(must.Get(r.revert(r.eu, "site/eu/"))), "reverted reverted")
 	}
+}
+
+func TestARegionalRevertLeavesASecondDeletionWithTheRolloutsID(t *testing.T) {
+	r := newRegions(t)
+	r.admin.putTo("site/eu/retired", "old")
+	get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) { return r.admin.Delete(ctx, "site/eu/retired") })
+	r.admin.putTo("site/eu/retired", "back")
+	var broken error
+	if got := r.revertsBesideADeletion("site/eu/retired"); got != "reverted reverted" {
+		broken = fmt.Errorf("the rollout changed two objects there, and the revert reports: %s", got)
+	}
+	known.Issue(t, "deletion-passes-for-a-reverts", broken)
 }

@@ -1,0 +1,15 @@
+# A plain deletion under a rollout's ID can pass for a revert's
+
+Status: open
+
+**Found by:** Independent testing of the fix for [a revert that brought back an object](regional-revert-undeletes.md).
+
+**How it showed.** An object was deleted, made again, and deleted with the ID of an admin's rollout. A regional revert of that ID brought it back. The second release left it deleted.
+
+**Cause.** The region can't read the admin's record. A revert's deletion would leave that object the very same history, so nothing of the object tells the two apart.
+
+**Attempts.** Passing over every deletion, as the second release did, [skips a revert's](regional-revert-skips-deletion.md) even where no ID is used twice. Going by the history leaves only this case, and that of a history which has been dropped.
+
+**Test.** `scenario.TestARegionalRevertLeavesASecondDeletionWithTheRolloutsID` is expected to fail.
+
+Known issue: If `delete --id` is given a rollout's ID, a revert by a profile that can't read the rollout's record can bring that object back. That takes an object that had also been deleted two versions earlier, or whose history a retention has dropped. Give each change an ID of its own.
