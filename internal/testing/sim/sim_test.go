@@ -8,12 +8,13 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
 var (
@@ -46,7 +47,7 @@ func TestSeeds(t *testing.T) {
 		fmt.Println(countsMark, string(counts))
 		return
 	}
-	processes, count := runtime.GOMAXPROCS(0), *seeds
+	processes, count := spread.Width(), *seeds
 	if count == 0 {
 		count = uint64(min(processes, 8)) * seedsPerProcessor
 	}

@@ -1,0 +1,9 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
+)
+
+func TestMain(m *testing.M) { spread.Main(m) }

@@ -1,0 +1,127 @@
+// Package spread runs a package's tests side by side, each in a process of its own. It is for tests only.
+//
+// A simulated test can't call t.Parallel, because it seeds crypto/rand for its whole process.
+package spread
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// childVariable is set in the environment of a process that runs its tests itself.
+const childVariable = "LEDGERLOCK_TEST_CHILD"
+
+// Main is the body of a TestMain. The flags of go test keep their meanings, and -parallel limits the processes.
+// The tests that are named in first start before the others, which saves time if they are the longest.
+func Main(m *testing.M, first ...string) {
+	flag.Parse()
+	if os.Getenv(childVariable) != "" || needsOneProcess() {
+		os.Exit(m.Run())
+	}
+	listed, err := child(context.Background(), "-test.list="+cmp.Or(value[string]("test.run"), ".")).CombinedOutput()
+	if err != nil {
+		fmt.Printf("%slisting the tests: %v\n", listed, err)
+		os.Exit(1)
+	}
+	names := slices.DeleteFunc(strings.Fields(string(listed)), func(name string) bool { return strings.HasPrefix(name, "Benchmark") })
+	if len(names) < 2 {
+		os.Exit(m.Run())
+	}
+	rank := func(name string) uint { return uint(slices.Index(first, name)) } // The others, at -1, come last.
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	if !runAll(names) {
+		fmt.Println(marker() + "FAIL")
+		os.Exit(1)
+	}
+	fmt.Println(marker() + "PASS")
+}
+
+// Width is how many processes a test may keep busy: the value of -parallel, which defaults to the number of cores.
+func Width() int { return max(value[int]("test.parallel"), 1) }
+
+func value[T any](name string) T { return flag.Lookup(name).Value.(flag.Getter).Get().(T) }
+
+// needsOneProcess is true if the flags pick subtests, or ask for something that only one process can report.
+func needsOneProcess() bool {
+	needs := strings.Contains(value[string]("test.run"), "/") || testing.CoverMode() != ""
+	flag.Visit(func(f *flag.Flag) {
+		needs = needs || strings.HasSuffix(f.Name, "profile") || slices.Contains([]string{"test.list", "test.bench", "test.fuzz", "test.trace"}, f.Name)
+	})
+	return needs
+}
+
+// marker starts the lines that go test -json turns into events.
+func marker() string {
+	if flag.Lookup("test.v").Value.String() == "test2json" {
+		return "\x16"
+	}
+	return ""
+}
+
+// child returns a command that runs this program with its flags, and then args, which override them.
+func child(ctx context.Context, args ...string) *exec.Cmd {
+	// Nobody writes the log of the files that the tests read, so go test does not cache the result.
+	own := []string{"-test.testlogfile=", fmt.Sprint("-test.parallel=", Width())}
+	cmd := exec.CommandContext(ctx, os.Args[0], slices.Concat(os.Args[1:len(os.Args)-flag.NArg()], own, args)...)
+	// A world runs one task at a time, so more threads would only spin. The race detector would wait a second at each exit.
+	cmd.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1", "GOGC=400", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	return cmd
+}
+
+// runAll prints each test's output as a whole, once it has ended.
+func runAll(names []string) (passed bool) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	timeout, started := value[time.Duration]("test.timeout"), time.Now()
+	var mu sync.Mutex
+	var running sync.WaitGroup
+	slots := make(chan struct{}, Width())
+	passed = true
+	for _, name := range names {
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			args := []string{"-test.run=^" + name + "$"}
+			if timeout > 0 {
+				args = append(args, fmt.Sprint("-test.timeout=", max(timeout-time.Since(started), 1)))
+			}
+			out, err := child(ctx, args...).CombinedOutput()
+			mu.Lock()
+			defer mu.Unlock()
+			if ctx.Err() != nil {
+				return
+			}
+			report(name, out, err)
+			passed = passed && err == nil
+			if err != nil && (value[bool]("test.failfast") || timeout > 0 && time.Since(started) > timeout) {
+				stop()
+			}
+		})
+	}
+	running.Wait()
+	return passed
+}
+
+// report prints a child's output without its summary, and names the test if the child died before it could.
+func report(name string, out []byte, err error) {
+	for line := range bytes.Lines(out) {
+		switch strings.TrimPrefix(string(line), marker()) {
+		case "PASS\n", "FAIL\n", "testing: warning: no tests to run\n":
+		default:
+			fmt.Printf("%s", line)
+		}
+	}
+	if err != nil && !bytes.Contains(out, []byte("--- FAIL: "+name+" ")) {
+		fmt.Printf("%s--- FAIL: %s (0.00s)\n    its process ended with: %v\n", marker(), name, err)
+	}
+}
