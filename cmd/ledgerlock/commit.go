@@ -41,13 +41,12 @@ directory has one whose verdict was never printed. If that command is still runn
 
 // changeFlags belong to a command that changes one object.
 type changeFlags struct {
-	id     string
+	ids    *idFlags
 	expect uint64
 }
 
 func addChangeFlags(cmd *cobra.Command) *changeFlags {
-	f := new(changeFlags)
-	cmd.Flags().StringVar(&f.id, "id", "", "the change's `ID` (default: a new one)")
+	f := &changeFlags{ids: addIDFlags(cmd, "the change's")}
 	cmd.Flags().Uint64Var(&f.expect, "expect", 0, "commit only on this `version`; 0 creates (default: on whatever the head is)")
 	return f
 }
@@ -56,27 +55,29 @@ func (f *changeFlags) change(cmd *cobra.Command, object string) (ch change, err 
 	if ch.object = object; cmd.Flags().Changed("expect") {
 		ch.expect = new(ledgerlock.Version(f.expect))
 	}
-	if cmd.Flags().Changed("id") {
-		ch.id, err = parseID(f.id)
-	}
-	return ch, err
+	ch.ids = f.ids
+	return ch, f.ids.parse(cmd)
 }
 
 // change is what a commit or delete line asks for.
 type change struct {
 	object   string
 	contents []byte
+	ids      *idFlags
 	deletion bool                // It has no contents.
 	id       ledgerlock.ID       // This is zero if the library is to mint the ID.
 	expect   *ledgerlock.Version // This is nil if any head will do.
 }
 
 // change makes a change, and prints its verdict.
-func (c *invocation) change(ch change) error {
+func (c *invocation) change(ch change) (err error) {
 	// The leader gives turns by a call's deadline, which the invocation's timer does not show.
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeoutCause(c.ctx, c.timeout, link.Timeoutf("timed out after %s", c.timeout))
 	defer cancel()
+	if ch.id, err = c.loadID(ch.ids); err != nil {
+		return err
+	}
 	c.directory.Hold()
 	if ch.id != (ledgerlock.ID{}) {
 		c.directory.NoteNamed()
@@ -119,7 +120,7 @@ func (c *invocation) send(ch change) (v ledgerlock.Verdict, err error) {
 }
 
 func (c *invocation) concludeCommit(ch change, v ledgerlock.Verdict) error {
-	if v.Outcome == ledgerlock.Closed && errors.Is(v.Cause, ledgerlock.ErrNotFound) && !c.cmd.Flags().Changed("id") {
+	if v.Outcome == ledgerlock.Closed && errors.Is(v.Cause, ledgerlock.ErrNotFound) && ch.ids.id == (ledgerlock.ID{}) {
 		c.directory.Release() // Another deletion has won the race, and this line ends as if it had come afterwards.
 		return v.Cause
 	}
