@@ -65,9 +65,6 @@ func quotasOf(s *pb.ClusterStatus) *QuotaStatus {
 // SetQuota changes a client's quota or, if the name is empty, that of all clients without their own. Change is given the
 // limits as they were set, where 0 stands for the default. It returns once every node that answers has heard of the change.
 func (c *Client) SetQuota(ctx context.Context, name string, change func(*Quota)) (status *QuotaStatus, err error) {
-	if err := c.pool.RequireLevel(ctx, 1); err != nil {
-		return nil, err
-	}
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	for done := false; err == nil && !done; {
 		q, version := Quota(m.Quotas()[name]), m.Version

@@ -20,6 +20,9 @@ type Status struct {
 	Anchors []AnchorStatus `json:"anchors"`
 	Shards  []ShardStatus  `json:"shards"` // The first, with ID 0, is the control group.
 	Keys    KeyStatus      `json:"keys"`
+	// Level is the feature level in use. UpgradeUnfinished is set while that is below this release's, which is no problem.
+	Level             uint32 `json:"level"`
+	UpgradeUnfinished bool   `json:"upgrade_unfinished,omitempty"`
 }
 
 // NodeStatus is one node.
@@ -150,6 +153,8 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		Active: KeyGeneration(m.GetKeyGeneration()), RetiredBelow: KeyGeneration(m.GetRetiredBelow()),
 		RotateEvery: time.Duration(m.GetMap().GetSettings().GetRotateEveryMs()) * time.Millisecond,
 	}}
+	s.Level = m.GetMap().LevelInUse()
+	s.UpgradeUnfinished = s.Level < pb.Level
 	if m.GetRotatedMs() != 0 {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}

@@ -2,12 +2,31 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// FinishUpgrade puts this release's feature level in use, and returns it. No node can then go back to the first release.
-// The error names any node that still runs that. The second release has the same level.
+// FinishUpgrade puts this release's feature level in use, and returns it once every shard has started it.
+// No machine can then go back to an earlier release. The error names any that still runs one.
+// If it is interrupted, call it again.
 func (c *Client) FinishUpgrade(ctx context.Context) (level uint32, err error) {
-	return pb.Level, c.pool.RequireLevel(ctx, pb.Level)
+	if err := c.pool.UseLevel(ctx, pb.Level); err != nil {
+		return 0, err
+	}
+	return pb.Level, c.awaitShardsLevel(ctx)
+}
+
+// awaitShardsLevel waits until every shard has the keyring's present revision, which carries the level in use.
+func (c *Client) awaitShardsLevel(ctx context.Context) error {
+	var goal *pb.KeyringStatus
+	return c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
+		if goal == nil {
+			goal = s.Keyring
+		}
+		if goal == nil || s.Keyring.GetInstalledRevision() < goal.Revision {
+			return errors.New("the level is in use, but not every shard has started it yet: run this again once all serve")
+		}
+		return nil
+	})
 }

@@ -51,7 +51,7 @@ func greets(t *testing.T, address string, role pki.Role, as *pki.Credentials) bo
 // TestReplacingALeakedCA follows docs/leaks.md, while an appliance commits without a pause.
 func TestReplacingALeakedCA(t *testing.T) {
 	t.Parallel()
-	released, _ := buildFirstRelease(t)
+	released, _ := buildPreviousRelease(t)
 	c := start(t, local.Options{})
 	admin, ca := c.admin(), c.Path(profile.CAFile)
 	leaked, oldCA := c.adminElsewhere(), file(t, read(ca))

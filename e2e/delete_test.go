@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -162,72 +161,4 @@ func TestAuthorsThroughTheCommand(t *testing.T) {
 	check(t, json.Unmarshal([]byte(admin.run(ok, "log", object, "--json", "--from", "3").stdout.String()), &other))
 	swapped["author"], swapped["author_proof"] = other["author"], other["author_proof"]
 	verify(failed, string(must(json.Marshal(swapped)))).says("about another receipt")
-}
-
-func TestAuthorsAndDeletionInAClusterOfTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	released, _ := buildFirstRelease(t)
-	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
-	old := admin.using(released)
-	old.run(ok, "init", "--dir", dir)
-	install(t, released, installed)
-	c := launchBinary(t, dir, installed)
-	switchTo := func(binary string, names ...string) {
-		install(t, binary, installed)
-		c.each(names, c.Stop)
-		c.each(names, c.restart)
-		admin.run(ok, "status", "--wait", patience.String(), "--strict")
-	}
-	admin.run(ok, "status", "--wait", patience.String(), "--strict")
-	site := c.appliance("site/config")
-	site.binary = released
-	agent := site.agent("")
-	first := old.with("one").run(ok, "commit", site.object, "-", "--json").verdict("committed")
-	statement := must(c.client().Lookup(patient(t), site.object, must(ledgerlock.ParseID(first.ID)))).Statement()
-	site.ran("1=one")
-
-	admin.run(failed, "delete", site.object).says("nothing was sent", "upgrade")
-	switchTo(must(local.Binary()), "node-1", "node-2")
-	admin.run(failed, "delete", site.object).says("nothing was sent", "upgrade")
-	admin.run(failed, "finish-upgrade").says("upgrade node-3")
-
-	// Authors begin with the last node's upgrade, which can still be undone.
-	switchTo(must(local.Binary()), "node-3")
-	old.with("two").run(ok, "commit", site.object, "-")
-	site.ran("1=one 2=two")
-	admin.run(ok, "log", site.object, "--json").shows("", "admin")
-	switchTo(released, c.Nodes()...)
-	admin.run(ok, "audit").says("sound")
-	switchTo(must(local.Binary()), c.Nodes()...)
-
-	deletion := admin.run(ok, "delete", site.object, "--json").verdict("committed")
-	admin.run(ok, "finish-upgrade").says("No node runs the first release")
-	admin.run(ok, "log", site.object, "--json").shows("", "admin", "admin deleted")
-	if again := must(c.client().Lookup(patient(t), site.object, must(ledgerlock.ParseID(first.ID)))); !slices.Equal(again.Statement(), statement) {
-		t.Errorf("the first release's receipt has changed: %v", again)
-	}
-	if get := old.run(failed, "get", site.object); get.stdout.String() != "" {
-		t.Errorf("the first release printed contents: %s", get)
-	}
-	if list := old.run(ok, "list", "site/"); list.stdout.String() != "" {
-		t.Errorf("the first release lists the object: %s", list)
-	}
-	old.run(ok, "log", site.object, "--json").shows("", "", "")
-	old.with(old.run(ok, "lookup", site.object, deletion.ID, "--json").stdout.String()).run(ok, "verify", "-", "--ca", c.Path("ca.pem"))
-	old.run(ok, "reconcile", site.object)
-
-	// Its agent keeps the file, also if it starts on the deletion, and takes the next version.
-	agent.terminate()
-	agent = site.agent("").willSay("the head is 3")
-	if textOf(site.file) != "two" {
-		t.Errorf("the file holds %q", textOf(site.file))
-	}
-	old.with("four").run(ok, "commit", site.object, "-")
-	site.ran("1=one 2=two 4=four")
-	admin.run(ok, "delete", site.object)
-	old.with("six").run(ok, "commit", site.object, "-")
-	site.ran("1=one 2=two 4=four 6=six")
-	agent.terminate()
-	check(t, c.Panics())
 }

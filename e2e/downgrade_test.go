@@ -14,9 +14,9 @@ import (
 )
 
 // All machines go back at once, so none can repair itself from a peer that still runs this build.
-func TestTheFirstReleaseOpensWhatThisBuildHasWritten(t *testing.T) {
+func TestThePreviousReleaseOpensWhatThisBuildHasWritten(t *testing.T) {
 	t.Parallel()
-	released, _ := buildFirstRelease(t)
+	released, _ := buildPreviousRelease(t)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
 	oldAdmin := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	oldAdmin.run(ok, "init", "--dir", dir)

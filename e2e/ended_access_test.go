@@ -2,12 +2,10 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
@@ -25,23 +23,6 @@ func TestEnrollingAListAgainRevivesNoNarrowedProfile(t *testing.T) {
 	admin.run(failed, "enroll", "--list", names(t, "a1", "a2"), "--write", "{name}/", "--out", dir).says("fewer rights")
 	admin.run(failed, "enroll", "a1", "--write", "a1/", "--out", kept, "--readmit").says("fewer rights")
 	wide.run(failed, "get", "a1/x").says("which ends this profile")
-}
-
-func TestClientsDoesNotVouchForTheFirstReleasesRevocations(t *testing.T) {
-	t.Parallel()
-	released, _ := buildFirstRelease(t)
-	c := start(t, local.Options{Nodes: 1})
-	admin, old := c.admin(), c.adminElsewhere().using(released)
-	p := c.AdminProfile()
-	key := must(profile.ParseFile(p.CAKeyPath(), profile.ParseKey))
-	check(t, os.WriteFile(old.profile, fmt.Appendf(p.Marshal(), "ca_key = '''\n%s'''\n", profile.KeyPEM(key)), 0o600))
-	old.run(ok, "revoke", "a1")
-	readmitted := old.enroll("a1", "--write", "a1/")
-	readmitted.commits("a1/x")
-	admin.run(ok, "clients", "--json").says(`"revoked":false,"maybe_revoked":true`)
-	admin.run(ok, "revoke", "a1")
-	admin.run(ok, "clients", "--json").says(`"revoked":true`)
-	readmitted.isRevoked("a1/x")
 }
 
 func TestRevocationsLeaveRoomToReplaceAnAnchor(t *testing.T) {

@@ -110,27 +110,6 @@ func TestNodesMoveOneAtATimeAndClientsFollow(t *testing.T) {
 	}
 }
 
-func TestNewAddressesWaitForTheLastNodeOfTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	released, _ := buildFirstRelease(t)
-	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	newShell(t, "").using(released).run(ok, "init", "--dir", dir)
-	install(t, released, installed)
-	c := launchBinary(t, dir, installed)
-	c.commitAll(map[string]string{"a": "before"})
-
-	to, addresses := c.newAddresses("node-1")
-	check(t, c.Stop("node-1"))
-	newShell(t, "").run(ok, "move", c.Path("node-1"), "--topology", to)
-	install(t, must(local.Binary()), installed)
-	check(t, c.Restart("node-1"))
-	eventually(t, "it says why it waits", func() bool { return strings.Contains(c.Log("node-1"), "must first run a release with feature level 1") })
-	c.each([]string{"node-2", "node-3"}, c.Stop)
-	c.each([]string{"node-2", "node-3"}, c.restart)
-	c.isAt(addresses)
-	c.holds(map[string]string{"a": "before"})
-}
-
 func TestMoveRefusesABadTopologyAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	dir, sh := t.TempDir(), newShell(t, "")

@@ -18,34 +18,22 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
-// release is a commit that was released, and the folder that has its fault tests.
-type release struct{ commit, faults string }
+// previousRelease is the commit that a rolling upgrade starts from.
+const previousRelease = "a6a137e1"
 
-var (
-	// firstRelease defines version 1 of every format.
-	firstRelease = release{"9e0e394", "internal/faults"}
-	// secondRelease defines feature level 1 and disk format 101.
-	secondRelease = release{"85b3449", "internal/testing/faults"}
-)
-
-func buildFirstRelease(t *testing.T) (command, load string) { return firstRelease.build(t) }
-
-// build builds a release from the repository's history. It returns its command, and a load made of its clients.
-func (r release) build(t *testing.T) (command, load string) {
+// buildPreviousRelease builds it from the repository's history. It returns its command, and a load made of its clients.
+func buildPreviousRelease(t *testing.T) (command, load string) {
 	source, bin := t.TempDir(), t.TempDir()
 	archive := filepath.Join(t.TempDir(), "source.tar")
-	if out, err := exec.Command("git", "-C", "..", "archive", "--output", archive, r.commit).CombinedOutput(); err != nil {
-		t.Skipf("this test needs a clone with the history back to %s: %v: %s", r.commit, err, out)
+	if out, err := exec.Command("git", "-C", "..", "archive", "--output", archive, previousRelease).CombinedOutput(); err != nil {
+		t.Skipf("this test needs a clone with the history back to %s: %v: %s", previousRelease, err, out)
 	}
 	tar(t, "-xf", archive, "-C", source)
-	check(t, os.CopyFS(filepath.Join(source, r.faults), os.DirFS("testdata/upgradeload/internal/faults")))
-	check(t, os.Mkdir(filepath.Join(source, "cmd/upgradeload"), 0o700))
-	main := strings.Replace(textOf("testdata/upgradeload/cmd/upgradeload/main.go"), firstRelease.faults, r.faults, 1)
-	check(t, os.WriteFile(filepath.Join(source, "cmd/upgradeload/main.go"), []byte(main), 0o600))
+	check(t, os.CopyFS(source, os.DirFS("testdata/upgradeload")))
 	// With -trimpath, Go's build cache serves every run, wherever its source was unpacked.
 	build := exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", bin, "./cmd/ledgerlock", "./cmd/upgradeload")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v: %s", r.commit, err, out)
+		t.Fatalf("building %s: %v: %s", previousRelease, err, out)
 	}
 	return filepath.Join(bin, "ledgerlock"), filepath.Join(bin, "upgradeload")
 }
@@ -56,14 +44,11 @@ func install(t *testing.T, binary, path string) {
 	check(t, os.Rename(path+".new", path))
 }
 
-func TestUpgradeFromTheFirstRelease(t *testing.T)  { upgradeFrom(t, firstRelease) }
-func TestUpgradeFromTheSecondRelease(t *testing.T) { upgradeFrom(t, secondRelease) }
-
-// upgradeFrom follows the steps of docs/upgrading.md on a cluster that a release made and runs.
+// This follows the steps of docs/upgrading.md on a cluster that the previous release made and runs.
 // That release's clients, agent and command line are in use before, during and after the upgrade, and keys rotate throughout.
-func upgradeFrom(t *testing.T, old release) {
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	released, releasedLoad := old.build(t)
+	released, releasedLoad := buildPreviousRelease(t)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
 	oldAdmin := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	oldAdmin.run(ok, "init", "--dir", dir, "--rotate-every", "5s")
@@ -108,6 +93,9 @@ func upgradeFrom(t *testing.T, old release) {
 		oldAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
 		inService()
 	}
+	unfinished := must(c.SaveData("node-3"))
+	newAdmin.run(ok, "finish-upgrade", "--timeout", patience.String())
+	inService()
 	newAdmin.run(ok, "backup", "verify", backup)
 
 	check(t, endLoad.Close())
@@ -135,6 +123,15 @@ func upgradeFrom(t *testing.T, old release) {
 			t.Errorf("%s did not open its own disk: %s", name, line)
 		}
 	}
+
+	// The previous release now refuses a node's disk. On a disk from before, it is shut out.
+	check(t, c.Stop("node-3"))
+	oldAdmin.run(failed, "serve", c.Path("node-3")).says("uses feature level 2")
+	check(t, c.RestoreData("node-3", unfinished))
+	install(t, released, installed)
+	check(t, c.Restart("node-3"))
+	eventually(t, "it stops", func() bool { return strings.Contains(c.Log("node-3"), "upgrade this node") })
+	oldAdmin.with("last").run(ok, "commit", site.object, "-", "--timeout", patience.String())
 }
 
 func sortedLines(text string) string { return strings.Join(slices.Sorted(strings.Lines(text)), "") }

@@ -98,6 +98,9 @@ func describeStatus(s *admin.Status) string {
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
 	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
+	if s.UpgradeUnfinished {
+		text += "\n\nThe upgrade is not finished, so this release's protections are off. Once every machine runs it, run: ledgerlock finish-upgrade"
+	}
 	if slow := s.SlowMachines(); len(slow) > 0 {
 		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
 	}

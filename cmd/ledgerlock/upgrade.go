@@ -7,10 +7,9 @@ import (
 func finishUpgradeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "finish-upgrade",
-		Short: "End an upgrade from the first release",
-		Long: `Put this release's feature level in use. From then on no node can go back to the first release, and each
-new version's author outlives its contents. It names any node that still runs the first release. Repeating it changes nothing.
-The second release has the same level, so this doesn't tell it from later ones. "status --json" shows each node's release.`,
+		Short: "Turn on this release's features, once every machine runs it",
+		Long: `Put this release's feature level in use. From then on no machine can go back to an earlier release.
+It names any machine that still runs one, and then changes nothing. It is safe to repeat.`,
 		Args: cobra.NoArgs,
 	}
 	f := addClientFlags(cmd)
@@ -20,7 +19,7 @@ The second release has the same level, so this doesn't tell it from later ones. 
 			if err != nil {
 				return err
 			}
-			return c.print(cmd, map[string]uint32{"level": level}, "No node runs the first release, or can go back to it. To see which later release each runs, use \"status --json\".")
+			return c.print(cmd, map[string]uint32{"level": level}, "The upgrade is finished. No machine can go back to an earlier release.")
 		})
 	}
 	return cmd

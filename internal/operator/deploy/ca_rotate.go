@@ -99,14 +99,8 @@ func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool
 	if err := r.checkOwnFiles(); err != nil {
 		return false, err
 	}
-	if err := survey.checkAnchors(); err != nil {
-		return false, err
-	}
 	pool := connect(r.Admin)
 	defer pool.Close()
-	if err := pool.RequireLevel(ctx, pb.Level); err != nil {
-		return false, err
-	}
 	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
 	if err != nil {
 		return false, err

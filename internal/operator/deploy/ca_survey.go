@@ -3,9 +3,7 @@ package deploy
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,7 +44,6 @@ type CAMachine struct {
 	Uncounted bool `json:"uncounted,omitempty"`
 
 	address     string
-	outdated    bool              // It has shown that its release is below this one's feature level.
 	key, signer ed25519.PublicKey // These are nil unless it has shown them.
 }
 
@@ -61,20 +58,6 @@ func (s CASurvey) In(states ...CAState) (names []string) {
 		}
 	}
 	return names
-}
-
-// checkAnchors refuses a rotation that an anchor of the first release could not start under. The feature level covers only nodes.
-func (s CASurvey) checkAnchors() error {
-	var names []string
-	for _, m := range s {
-		if m.Role == pki.Anchor && m.outdated {
-			names = append(names, m.Name)
-		}
-	}
-	if len(names) > 0 {
-		return fmt.Errorf("an anchor of the first release can't start under a new CA, so nothing has changed: upgrade %s", strings.Join(names, ", "))
-	}
-	return nil
 }
 
 // isOf reports whether the survey has exactly the machines of a map. It was made from one node's copy, which may be old.
@@ -141,7 +124,7 @@ func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 	m.key, _ = cert.PublicKey.(ed25519.PublicKey)
 	hello := new(pb.Hello) // ReceiveHello would not return one that refuses.
 	err = conn.Receive(hello, transport.MaxRequest)
-	switch m.outdated = err == nil && hello.Level < pb.Level; {
+	switch {
 	case transport.IsAlert(err):
 		m.State = LacksCA
 	case err != nil: // A broken connection tells nothing.

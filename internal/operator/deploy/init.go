@@ -34,9 +34,7 @@ func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 	}
 	return create(dir, t, func(string) (newCluster, error) {
 		issuer, err := pki.NewIssuer(time.Now())
-		first := t.ClusterMap()
-		first.Values = pb.FirstValues()
-		return newCluster{issuer: issuer, clusterMap: first, rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
+		return newCluster{issuer: issuer, clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
 	})
 }
 

@@ -101,13 +101,5 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 
 // record enters certificates in the register, before any of them is written to a file.
 func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
-	if e.role() != pki.Client {
-		if err := e.Registrar.requireLevel(ctx, staffLevel); err != nil {
-			return fmt.Errorf("cannot enroll an %s: %w", e.role(), err)
-		}
-	}
 	return e.Registrar.record(ctx, slices.DeleteFunc(certificates, e.revoked))
 }
-
-// staffLevel is the feature level of the nodes that serve named admins and operators.
-const staffLevel = 1

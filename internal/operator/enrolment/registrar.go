@@ -61,16 +61,6 @@ func (r *Registrar) bounded(ctx context.Context) (context.Context, context.Cance
 	return context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
 }
 
-// requireLevel makes sure, if the cluster is asked, that all its nodes have a feature level.
-func (r *Registrar) requireLevel(ctx context.Context, level uint32) error {
-	if r.pool == nil {
-		return nil
-	}
-	ctx, cancel := r.bounded(ctx)
-	defer cancel()
-	return r.pool.RequireLevel(ctx, level)
-}
-
 // record adds certificates to both copies.
 func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) error {
 	r.known.Values = register.With(r.known.Values, register.Add(r.known, certificates))

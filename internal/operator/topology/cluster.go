@@ -23,7 +23,7 @@ func (t *Topology) ClusterMap() *pb.ClusterMap {
 	for _, a := range t.Anchors {
 		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.AnchorSet})
 	}
-	m.Shards, m.Values = control.Place(m.Nodes, t.Shards, t.Replicas), m.ReachLevel(pb.Level).Values
+	m.Shards, m.Values = control.Place(m.Nodes, t.Shards, t.Replicas), pb.FirstValues()
 	s := m.Settings
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)

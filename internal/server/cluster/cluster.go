@@ -48,7 +48,6 @@ type Cluster struct {
 	router Router
 	local  Local
 	roster atomic.Pointer[roster] // Only FollowMap replaces it.
-	trial  levelTrial
 }
 
 // roster is one version of the map, with what this node keeps about each of its nodes. It is never changed.

@@ -127,7 +127,7 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 			c.router.Learn(theirs.Map)
 		}
 		if p := c.member(c.Map().NodeNamed(conn.Peer().Name).GetId()); p != nil {
-			p.noteLevel(theirs.Level) // Nobody can dial a node that has moved, until the level lets the map say where to.
+			p.noteLevel(theirs.Level)
 			c.NoteMove(p.Name, theirs.Moved)
 		}
 		conn.Send(c.newsFor(theirs))

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -11,7 +10,7 @@ import (
 )
 
 // This file keeps a rolling upgrade safe. The control group's leader records in the map the feature level that all
-// nodes have reached. The first use of a new feature then puts that level in use (see pb.ClusterMap.UseLevel).
+// nodes have reached. An admin then puts that level in use (see pb.ClusterMap.UseLevel).
 // From then on an older build can't open a node's data directory, and no node serves it or sends it log entries.
 
 // levelReport is the feature level that a node last reported, and when.
@@ -42,57 +41,26 @@ func (c *Cluster) recordLevel(ctx context.Context, r *roster) {
 	}
 }
 
-// levelTrial is this node's last try at putting the level in use. It asks every node, so there is one at a time.
-type levelTrial struct {
-	mu       sync.Mutex
-	running  bool
-	obstacle error // The last try found this, and it holds until the next is due.
-	nextAt   time.Duration
-}
-
-// UseLevel has this build's level put in use, for a client's call that needs it. It does not wait.
-// It returns an error if a try has just found nodes that stand in the way.
-func (c *Cluster) UseLevel() error {
-	t := &c.trial
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.running || c.Runtime.Elapsed() < t.nextAt {
-		return t.obstacle
-	}
-	t.running, t.obstacle = true, nil
-	c.Goroutines.Go(func() {
-		status := c.Status()
-		obstacle := status.CheckLevel(pb.Level)
-		if change := c.Map().UseLevel(pb.Level); obstacle == nil && change != nil {
-			c.ChangeMap(change, func(*pb.Reply) {})
-		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.running, t.obstacle, t.nextAt = false, obstacle, c.Runtime.Elapsed()+4*c.Election
-	})
-	return nil
-}
-
 // FollowLevel marks the data directory with the level in use, or stops a node that is below it.
-// It waits for the disk, but only once for each level. Mark may be nil.
+// It waits for the disk, but only at the start and once for each level. Mark may be nil.
 func (c *Cluster) FollowLevel(old, latest *pb.ClusterMap, mark func(level uint32) error) {
 	switch level := latest.LevelInUse(); {
 	case level > pb.Level:
 		c.Stop(fmt.Errorf("the cluster uses feature level %d, and this release has level %d: upgrade this node", level, pb.Level))
-	case level > old.LevelInUse() && mark != nil:
+	case (old == nil || level > old.LevelInUse()) && mark != nil:
 		if err := mark(level); err != nil {
 			c.Stop(fmt.Errorf("cannot record the feature level: %w", err))
 		}
 	}
 }
 
-// LearnLevel gets the map of a node that has the level in use, unless this one has it too. It reports whether it now has.
+// LearnLevel gets the map of a node that has this build's level in use, unless this one has it too. It reports whether it now has.
 // A node must know of the level before it takes entries of the new kind, or it could pass them on to an older release.
 func (c *Cluster) LearnLevel(from uint32) bool {
-	if p := c.member(from); p != nil && c.Map().LevelInUse() == 0 {
+	if p := c.member(from); p != nil && c.Map().LevelInUse() < pb.Level {
 		p.exchangeMaps(func() bool { return false })
 	}
-	return c.Map().LevelInUse() > 0
+	return c.Map().LevelInUse() >= pb.Level
 }
 
 // flagDowngrade gives a node that is shut out for its level that as its problem. The status may be nil.

@@ -24,13 +24,6 @@ func (c *Cluster) RecordAddresses() {
 
 // record makes one try, and returns any obstacle that an admin must remove.
 func (c *Cluster) record(lacking pb.Addresses) string {
-	if c.Map().LevelInUse() < 1 { // The first release's replicas would ignore the change.
-		c.tellControl()
-		if err := c.UseLevel(); err != nil {
-			return err.Error()
-		}
-		return ""
-	}
 	var status pb.Reply_Status
 	var obstacle string
 	answered := c.Runtime.NewSignal()
@@ -49,7 +42,7 @@ func (c *Cluster) record(lacking pb.Addresses) string {
 	return obstacle
 }
 
-// tellControl exchanges maps with the control group's members, which may be unable to dial this node. They so learn its level and its address.
+// tellControl exchanges maps with the control group's members, which may be unable to dial this node. They so learn its address.
 func (c *Cluster) tellControl() {
 	for _, m := range c.Map().Shard(control.Group).GetMembers() {
 		if p := c.member(m.Node); p != nil && p.Id != c.ID {

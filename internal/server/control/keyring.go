@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// A keyring is revised, within its generation, by a revocation and by a change of the root key.
+// A keyring is revised, within its generation, by a revocation, a change of the root key or a new feature level.
 // The scheduler hands each revision to every shard, as it does a rotation.
 
 // Root is the ID of the root key that a keyring is under.
@@ -68,6 +68,10 @@ func revise(state *pb.ControlState, call *pb.ControlCall, before *pb.Keyring, ve
 	if revokes || before == nil && len(state.Map.ValuesUnder(pb.RevokedPrefix)) > 0 {
 		k.Revision++
 		k.Revocations = now
+	}
+	if k.Level = before.GetLevel(); state.Map.LevelInUse() > max(k.Level, pb.PreviousLevel) {
+		k.Revision++
+		k.Level = state.Map.LevelInUse()
 	}
 	state.InstalledRevision = max(state.InstalledRevision, call.InstalledRevision)
 }

@@ -35,14 +35,7 @@ type AdmitEnv struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
 	LatestID func() int64 // This returns the latest date that an ID may have. See the function LatestID.
-	// Level returns the feature level that the cluster uses. If it is nil, that is 0.
-	Level func() uint32
 }
-
-func (g *AdmitEnv) levelInUse() bool { return g.Level != nil && g.Level() > 0 }
-
-// ErrLevel means that a deletion must wait until the cluster uses feature level 1. Older replicas would go on listing the object.
-var ErrLevel = errors.New("the cluster does not use the feature level for deletions yet")
 
 // Admit checks a request, since a client may send anything, and returns the form in which it enters
 // the log. That is nil for a request that changes nothing: it only waits for a new entry.
@@ -121,9 +114,6 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	if err := l.checkID(object, t.Id, env); err != nil {
 		return nil, err
 	}
-	if seal.IsDeletion(t) && !env.levelInUse() {
-		return nil, ErrLevel
-	}
 	s, a := l.state.Load(), &scratch.admission
 	a.request = pb.Request{}
 	active, admitted := s.generation(), &a.transaction
@@ -139,10 +129,10 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	}
 	a.binding = proof.Binding(env.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
-	logAuthor(&a.request, request.Caller, env)
+	logAuthor(&a.request, request.Caller)
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:
-	case seen == proof.HeadOf(t.Expected) && env.levelInUse(): // The disk bounds the rate. See journal/shorter-commits.md.
+	case seen == proof.HeadOf(t.Expected): // The disk bounds the rate. See journal/shorter-commits.md.
 		a.request.SeenIsExpected, a.request.SeenEpoch = true, request.SeenEpoch
 	default:
 		a.seenHash, a.request.SeenEpoch = seen.Hash, request.SeenEpoch

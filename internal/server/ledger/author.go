@@ -13,18 +13,13 @@ import (
 // speaks to writes it into the request, and it enters the log with that. Replicas copy it into the receipt's record,
 // where it outlives the contents. A retry is answered from that record, so it changes nothing.
 //
-// The first release can't read such a record. So until the feature level is in use, the entry tells the replicas to
-// leave the author in the request, which every release stores as it is. See journal/authors.md.
+// Entries from before feature level 1 leave the author in the request alone. See journal/authors.md.
 
 // logAuthor gives the logged form of a commit its author.
-func logAuthor(logged *pb.Request, author string, env *AdmitEnv) {
-	if author == "" { // A node of the first release has forwarded it.
-		return
-	}
+func logAuthor(logged *pb.Request, author string) {
 	if logged.AuthorSpan = uint32(proof.SpanOf(logged.Object, author)); logged.AuthorSpan == 0 {
 		logged.Caller = author
 	}
-	logged.AuthorUnrecorded = !env.levelInUse()
 }
 
 // loggedAuthor is the author in the logged form of a commit, or empty.

@@ -8,25 +8,21 @@ import (
 )
 
 func TestTheLogNamesAHeadOnceAndStillJudgesIt(t *testing.T) {
-	for level, copies := range []int{2, 1} {
-		leveled := *gate
-		leveled.Level = func() uint32 { return uint32(level) }
-		s := newShard(t)
-		head := s.want(s.commit(tx{id: 1, contents: "first", by: "1a", replacing: "0-"}), "v1 under key 1").Head
-		forked := head
-		forked.Hash[0]++
+	s := newShard(t)
+	head := s.want(s.commit(tx{id: 1, contents: "first", by: "1a", replacing: "0-"}), "v1 under key 1").Head
+	forked := head
+	forked.Hash[0]++
 
-		for _, answer := range []string{"DIVERGED", "v2 under key 1"} {
-			named := head
-			if answer == "DIVERGED" {
-				named = forked
-			}
-			request := s.commit(tx{id: 2, contents: "second", by: "1a"})
-			request.Seen, request.GetCommit().Expected = named.Message(), named.Message()
-			logged := must.Get(s.Admit(request, &leveled))
-			must.Equal(t, bytes.Count(must.Get(logged.MarshalVT()), named.Hash[:]), copies)
-			must.Do(s.apply(logged))
-			must.Equal(t, s.describe(nil), answer)
+	for _, answer := range []string{"DIVERGED", "v2 under key 1"} {
+		named := head
+		if answer == "DIVERGED" {
+			named = forked
 		}
+		request := s.commit(tx{id: 2, contents: "second", by: "1a"})
+		request.Seen, request.GetCommit().Expected = named.Message(), named.Message()
+		logged := must.Get(s.Admit(request, gate))
+		must.Equal(t, bytes.Count(must.Get(logged.MarshalVT()), named.Hash[:]), 1)
+		must.Do(s.apply(logged))
+		must.Equal(t, s.describe(nil), answer)
 	}
 }

@@ -14,6 +14,9 @@ const rewrapStep = 256
 
 // adopt gives a shard a later keyring. If that is under another root key, the old generations have to follow.
 func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
+	if err := l.startLevel(shard, keyring.Level); err != nil {
+		return err
+	}
 	old := shard.Keyring
 	if shard.Keyring = keyring.CloneVT(); old == nil {
 		return nil

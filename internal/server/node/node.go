@@ -197,8 +197,8 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
-		UseLevel: n.cluster.UseLevel,
-		Budget:   c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+
+		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)
 	n.router.Attach(c.Map, n.shards)
 	n.cluster.FollowMap(c.Map)

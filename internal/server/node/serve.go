@@ -37,12 +37,12 @@ func (n *node) accept(stream transport.Stream) {
 		err = n.hosting.ServeTransfer(conn)
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
-	case hello.Purpose == pb.Hello_LEVELED_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
+	case hello.Purpose == pb.Hello_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
 	case hello.Purpose == pb.Hello_REQUESTS:
 		if err = c.Serve(n.frontend, stream, hello); err == nil {
 			return
 		}
-	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_LEVELED_RAFT) && from != nil:
+	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_RAFT_LEVEL_1) && from != nil:
 		err = from.ReceiveRaft(conn, n.shards.ReplicaOf)
 	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(c)):
 		err = n.hosting.ServeTransfer(conn)

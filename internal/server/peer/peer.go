@@ -163,7 +163,7 @@ func (p *Peer) SendRaft(group uint32, m *raftpb.Message) {
 		return
 	}
 	p.mu.Lock()
-	conn, purpose := p.raft.conn, raftPurpose(p.env.Map())
+	conn, purpose := p.raft.conn, p.env.Map().RaftPurpose()
 	if p.raft.dialing && p.raft.purpose != purpose { // The link is from before the level was in use, so it may lead to an older release.
 		if conn != nil {
 			conn.Close()
@@ -228,13 +228,4 @@ func (p *Peer) ReceiveRaft(conn *transport.Conn, replicaOf func(group uint32) *r
 			r.Step(p.Id, f.message)
 		}
 	}
-}
-
-// raftPurpose is what this node opens its Raft connections with. A node of level 0 refuses LEVELED_RAFT,
-// so it gets no entry that it would apply differently.
-func raftPurpose(m *pb.ClusterMap) pb.Hello_Purpose {
-	if m.LevelInUse() > 0 {
-		return pb.Hello_LEVELED_RAFT
-	}
-	return pb.Hello_RAFT
 }

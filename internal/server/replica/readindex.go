@@ -23,7 +23,6 @@ import (
 //   - A follower holds back its answer to the round's heartbeat until then.
 //   - The leader holds back the reads.
 //
-// A follower of the first release would answer at once, so reads take an entry until feature level 1 is in use.
 
 // maxReadRounds is how many may be under way. Reads gather meanwhile, as calls do for an entry.
 const maxReadRounds = maxUncommitted
@@ -54,7 +53,7 @@ func (m *member) onlyReadsWait() bool {
 	for m.queuedReads < len(m.queue) && m.IsRead(m.queue[m.queuedReads]) {
 		m.queuedReads++
 	}
-	return m.queuedReads == len(m.queue) && m.LevelInUse() > 0
+	return m.queuedReads == len(m.queue)
 }
 
 // startReads begins a round for the queue's reads, and reports false if that has to wait.

@@ -65,9 +65,8 @@ type Config struct {
 	Machine func(*store.Store) (Machine, error)
 	// Rehearser opens the state machine on a scratch store.
 	Rehearser func(*store.Store) (Rehearser, error)
-	// IsRead reports whether a call only reads an object, and LevelInUse returns the feature level that every node has.
-	IsRead     func(Call) bool
-	LevelInUse func() uint32
+	// IsRead reports whether a call only reads an object.
+	IsRead func(Call) bool
 	// Drop takes back a call that this replica won't answer. Its request may still take effect.
 	Drop func(Call)
 	// Send passes a message to a node, or drops it. It never waits.

@@ -32,8 +32,9 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: access.OldRevocations, RetryAfterMs: 2})
 	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load(), g.set.Cluster):
 		c.Unavailable(cluster.EpochPending)
-	case concernsDeletion(c.Request) && g.set.admitEnv.Level() == 0:
-		g.set.awaitLevel(c)
+	case c.Request.GetInstallKeys().GetLevel() > g.set.Map().LevelInUse(): // This node's links may still lead to an older release.
+		g.set.Router.OldMap().Notify()
+		c.Busy("the leader has yet to learn of the feature level")
 	case c.Request.GetPrepare() != nil:
 		g.prepare(c)
 	case c.Request.GetList() != nil:

@@ -47,8 +47,6 @@ type Config struct {
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)
-	// UseLevel has the feature level put in use. It returns what has lately stood in the way, or nil.
-	UseLevel func() error
 
 	// Budget is the bytes that the node may hold for its clients. Each queue is bounded by a share of it.
 	Budget int
@@ -81,7 +79,6 @@ type Set struct {
 func NewSet(c Config, first *pb.ClusterMap) *Set {
 	s := &Set{Config: c}
 	s.admitEnv = ledger.AdmitEnv{Cluster: c.Cluster, Verifier: c.Verifier, LatestID: s.latestID}
-	s.admitEnv.Level = func() uint32 { return s.Map().LevelInUse() }
 	s.turns = turns.New(c.Env, c.Budget, s)
 	s.scheduler = control.Scheduler{
 		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
@@ -165,7 +162,7 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
-	c.LevelInUse, c.Rehearser = g.set.admitEnv.Level, g.openRehearser
+	c.Rehearser = g.openRehearser
 	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
 	c.Drop = g.set.parkAdmitted
 	return c

@@ -27,34 +27,35 @@ const (
 type Hello_Purpose int32
 
 const (
-	Hello_REQUESTS     Hello_Purpose = 0 // Request and Reply
-	Hello_RAFT         Hello_Purpose = 1
-	Hello_TRANSFER     Hello_Purpose = 2
-	Hello_ANCHOR       Hello_Purpose = 3
-	Hello_SEED         Hello_Purpose = 60  // an admin sends a shard's part of a backup
-	Hello_MAP          Hello_Purpose = 50  // MapNews
-	Hello_LEVELED_RAFT Hello_Purpose = 150 // RAFT in a cluster that uses a feature level, which a node of level 0 must not receive
+	Hello_REQUESTS Hello_Purpose = 0 // Request and Reply
+	Hello_TRANSFER Hello_Purpose = 2
+	Hello_ANCHOR   Hello_Purpose = 3
+	Hello_SEED     Hello_Purpose = 60 // an admin sends a shard's part of a backup
+	Hello_MAP      Hello_Purpose = 50 // MapNews
+	// Each feature level has its own purpose for Raft, so that a node refuses entries of a level that it lacks.
+	Hello_RAFT_LEVEL_1 Hello_Purpose = 150
+	Hello_RAFT         Hello_Purpose = 151
 )
 
 // Enum value maps for Hello_Purpose.
 var (
 	Hello_Purpose_name = map[int32]string{
 		0:   "REQUESTS",
-		1:   "RAFT",
 		2:   "TRANSFER",
 		3:   "ANCHOR",
 		60:  "SEED",
 		50:  "MAP",
-		150: "LEVELED_RAFT",
+		150: "RAFT_LEVEL_1",
+		151: "RAFT",
 	}
 	Hello_Purpose_value = map[string]int32{
 		"REQUESTS":     0,
-		"RAFT":         1,
 		"TRANSFER":     2,
 		"ANCHOR":       3,
 		"SEED":         60,
 		"MAP":          50,
-		"LEVELED_RAFT": 150,
+		"RAFT_LEVEL_1": 150,
+		"RAFT":         151,
 	}
 )
 
@@ -461,7 +462,7 @@ type Request struct {
 	// The latest epoch that is known to have that head. If the shard is in another, and a retention has dropped
 	// that version, the reply is DIVERGED too. In the log, evidence has its own.
 	SeenEpoch uint32 `protobuf:"varint,62,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
-	// Only in the log, at feature level 1: seen is left out, since it is the head that the commit expects.
+	// Only in the log: seen is left out, since it is the head that the commit expects.
 	SeenIsExpected bool `protobuf:"varint,23,opt,name=seen_is_expected,json=seenIsExpected,proto3" json:"seen_is_expected,omitempty"`
 	// The active generation of the keys that the client holds for this object, or 0.
 	// If the shard's differs, the reply brings keys.
@@ -474,7 +475,7 @@ type Request struct {
 	WouldMove bool `protobuf:"varint,220,opt,name=would_move,json=wouldMove,proto3" json:"would_move,omitempty"`
 	// Only in the log: where the author stands in the object's name, in place of caller. See proof.Span.
 	AuthorSpan uint32 `protobuf:"varint,17,opt,name=author_span,json=authorSpan,proto3" json:"author_span,omitempty"`
-	// Only in the log: the receipt's record gets no author, since a replica may be of the first release.
+	// Only in entries from before feature level 1: the receipt's record gets no author.
 	AuthorUnrecorded bool `protobuf:"varint,16,opt,name=author_unrecorded,json=authorUnrecorded,proto3" json:"author_unrecorded,omitempty"`
 	// Set by the node that a client speaks to: the name in that client's certificate. Nobody else's word counts.
 	// In the log, it is a commit's author.
@@ -2274,7 +2275,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xda\x03\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xe1\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2288,16 +2289,16 @@ const file_client_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
 	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
-	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"a\n" +
+	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"h\n" +
 	"\aPurpose\x12\f\n" +
-	"\bREQUESTS\x10\x00\x12\b\n" +
-	"\x04RAFT\x10\x01\x12\f\n" +
+	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
 	"\n" +
 	"\x06ANCHOR\x10\x03\x12\b\n" +
 	"\x04SEED\x10<\x12\a\n" +
 	"\x03MAP\x102\x12\x11\n" +
-	"\fLEVELED_RAFT\x10\x96\x01\"B\n" +
+	"\fRAFT_LEVEL_1\x10\x96\x01\x12\t\n" +
+	"\x04RAFT\x10\x97\x01\"\x04\b\x01\x10\x01\"B\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +

@@ -639,9 +639,9 @@ type MapChange struct {
 	Anchors       []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
 	Shards        []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
 	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
-	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"`                                     // the group's log has the members that this version of the shard asks for
-	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"`                                     // a shard
-	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`                              // needs feature level 1
+	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
+	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`
 	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
 	// These act only while a restored cluster's date is provisional:
 	Redate         *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
@@ -1019,7 +1019,8 @@ type Keyring struct {
 	ActiveKey     []byte                 `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
 	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	NextKey       []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	Revision      uint64                 `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                             // rises with each revocation, and each change of the root key
+	Revision      uint64                 `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                             // rises with each revocation, each change of the root key, and each feature level
+	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"`                                  // the feature level in use, from level 2 on
 	RootRevision  uint64                 `protobuf:"varint,71,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"` // the last that changed the root key
 	Revocations   uint64                 `protobuf:"varint,72,opt,name=revocations,proto3" json:"revocations,omitempty"`                       // the version of the map that has the last revocation
 	InTurnSince   uint64                 `protobuf:"varint,73,opt,name=in_turn_since,json=inTurnSince,proto3" json:"in_turn_since,omitempty"`  // every rotation since this generation has made the announced one active
@@ -1095,6 +1096,13 @@ func (x *Keyring) GetNextKey() []byte {
 func (x *Keyring) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Keyring) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2217,7 +2225,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vprovisional\x18A \x01(\bR\vprovisional\x12)\n" +
 	"\x10least_generation\x18@ \x01(\x04R\x0fleastGeneration\x12\x1d\n" +
 	"\n" +
-	"spare_room\x18B \x01(\bR\tspareRoom\"\x8e\x02\n" +
+	"spare_room\x18B \x01(\bR\tspareRoom\"\xa5\x02\n" +
 	"\aKeyring\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -2225,7 +2233,8 @@ const file_cluster_proto_rawDesc = "" +
 	"active_key\x18\x03 \x01(\fR\tactiveKey\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1a\n" +
-	"\brevision\x18F \x01(\x04R\brevision\x12#\n" +
+	"\brevision\x18F \x01(\x04R\brevision\x12\x15\n" +
+	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
 	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xf4\x01\n" +

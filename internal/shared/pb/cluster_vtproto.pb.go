@@ -381,6 +381,7 @@ func (m *Keyring) CloneVT() *Keyring {
 	r.Active = m.Active
 	r.Next = m.Next
 	r.Revision = m.Revision
+	r.Level = m.Level
 	r.RootRevision = m.RootRevision
 	r.Revocations = m.Revocations
 	r.InTurnSince = m.InTurnSince
@@ -1332,6 +1333,9 @@ func (this *Keyring) EqualVT(that *Keyring) bool {
 		return false
 	}
 	if this.InTurnSince != that.InTurnSince {
+		return false
+	}
+	if this.Level != that.Level {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2863,6 +2867,13 @@ func (m *Keyring) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.InTurnSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InTurnSince))
 		i--
@@ -4276,6 +4287,9 @@ func (m *Keyring) SizeVT() (n int) {
 	}
 	if m.InTurnSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InTurnSince))
+	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7442,6 +7456,25 @@ func (m *Keyring) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InTurnSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12580,6 +12613,25 @@ func (m *Keyring) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InTurnSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,8 +8,12 @@ import (
 )
 
 // Level is this build's feature level. It rises with each release that adds something which older nodes
-// would ignore, or apply differently. The first release has level 0.
-const Level = 1
+// would ignore, or apply differently.
+const Level = 2
+
+// PreviousLevel is that of the release that a rolling upgrade starts from. This build works at that level until the
+// upgrade is finished. So does a cluster whose stored map has a lower one, which needs no migration.
+const PreviousLevel = 1
 
 // The map holds two levels. They are plain values, so that the replicas of every release store them alike.
 const (
@@ -23,7 +27,7 @@ func (m *ClusterMap) LevelReached() uint32 { return m.level(levelReached) }
 
 // LevelInUse is the level that every node must have. It never falls, and nodes below it are shut out.
 // A feature may be used only once this has reached the feature's level.
-func (m *ClusterMap) LevelInUse() uint32 { return m.level(levelInUse) }
+func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), PreviousLevel) }
 
 // ReachLevel is the change that records the lowest level among this map's nodes.
 func (m *ClusterMap) ReachLevel(level uint32) *MapChange { return m.setLevel(levelReached, level) }
@@ -36,10 +40,29 @@ func (m *ClusterMap) UseLevel(level uint32) *MapChange {
 	return m.setLevel(levelInUse, level)
 }
 
+// LevelValues are those of a map that uses a level from the start, in order.
+func LevelValues(level uint32) []*Value {
+	data := binary.AppendUvarint(nil, uint64(level))
+	return []*Value{{Name: levelInUse, Data: data}, {Name: levelReached, Data: data}}
+}
+
 // FirstValues are those of a new cluster's map, in order. It uses this build's level from the start.
-func FirstValues() []*Value {
-	level := binary.AppendUvarint(nil, Level)
-	return []*Value{{Name: levelInUse, Data: level}, {Name: levelReached, Data: level}}
+func FirstValues() []*Value { return LevelValues(Level) }
+
+// RaftPurpose is what a node with this map opens its Raft connections with.
+func (m *ClusterMap) RaftPurpose() Hello_Purpose {
+	if m.LevelInUse() == PreviousLevel {
+		return Hello_RAFT_LEVEL_1
+	}
+	return Hello_RAFT
+}
+
+// RequireLevel returns an error unless a level is in use.
+func (m *ClusterMap) RequireLevel(level uint32) error {
+	if m.LevelInUse() < level {
+		return fmt.Errorf(`this needs feature level %d: upgrade every machine, and then run "ledgerlock finish-upgrade"`, level)
+	}
+	return nil
 }
 
 func (m *ClusterMap) level(name string) uint32 {

@@ -87,6 +87,7 @@ type ShardState struct {
 	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
 	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`    // its epoch is new, and has not been released
 	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each accepted loss in its past
+	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"` // the feature level that its log has started, from level 2 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *ShardState) GetCuts() []*Cut {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *ShardState) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Cut is where an accepted loss ended an epoch: the last entry that has come through.
@@ -1010,7 +1018,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xd5\x02\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xec\x02\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -1023,7 +1031,8 @@ const file_replica_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
 	"\x04held\x18= \x01(\bR\x04held\x12#\n" +
-	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\"_\n" +
+	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\x12\x15\n" +
+	"\x05level\x18\xac\x02 \x01(\rR\x05level\"_\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +

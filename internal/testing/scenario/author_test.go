@@ -13,8 +13,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func newlyMade(m *pb.ClusterMap) { m.Values = pb.FirstValues() }
-
 func keepingContentsForASecond(m *pb.ClusterMap) { m.Settings.ContentsRetentionMs = 1000 }
 
 // authors lists those of the object's versions, with a dash for none.
@@ -55,7 +53,7 @@ func (c *cluster) churn() {
 func TestAClientCannotNameAnotherAuthor(t *testing.T) {
 	for name, through := range map[string]int{"the leader": 0, "another node": 1} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, newlyMade)
+			c := newCluster(t)
 			k := c.newClient()
 			c.send(applianceID, c.nodes[through], &pb.Request{
 				Object: object, Caller: "mallory", AuthorSpan: uint32(proof.SpanOf(object, object[1:])), AuthorUnrecorded: true,
@@ -67,7 +65,7 @@ func TestAClientCannotNameAnotherAuthor(t *testing.T) {
 }
 
 func TestAuthorsComeOnlyOnRequest(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	for _, authors := range []bool{false, true, false} {
 		request := readRequest()
@@ -79,7 +77,7 @@ func TestAuthorsComeOnlyOnRequest(t *testing.T) {
 }
 
 func TestAnAuthorOutlivesRetriesContentsAndRepairs(t *testing.T) {
-	c := newCluster(t, newlyMade, keepingContentsForASecond)
+	c := newCluster(t, keepingContentsForASecond)
 	inName := applianceID
 	inName.Name = object[1:4] // The log and the store keep this one as a part of the object's name.
 	id := c.ends(c.newClient().put("v1"), "v1").ID
@@ -93,20 +91,8 @@ func TestAnAuthorOutlivesRetriesContentsAndRepairs(t *testing.T) {
 	must.Equal(t, k.authors(), applianceID.Name+" "+inName.Name+" "+adminID.Name)
 }
 
-// Until the level is in use a node may go back to the first release, which must find no author in a record.
-func TestBeforeTheLevelIsInUseAnAuthorStaysWithItsContents(t *testing.T) {
-	c := newCluster(t, keepingContentsForASecond)
-	k := c.newClient()
-	c.fill(1, 2)
-	must.Equal(t, k.authors(), applianceID.Name+" "+applianceID.Name)
-	must.Do(c.requireLevel())
-	c.fill(3, 4)
-	c.churn()
-	must.Equal(t, k.authors(), "- - "+applianceID.Name+" "+applianceID.Name)
-}
-
 func TestARetentionCollectsTheContentsOfADeletedObject(t *testing.T) {
-	c := newCluster(t, newlyMade, keepingContentsForASecond)
+	c := newCluster(t, keepingContentsForASecond)
 	k := c.newClient()
 	c.fill(1, 1)
 	c.churn()
@@ -120,7 +106,7 @@ func TestARetentionCollectsTheContentsOfADeletedObject(t *testing.T) {
 }
 
 func TestADeletionWhoseReplyIsLostTakesEffectOnce(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	k, id := c.connected(), c.newID()
 	must.Do(must.Get(k.delete().wait()).Err())
 	c.fill(3, 3)
@@ -139,24 +125,8 @@ func TestADeletionWhoseReplyIsLostTakesEffectOnce(t *testing.T) {
 	must.Equal(t, must.Get(restored.head()).Version, 6)
 }
 
-func TestADeletionWaitsForEveryNode(t *testing.T) {
-	c := newCluster(t)
-	c.fill(1, 1)
-	c.c.downgrade()
-	k := c.newClientOf([]string{"a", "b"}, applianceID, c.NewDisk("state")) // The stand-in for node c serves no client.
-	_, err := k.delete().wait()
-	must.Fail(t, err, "upgrade c")
-	must.Equal(t, c.currentMap().LevelInUse(), 0)
-
-	c.c.kill()
-	c.c.start()
-	c.RunFor(patience)
-	must.Do(must.Get(c.newClient().delete().wait()).Err())
-	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
-}
-
 func TestContentsCannotPassForADeletion(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	k := c.newClient()
 	sealed := sealedBy(k, k.open(), c.newID())
 	sealed.Digest = proof.DeletionDigest[:]

@@ -9,7 +9,7 @@ import (
 // The original of c answers the old leader's heartbeats, while its clone has helped to elect another.
 // So the old leader hears from a majority for as long as it likes, and must still answer no read.
 func TestLeaderThatASupersededCloneFollowsAnswersNoRead(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	c.RunFor(moment)
 	clone := c.newServer(c.c.identity, c.c.main)

@@ -22,7 +22,7 @@ func TestFullFollowersTakeANewLeadersFirstEntry(t *testing.T) {
 }
 
 func TestAQuietLeaderThatHasLostItsAnchorsHandsOver(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	c.RunFor(time.Second)
 	c.a.part(c.anchors...)

@@ -16,13 +16,16 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-func (c *cluster) requireLevel() (err error) {
+// beingUpgraded makes a cluster whose upgrade from the previous release has not been finished.
+func beingUpgraded(m *pb.ClusterMap) { m.Values = pb.LevelValues(pb.PreviousLevel) }
+
+func (c *cluster) useLevel() (err error) {
 	c.NewMachine("desk").Do(adminID, 2*patience, func(p *machine.Process) {
 		ctx, cancel := p.WithTimeout(patience)
 		defer cancel()
 		pool := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer pool.Close()
-		err = pool.RequireLevel(ctx, pb.Level)
+		err = pool.UseLevel(ctx, pb.Level)
 	})
 	return err
 }
@@ -31,7 +34,7 @@ func (c *cluster) currentMap() *pb.ClusterMap {
 	return c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: new(pb.MapChange)}}).wait().GetControl().GetMap()
 }
 
-// downgrade replaces a node with what a build of level 0 shows of itself. It returns the purposes that it is dialed for.
+// downgrade replaces a node with what the previous release shows of itself. It returns the purposes that it is dialed for.
 func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 	dialed = map[pb.Hello_Purpose]bool{}
 	s.kill()
@@ -45,10 +48,10 @@ func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 			}
 			dialed[hello.Purpose] = true
 			for news := new(pb.MapNews); hello.Purpose == pb.Hello_MAP && conn.Receive(news, transport.MaxFrame) == nil; {
-				conn.Send(&pb.MapNews{Version: news.Version, Usable: true})
+				conn.Send(&pb.MapNews{Version: news.Version, Usable: true, Level: pb.PreviousLevel})
 			}
 			for hello.Purpose == pb.Hello_REQUESTS && conn.Receive(new(pb.Request), transport.MaxFrame) == nil {
-				conn.Send(&pb.Reply{Tag: 1, NodeStatus: &pb.NodeStatus{Id: s.cluster.layout.NodeNamed(s.Name).Id, ClockMs: 1}})
+				conn.Send(&pb.Reply{Tag: 1, NodeStatus: &pb.NodeStatus{Id: s.cluster.layout.NodeNamed(s.Name).Id, ClockMs: 1, Level: pb.PreviousLevel}})
 			}
 		})
 	})
@@ -57,43 +60,43 @@ func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 }
 
 func TestLevelWaitsForEveryNode(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t, beingUpgraded)
 	c.c.downgrade()
-	must.Equal(t, c.currentMap().LevelReached(), 0)
-	must.Fail(t, c.requireLevel(), "upgrade c")
+	must.Equal(t, c.currentMap().LevelReached(), pb.PreviousLevel)
+	must.Fail(t, c.useLevel(), "upgrade c")
 
 	c.c.kill()
 	c.RunFor(patience)
-	must.Fail(t, c.requireLevel(), "upgrade c (which does not answer)")
-	must.Equal(t, c.currentMap().LevelInUse(), 0)
+	must.Fail(t, c.useLevel(), "upgrade c (which does not answer)")
+	must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel)
 
 	c.c.start()
 	c.RunFor(time.Second)
-	must.Do(c.requireLevel())
+	must.Do(c.useLevel())
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 }
 
 func TestLevelThatWasReachedNeedsNoNodeThatIsDown(t *testing.T) {
 	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = nil }) // as the first release made it
 	c.RunFor(patience)
-	must.Equal(t, c.currentMap().LevelInUse(), 0) // so the upgrade can still be undone
+	must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel) // so the upgrade can still be undone
 	c.c.kill()
 	each(c.nodes[:2], (*server).losePower)
 	c.RunFor(patience)
-	must.Do(c.requireLevel())
+	must.Do(c.useLevel())
 }
 
 func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	c := newCluster(t)
-	must.Do(c.requireLevel())
+	must.Do(c.useLevel())
 	c.RunFor(time.Second)
 	dialed := c.c.downgrade()
-	must.Equal(t, dialed[pb.Hello_LEVELED_RAFT] && !dialed[pb.Hello_RAFT], true)
+	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_1], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
-	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 0, and the cluster uses level 1")
+	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 1, and the cluster uses level 2")
 
-	for _, level := range []uint32{0, pb.Level} {
+	for _, level := range []uint32{pb.PreviousLevel, pb.Level} {
 		served := false
 		c.NewMachine("caller").Do(c.c.identity, 2*patience, func(p *machine.Process) {
 			stream := must.Get(p.Dial(context.Background(), c.a.Name, pki.Node, patience))
@@ -111,6 +114,20 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 		})
 		must.Equal(t, served, level == pb.Level)
 	}
+}
+
+func TestFinishingAnUpgradeWaitsUntilEveryShardHasStartedTheLevel(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	c.fill(1, 1)
+	officer := c.officer()
+	before := get(officer, officer.Admin().Status)
+	must.Equal(t, before.Level, pb.PreviousLevel)
+	must.Equal(t, get(officer, officer.Admin().FinishUpgrade), pb.Level)
+	keyring := c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}}).wait().ClusterStatus.Keyring
+	must.Equal(t, keyring.Revision, 1)
+	must.Equal(t, keyring.InstalledRevision, 1)
+	must.Equal(t, get(officer, officer.Admin().Status).Level, pb.Level)
+	c.fill(2, 3)
 }
 
 func TestNodeStopsInAClusterOfALaterLevel(t *testing.T) {

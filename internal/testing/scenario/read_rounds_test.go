@@ -22,7 +22,7 @@ func (c *cluster) entriesForReads() uint64 {
 }
 
 func TestReadsOnAQuietClusterWriteNothing(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	must.Equal(t, c.entriesForReads(), 0)
 	c.c.kill()
@@ -30,15 +30,9 @@ func TestReadsOnAQuietClusterWriteNothing(t *testing.T) {
 	must.Equal(t, c.entriesForReads(), 0)
 }
 
-// A follower of the first release would vouch for a read without asking its anchors.
-func TestReadsTakeEntriesUntilTheFeatureLevelIsInUse(t *testing.T) {
-	c := newCluster(t)
-	must.Equal(t, c.entriesForReads(), 20)
-}
-
 // The leader's clone has helped c to elect another leader. Node b has heard from neither, and still follows the original.
 func TestSupersededLeaderAnswersNoRead(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	c.RunFor(moment)
 	read := c.sendAfter(2*moment, c.b.identity, c.a, readRequest()) // It connects before the clone shares the address.
@@ -61,7 +55,7 @@ func TestSupersededLeaderAnswersNoRead(t *testing.T) {
 // The followers have answered a round, but the leader's anchors answer only after it was deposed.
 // A read that joined that round would be answered from the past.
 func TestReadDoesNotJoinARoundThatBeganBeforeItArrived(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	c.RunFor(moment)
 	var heals []func()
@@ -77,7 +71,7 @@ func TestReadDoesNotJoinARoundThatBeganBeforeItArrived(t *testing.T) {
 }
 
 func TestCommitDoesNotWaitBehindReadsThatWaitForTheirRounds(t *testing.T) {
-	c := newCluster(t, newlyMade)
+	c := newCluster(t)
 	c.fill(1, 1)
 	c.holdPipes(func(p *machine.Pipe) bool { return p.To == c.a.process && p.From.Identity.Role == c.b.identity.Role })
 	before := c.a.replica().Last
@@ -92,7 +86,7 @@ func TestCommitDoesNotWaitBehindReadsThatWaitForTheirRounds(t *testing.T) {
 
 // An anchor confirms only between its syncs, which another shard's writes keep it busy with.
 func TestReadsOnSlowDisksDeposeNoLeader(t *testing.T) {
-	c := newCluster(t, newlyMade, func(m *pb.ClusterMap) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
 		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: proof.Locate(object) + 1, Last: m.Shards[1].Last, Members: m.Shards[1].Members})
 		m.Shards[1].Last = proof.Locate(object)
 	})

@@ -11,11 +11,9 @@ import (
 
 // deletions is what the applications know of deletions between them.
 type deletions struct {
-	// levelFromStart says that the cluster is a new one. Otherwise it was upgraded, and the first deletion puts its level in use.
-	levelFromStart bool
-	deletionIDs    map[string][]ledgerlock.ID // Somebody has set out to delete each object under these.
-	isDeletion     map[ledgerlock.Head]bool   // This has each version that a write was told of.
-	omissions      []omission
+	deletionIDs map[string][]ledgerlock.ID // Somebody has set out to delete each object under these.
+	isDeletion  map[ledgerlock.Head]bool   // This has each version that a write was told of.
+	omissions   []omission
 }
 
 // omission is an object that a listing lacked. Only its final chain can show whether it was deleted then.
@@ -63,7 +61,7 @@ func (s *sim) checkFinalChain(ctx context.Context, c *caller, object string) {
 	err := c.History(ctx, object, 0, func(v ledgerlock.Verdict) {
 		if chain = append(chain, v); v.Author != "" {
 			s.counts["authors read"]++
-		} else if s.levelFromStart {
+		} else {
 			s.failf("version %d of %s has no author", v.Receipt.Version, object)
 		}
 	})

@@ -86,7 +86,7 @@ func (s *sim) build() {
 		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
 	}}
 	s.retain(s.cluster.Settings)
-	if s.levelFromStart = s.Chance(0.5); s.levelFromStart {
+	if s.cluster.Values = pb.LevelValues(pb.PreviousLevel); s.Chance(0.5) {
 		s.cluster.Values = pb.FirstValues()
 	}
 	for range s.setCount {

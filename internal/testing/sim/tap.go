@@ -66,7 +66,7 @@ func (s *sim) tap(out *machine.Pipe) {
 		switch at := (scene{dialer, listener, out}); l.purpose {
 		case pb.Hello_ANCHOR:
 			s.anchorRequest(at, l, decode[pb.AnchorRequest](s, frame))
-		case pb.Hello_RAFT, pb.Hello_LEVELED_RAFT:
+		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_1:
 			s.raftFrame(at, frame)
 		case pb.Hello_TRANSFER:
 			s.transferRequest(at, l, decode[pb.TransferRequest](s, frame))
@@ -88,7 +88,7 @@ func (s *sim) tap(out *machine.Pipe) {
 			s.reply(at, decode[pb.Reply](s, frame))
 		case pb.Hello_MAP:
 			s.sawMap(decode[pb.MapNews](s, frame).Map)
-		case pb.Hello_RAFT, pb.Hello_LEVELED_RAFT: // only the answers to pings
+		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_1: // only the answers to pings
 		}
 	})
 }

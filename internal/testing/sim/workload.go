@@ -228,13 +228,16 @@ func (s *sim) mustCommit(ctx context.Context, c *caller, object string) {
 	}
 }
 
-// startAdmin rotates keys and asks which are retired, through the storm.
+// startAdmin rotates keys, asks which are retired and finishes the upgrade, through the storm.
 func (s *sim) startAdmin() {
 	s.startAsAdmin("admin", func(c *caller) {
 		for host.Sleep(c.process.Context(), c.process, s.elections(2, 12)) && !s.calm {
 			c.within(s.elections(1, 10), func(ctx context.Context) {
 				if s.Chance(0.4) {
 					_, _ = c.Status(ctx)
+				} else if s.Chance(0.15) {
+					_, err := c.library.Admin().FinishUpgrade(ctx)
+					s.note("upgrades finished", "error", err)
 				} else if s.Chance(0.6) {
 					_, err := c.RotateKeys(ctx, true)
 					s.note("rotations asked for: emergency", "error", err)

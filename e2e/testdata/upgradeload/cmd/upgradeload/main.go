@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/faults"
+	"github.com/ledgerlock/ledgerlock/internal/testing/faults"
 )
 
 func main() {
