@@ -146,6 +146,14 @@ func (c *cluster) holds(versions int) {
 	k.process.Kill()
 }
 
+// recordCommits has the shard commit one more entry, which tells the disks that all before it are committed.
+func (c *cluster) recordCommits() {
+	k := c.newClient()
+	id := get(k, k.NewID)
+	get(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Lookup(ctx, object, id) })
+	k.process.Kill()
+}
+
 // leadsWith is holds, with every answer from one node: it must not find its store wanting, and leave them to another.
 func (c *cluster) leadsWith(s *server, versions int) {
 	c.t.Helper()

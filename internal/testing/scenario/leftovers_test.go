@@ -134,7 +134,7 @@ func TestASalvageReadsTheLogOfAFormerReplica(t *testing.T) {
 		c := newChangingCluster(t)
 		c.c.stopCheckpoints()
 		c.fill(1, 3)
-		c.holds(3) // Its reads tell the disks that the last version is committed.
+		c.recordCommits()
 		c.RunFor(time.Second)
 		old := c.c.save()
 		c.c.tableErr.Store(nil)

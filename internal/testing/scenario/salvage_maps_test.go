@@ -32,6 +32,7 @@ func afterAcceptedLoss(t *testing.T) (*cluster, data) {
 	must.Do(monday.acceptLossOf(1))
 	c.fill(2, 3)
 	c.holds(3)
+	c.recordCommits()
 	each(c.servers(), (*server).kill)
 	return c, old
 }

@@ -15,6 +15,7 @@ func TestASalvageReadsARemovedNodeOnlyIfItIsNamed(t *testing.T) {
 	c := newChangingCluster(t)
 	c.fill(1, 3)
 	c.holds(3)
+	c.recordCommits()
 	c.RunFor(moment)
 	c.c.kill()
 	members := []*server{c.a, c.b, c.replaceNode(c.c, "d")}

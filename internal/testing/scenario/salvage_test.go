@@ -13,7 +13,7 @@ import (
 func withoutAnchors(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.fill(1, 3)
-	c.holds(3) // its reads tell the disks that the last version is committed
+	c.recordCommits()
 	each(c.anchors, (*server).kill)
 	each(c.nodes, (*server).restart)
 	return c
@@ -44,7 +44,7 @@ func TestASalvageWaitsForTheBestDiskToOpen(t *testing.T) {
 			c.fill(1, 1)
 			restoreOthers := saveAll([]*server{c.b, c.c})
 			c.fill(2, 3)
-			c.holds(3)
+			c.recordCommits()
 			each(c.anchors, (*server).kill)
 			restoreOthers()
 			c.a.onOpen = func() { host.Sleep(c.a.process.Context(), c.a.process, opening) }

@@ -29,6 +29,7 @@ func (c *cluster) commitSealed(count, size int) (pieces [][]byte) {
 		read := readRequest()
 		read.GetRead().From, read.GetRead().Limit, read.GetRead().Contents = version+1, 1, true
 		pieces = append(pieces, c.send(applianceID, c.a, read).wait().Contents[0].Transaction.Ciphertext[100:132])
+		c.recordCommits()
 	}
 	k.process.Kill()
 	return pieces
