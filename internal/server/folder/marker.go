@@ -82,7 +82,7 @@ func mark(dir host.Dir, want Marker, log *slog.Logger) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		log.Warn("the data directory has no marker: taking it for a wiped disk", "dir", dir.String())
-	case err != nil && !errors.Is(err, syscall.EIO):
+	case err != nil && !host.Damaged(err):
 		return err
 	case !intact:
 		log.Warn("the data directory's marker is damaged: taking it for a corrupt disk", "dir", dir.String())

@@ -21,8 +21,8 @@ func (w *diskWatcher) measureInodes() replica.Inodes {
 	if w.StoreFS != vfs.Default {
 		return replica.Inodes{}
 	}
-	total, free := host.Inodes(w.StoreDir)
-	return replica.InodesOf(total, free, w.inodeBallast)
+	space := host.SpaceOf(w.StoreDir)
+	return replica.InodesOf(space.Inodes, space.FreeInodes, w.inodeBallast)
 }
 
 // tendInodeBallast lets the ballast go once the inodes have run out, and holds it again when there are enough.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -34,7 +33,7 @@ func LoadMap(logDir host.Dir) (newest *pb.ClusterMap, _ error) {
 
 func readMap(logDir host.Dir, name string) (*pb.ClusterMap, error) {
 	data, err := host.ReadFile(logDir, name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) { // A bad sector is damage like any other.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !host.Damaged(err) { // A bad sector is damage like any other.
 		return nil, fmt.Errorf("cannot read the map: %w", err)
 	}
 	m := new(pb.ClusterMap)
@@ -52,7 +51,7 @@ func (h *Host) saveMap(m *pb.ClusterMap) error {
 			err = host.WriteFile(h.LogDir, name, data)
 		}
 	}
-	full := errors.Is(err, syscall.ENOSPC)
+	full := host.NoRoom(err)
 	if full && !h.unsaved {
 		h.Logger.Warn("cannot write the map, and will try again", "error", err)
 	}

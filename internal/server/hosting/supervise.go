@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
@@ -94,7 +93,7 @@ func (h *Host) supervise(ctx context.Context, rep *hosted, opening error) {
 // awaitRetry reports a replica's failure, and returns true once another try is due.
 func (h *Host) awaitRetry(ctx context.Context, shard uint32, err error, pause time.Duration) bool {
 	defer h.failures.remove(shard)
-	if h.failures.add(shard, err) || errors.Is(err, syscall.ENOSPC) {
+	if h.failures.add(shard, err) || host.NoRoom(err) {
 		h.Stop(err)
 		return false
 	}

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // A receipt's request holds its sealed contents, and is most of what a commit weighs. Under load it stays
@@ -87,7 +87,7 @@ func (ps *pointers) read(log logReader, want func(position) bool, visit func(pos
 	}
 	start, last := wanted[0].offset, wanted[len(wanted)-1]
 	data, err := log.Read(wal.Place{Segment: ps.segment, Offset: int64(start)}, last.offset+last.size-start)
-	if errors.Is(err, wal.ErrMissing) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, wal.ErrMissing) || host.Damaged(err) {
 		return damagedIn(ps.segment, last.position, err)
 	} else if err != nil {
 		return err

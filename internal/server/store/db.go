@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // ErrCorrupt means that the store's files are damaged, and the replica must get its state from a peer.
@@ -44,7 +45,7 @@ func classify(err error) error {
 
 // IsDamage reports whether a read failed on damaged files, or on a bad sector.
 func IsDamage(err error) bool {
-	return errors.Is(classify(err), ErrCorrupt) || errors.Is(err, syscall.EIO)
+	return errors.Is(classify(err), ErrCorrupt) || host.Damaged(err)
 }
 
 // Config says where a store lives.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Another program may take the last of the disk at any moment, and Pebble ends the process if it then can't write its manifest.
@@ -33,13 +33,9 @@ type waitingFS struct {
 	sleep func(time.Duration) bool
 }
 
-func lacksRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 func (fs waitingFS) retry(write func() error) error {
 	for {
-		if err := write(); !lacksRoom(err) || !fs.sleep(noRoomPause) {
+		if err := write(); !host.NoRoom(err) || !fs.sleep(noRoomPause) {
 			return err
 		}
 	}
@@ -47,7 +43,7 @@ func (fs waitingFS) retry(write func() error) error {
 
 func (fs waitingFS) putOff(write func() error) error {
 	err := write()
-	if lacksRoom(err) {
+	if host.NoRoom(err) {
 		fs.sleep(compactionPause)
 		return fmt.Errorf("%w: %w", errPutOff, err)
 	}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Rows have copies on other replicas. A manifest has none, since each replica has other tables. So each has a copy beside it,
@@ -84,7 +84,7 @@ func readManifest(files vfs.FS, path string) (m manifestFile, err error) {
 	second, _ := readFile(files, copyOf(files, path)) // This comes first, since the manifest may be growing.
 	data, err := readFile(files, path)
 	switch {
-	case errors.Is(err, syscall.EIO) && errors.Is(err, ErrCorrupt) && len(second) > 0: // The manifest has a bad sector.
+	case host.Damaged(err) && errors.Is(err, ErrCorrupt) && len(second) > 0: // The manifest has a bad sector.
 		return manifestFile{data: second, filled: true}, nil
 	case errors.Is(err, os.ErrNotExist):
 		return manifestFile{longer: second}, err

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Old rows are rarely read, so damage could gather on every replica before any is noticed. A scrub reads them all.
@@ -41,7 +41,7 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 			}
 			return err
 		}))
-		if !errors.Is(err, syscall.EIO) {
+		if !host.Damaged(err) {
 			s.db.unreadable = nil
 		} else if bytes.Equal(at, s.db.unreadable) { // Twice in a row, that is a bad sector.
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -1,11 +1,10 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // A read that fails twice in a row with an I/O error has met a bad sector. That is damage, like a wrong checksum, whoever
@@ -47,7 +46,7 @@ func (f sectorFile) Read(b []byte) (int, error) {
 
 // badSector returns a read's error, as damage if the read fails again in the same way.
 func badSector(err error, again func() error) error {
-	if errors.Is(err, syscall.EIO) && errors.Is(again(), syscall.EIO) {
+	if host.Damaged(err) && host.Damaged(again()) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err

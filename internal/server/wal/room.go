@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"syscall"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // ErrNoRoom means that the disk has no space for a new segment. Nothing was written, and the write may be tried again.
@@ -37,7 +38,7 @@ func (l *Log) startSegment(incarnation uint64, batch int) error {
 	size = max(batch, wholeBlocks(size))
 	before := l.next
 	err := l.createSegment(incarnation, size)
-	if errors.Is(err, syscall.ENOSPC) && l.next == before {
+	if host.NoRoom(err) && l.next == before {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	l.growth.last = size

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -58,8 +57,8 @@ func (l *Log) readSegment(id SegmentID, visit func(b batch, afterGap bool) bool)
 		case failure == nil:
 			more = visit(b, afterGap)
 			at, afterGap = at.Plus(wholeBlocks(length)), false
-		case errors.Is(failure, errNoBatch), errors.Is(failure, syscall.EIO): // EIO means a bad sector.
-			if errors.Is(failure, syscall.EIO) {
+		case errors.Is(failure, errNoBatch), host.Damaged(failure):
+			if host.Damaged(failure) {
 				l.ioErrors.Add(1)
 			}
 			at, err = l.skipDamage(f, size, at)
@@ -80,7 +79,7 @@ func (l *Log) skipDamage(f io.ReaderAt, size int64, at Place) (Place, error) {
 	window := make([]byte, min(size, 256*host.BlockSize))
 	for at = at.Plus(host.BlockSize); at.Offset < size; {
 		n, err := f.ReadAt(window, at.Offset)
-		if errors.Is(err, syscall.EIO) {
+		if host.Damaged(err) {
 			l.ioErrors.Add(1)
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return at, err
