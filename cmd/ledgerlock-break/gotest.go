@@ -52,9 +52,19 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 	if err != nil {
 		return "", err
 	}
+	goCache, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		return "", err
+	}
+	// Tests may run the binary as another user.
+	if err := os.Chmod(dir, 0o755); err != nil {
+		return "", err
+	}
 	cmd := exec.Command("go", append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=5m"}, args...)...)
-	// In the environment, so that tests which build the binary build the broken one.
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
+	// The overlay is in the environment, so that tests which build the binary build the broken one. They keep it in dir.
+	// Compilers get a low priority, since a starved test could fail, and that would count as a catch.
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -toolexec=nice -overlay="+overlay,
+		"GOCACHE="+strings.TrimSpace(string(goCache)), "XDG_CACHE_HOME="+dir)
 	out, err := cmd.CombinedOutput()
 	if err == nil {
 		return "", nil

@@ -9,61 +9,80 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 )
 
+var (
+	only     = flag.String("run", "", "break only the rules whose names match this regular expression")
+	since    = flag.String("since", "", "break only the rules whose code, test or own file has changed since this `commit`, the latest changes first")
+	limit    = flag.Duration("for", 0, "start no more rules after this long, and list those that are left")
+	with     = flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
+	baseline = flag.Bool("baseline", true, "first check that the tests pass with no rule broken")
+	jobs     = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many rules to break at once")
+)
+
 func main() {
-	only := flag.String("run", "", "break only the rules whose names match this regular expression")
-	with := flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
-	jobs := flag.Int("j", runtime.GOMAXPROCS(0), "how many rules to break at once")
-	shares := flag.Uint("shares", 1, "deal the rules into this many shares, and break only one of them")
-	share := flag.Uint("share", 0, "which share to break, counted modulo -shares, so that any rising number takes them in turn")
 	flag.Parse()
-	inShare := func(position int) bool { return uint(position)%max(*shares, 1) == *share%max(*shares, 1) }
-	if err := run(*only, inShare, strings.Fields(*with), max(*jobs, 1)); err != nil {
+	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, "ledgerlock-break:", err)
 		os.Exit(1)
 	}
 }
 
-func run(only string, inShare func(position int) bool, with []string, jobs int) error {
-	wanted, err := regexp.Compile(only)
+// pick returns the rules that the flags ask for.
+func pick() ([]rule, error) {
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := loadRules()
+	if err != nil {
+		return nil, err
+	}
+	if rules = slices.DeleteFunc(rules, func(r rule) bool { return !wanted.MatchString(r.name) }); len(rules) == 0 {
+		return nil, fmt.Errorf("no rule matches %q", *only)
+	}
+	if *since == "" {
+		return rules, nil
+	}
+	return changedSince(".", *since, rules)
+}
+
+func run() error {
+	rules, err := pick()
 	if err != nil {
 		return err
 	}
-	all, err := loadRules()
-	if err != nil {
-		return err
-	}
-	var rules []rule
-	for position, r := range all {
-		if inShare(position) && wanted.MatchString(r.name) {
-			rules = append(rules, r)
+	started, with := time.Now(), strings.Fields(*with)
+	if *baseline && len(rules) > 0 {
+		tests := with
+		if len(with) == 0 {
+			tests = testsOf(rules...)
 		}
-	}
-	if len(rules) == 0 {
-		return fmt.Errorf("no rule matches %q", only)
-	}
-	started, baseline := time.Now(), with
-	if len(with) == 0 {
-		baseline = testsOf(rules...)
-	}
-	if failed, err := goTest(".", nil, baseline); err != nil {
-		return err
-	} else if failed != "" {
-		return fmt.Errorf("%s fails with no rule broken", failed)
+		if failed, err := goTest(".", nil, append([]string{"-timeout=0"}, tests...)); err != nil {
+			return err
+		} else if failed != "" {
+			return fmt.Errorf("%s fails with no rule broken", failed)
+		}
 	}
 
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	slots, caught := make(chan struct{}, jobs), 0
-	for _, r := range rules {
+	var left []rule
+	slots, caught := make(chan struct{}, max(*jobs, 1)), 0
+	for i, r := range rules {
 		slots <- struct{}{}
+		if *limit > 0 && time.Since(started) > *limit {
+			rules, left = rules[:i], rules[i:]
+			break
+		}
 		workers.Go(func() {
 			defer func() { <-slots }()
 			test, err := r.try(".", with)
@@ -79,8 +98,24 @@ func run(only string, inShare func(position int) bool, with []string, jobs int) 
 	}
 	workers.Wait()
 	fmt.Printf("%d of %d broken rules were caught, in %s\n", caught, len(rules), time.Since(started).Round(time.Second))
+	if len(left) > 0 {
+		fmt.Printf("%d more were not tried within %s, and are left to .ci/long: %s\n", len(left), *limit, countByTopic(left))
+	}
 	if caught < len(rules) {
 		return errors.New("each rule that FAILED needs a test, or its substitution mended")
 	}
 	return nil
+}
+
+func countByTopic(rules []rule) string {
+	counts := map[string]int{}
+	for _, r := range rules {
+		topic, _, _ := strings.Cut(r.name, ":")
+		counts[topic]++
+	}
+	var parts []string
+	for _, topic := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(topic, " ", counts[topic]))
+	}
+	return strings.Join(parts, ", ")
 }

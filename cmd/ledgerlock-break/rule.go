@@ -22,6 +22,7 @@ var ruleFiles embed.FS
 
 type rule struct {
 	name      string
+	file      string // The rule is written in this file, named from the repository's root.
 	edits     []edit
 	pkg, test string
 }
@@ -42,7 +43,10 @@ func loadRules() (rules []rule, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		rules = append(rules, parsed...)
+		for _, r := range parsed {
+			r.file = path.Join("cmd/ledgerlock-break", name)
+			rules = append(rules, r)
+		}
 	}
 	return rules, nil
 }

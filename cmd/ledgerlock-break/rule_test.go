@@ -15,12 +15,8 @@ import (
 const root = "../.."
 
 func hasTest(pkg, test string) bool {
-	for _, file := range must.Get(filepath.Glob(filepath.Join(root, pkg, "*_test.go"))) {
-		if strings.Contains(string(must.Get(os.ReadFile(file))), "\nfunc "+test+"(") {
-			return true
-		}
-	}
-	return false
+	_, found := testFile(root, pkg, test)
+	return found
 }
 
 func TestEveryRuleStillMatchesItsCodeAndItsTest(t *testing.T) {

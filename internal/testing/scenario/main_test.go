@@ -6,4 +6,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
-func TestMain(m *testing.M) { spread.Main(m) }
+// These are the longest tests, so they start first.
+func TestMain(m *testing.M) {
+	spread.Main(m,
+		"TestTheLossOfAnUnbornChildGivesUpNothingThatItsParentHas",
+		"TestLeaderDoesNotWaitForADeadOrReallySlowFollower",
+		"TestNobodyGivesWayWhenAllAreSlow",
+		"TestACopyThatDoesNotFitStartsAgainOnceItsSourcesHaveShrunk",
+		"TestOverloadedLeaderKeepsItsFollowerWithSeedsThatFailed",
+	)
+}

@@ -1,9 +1,15 @@
 package sim
 
 import (
+	"flag"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/spread"
 )
 
-func TestMain(m *testing.M) { spread.Main(m) }
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		seedsPerProcessor = min(seedsPerProcessor, 16)
+	}
+	spread.Main(m)
+}

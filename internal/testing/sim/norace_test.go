@@ -2,4 +2,4 @@
 
 package sim
 
-const seedsPerProcessor = 200
+var seedsPerProcessor uint64 = 200

@@ -2,4 +2,4 @@
 
 package sim
 
-const seedsPerProcessor = 5
+var seedsPerProcessor uint64 = 5

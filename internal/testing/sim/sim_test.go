@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -88,11 +87,10 @@ func TestSeeds(t *testing.T) {
 const startMark, countsMark = "#seed", "#counts"
 
 func runWorker(t *testing.T, from, n uint64) (counts map[string]int) {
-	cmd := exec.Command(os.Args[0], "-test.run=^TestSeeds$", "-test.timeout=10m", "-worker", fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", n))
+	cmd := spread.Command(t.Context(), "-test.run=^TestSeeds$", "-test.timeout=10m", "-worker", fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", n))
 	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
 		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
 	}
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	out, err := cmd.CombinedOutput()
 	var last string
 	var rest bytes.Buffer

@@ -72,7 +72,13 @@ func marker() string {
 func child(ctx context.Context, args ...string) *exec.Cmd {
 	// Nobody writes the log of the files that the tests read, so go test does not cache the result.
 	own := []string{"-test.testlogfile=", fmt.Sprint("-test.parallel=", Width())}
-	cmd := exec.CommandContext(ctx, os.Args[0], slices.Concat(os.Args[1:len(os.Args)-flag.NArg()], own, args)...)
+	return Command(ctx, slices.Concat(os.Args[1:len(os.Args)-flag.NArg()], own, args)...)
+}
+
+// Command returns a command that runs this program's tests in one process, on one core.
+// Its priority is low, so that it does not starve other packages' tests of real processes.
+func Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "nice", append([]string{os.Args[0]}, args...)...)
 	// A world runs one task at a time, so more threads would only spin. The race detector would wait a second at each exit.
 	cmd.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1", "GOGC=400", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	return cmd

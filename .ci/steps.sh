@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# This file runs steps side by side for .ci/run and .ci/long, and prints each step's output in one piece.
+
+logs=$(mktemp -d)
+set -m # Each background job gets a process group, so that an interrupt can end all of it.
+trap 'for job in $(jobs -pr); do kill -- "-$job"; done; rm -rf "$logs"' EXIT
+trap 'exit 130' INT TERM
+
+# Compilers yield to the tests of real processes, whose servers hold elections if they are starved.
+export GOFLAGS="${GOFLAGS:-} -toolexec=nice"
+
+# step runs a command under a name, and records whether it passed.
+step() {
+	local name=$1 started=$SECONDS log status result
+	shift
+	log=$(mktemp -p "$logs")
+	echo "== $name: started"
+	set +e # Testing the status with || or if would turn off set -e inside the command too.
+	(
+		set -e
+		"$@"
+	) </dev/null >"$log" 2>&1
+	status=$?
+	set -e
+	result=passed
+	((status == 0)) || result=FAILED
+	printf '== %s: %s in %d s\n' "$name" "$result" $((SECONDS - started)) | tee -a "$logs/results" >>"$log"
+	flock "$logs" cat "$log"
+}
+
+# finish waits for every step, and ends the script if any has failed.
+finish() {
+	local job
+	for job in $(jobs -p); do wait "$job"; done
+	echo "==== after $SECONDS s"
+	cat "$logs/results"
+	if grep -q ': FAILED in' "$logs/results"; then exit 1; fi
+}
+
+# need takes pairs of a program and the Debian package that has it.
+need() {
+	local missing=()
+	while (($#)); do
+		command -v "$1" >/dev/null || missing+=("$2")
+		shift 2
+	done
+	if ((${#missing[@]})); then
+		apt-get update -qq
+		DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
+	fi
+}
