@@ -11,19 +11,8 @@ import (
 // statusSays waits until the status has all the phrases at once.
 func (c cluster) statusSays(phrases ...string) {
 	c.t.Helper()
-	c.awaitStatus(nil, phrases)
-}
-
-func (c cluster) strictStatusFails(phrases ...string) {
-	c.t.Helper()
-	c.awaitStatus([]string{"--strict"}, phrases).exits(failed)
-}
-
-// awaitStatus asks until the status has every phrase. A single one may lack a node that was late, or show an election.
-func (c cluster) awaitStatus(flags, phrases []string) (status *command) {
-	c.t.Helper()
 	eventually(c.t, "the status says "+phrases[0], func() bool {
-		status = c.admin().spawn(append([]string{"status"}, flags...)...)
+		status := c.admin().spawn("status")
 		status.code()
 		for _, phrase := range phrases {
 			if !status.said(phrase) {
@@ -32,7 +21,6 @@ func (c cluster) awaitStatus(flags, phrases []string) (status *command) {
 		}
 		return true
 	})
-	return status
 }
 
 func TestASecondAnchorIsNotReplacedWhileANodeIsDown(t *testing.T) {

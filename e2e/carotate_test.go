@@ -109,7 +109,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 	oldWatch.willSay("version 1")
 	admin.enroll("new", "--write", "new/").commits("new/config")
 	admin.run(ok, "enroll", "alice", "--role", "admin", "--out", alice.profile)
-	alice.run(ok, "status", "--wait", patience.String())
+	alice.run(ok, "status")
 	admin.run(failed, "renew", c.Path("node-1")).says("keys ca retire")
 	admin.run(failed, "node", "add", "--dir", c.Path("")).says("keys ca retire")
 	widened := filepath.Join(t.TempDir(), "busy.toml")

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -108,14 +109,29 @@ func launch(t *testing.T, dir string) cluster {
 	return c
 }
 
-// activeKeys asks until a status names a generation. One that the control group was late for names none.
-func (c cluster) activeKeys() (active ledgerlock.KeyGeneration) {
+// keys asks until a status names a generation. One that the control group was late for names none.
+func (c cluster) keys() (keys admin.KeyStatus) {
 	client := c.client()
 	eventually(c.t, "the control group answers", func() bool {
-		active = must(client.Admin().Status(patient(c.t))).Keys.Active
-		return active != 0
+		keys = must(client.Admin().Status(patient(c.t))).Keys
+		return keys.Active != 0
 	})
-	return active
+	return keys
+}
+
+// checkKeys requires the fixture's key generation, or the next if the cluster has rotated since it was launched.
+// That rotation is overdue in a fixture that has been kept for a while, and must not happen in one that was just made.
+func (f *facts) checkKeys(c cluster, launched, made time.Time) {
+	keys, want := c.keys(), f.KeyGeneration
+	if keys.RotatedAt.After(launched) && !keys.RotatedAt.After(time.Now()) {
+		want++
+		if age := launched.Sub(made); age.Abs() < keys.RotateEvery/4 {
+			c.t.Errorf("the keys were rotated in a fixture that is only %v old", age)
+		}
+	}
+	if keys.Active != want {
+		c.t.Errorf("the keys are %+v, and generation %d was active when the fixture was made", keys, f.KeyGeneration)
+	}
 }
 
 func tar(t *testing.T, args ...string) {
@@ -139,6 +155,7 @@ func openFixture(t *testing.T, archive string) {
 		newShell(t, "").run(ok, "anchor", "confirm-move", filepath.Join(witness, "..", "..", ".."))
 	}
 	check(t, readStores(dir))
+	launched := time.Now()
 	c := launch(t, dir)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
@@ -148,9 +165,8 @@ func openFixture(t *testing.T, archive string) {
 
 	// A node that could not read its disk would copy its peers', and hide it.
 	c.neverLogged("adopted a log|" + signsOfDamage)
-	if active := c.activeKeys(); active != known.KeyGeneration {
-		t.Errorf("key generation %d is active, and it was %d", active, known.KeyGeneration)
-	}
+	made := must(os.Stat(c.Path(fixtureFacts))).ModTime()
+	known.checkKeys(c, launched, made)
 	for _, down := range c.Nodes() { // so that more than one replica of each shard answers
 		check(t, c.Stop(down))
 		known.checkAll(c)
@@ -162,6 +178,7 @@ func openFixture(t *testing.T, archive string) {
 		known.Unfinished.finish(c)
 	}
 	newShell(t, c.Path(fixtureRevoked)).run(failed, "get", known.Missed.Object).says("has been revoked")
+	known.checkKeys(c, launched, made)
 
 	c.admin().run(ok, "keys", "rotate")
 	for object := range known.Objects {

@@ -33,6 +33,14 @@ const (
 	reused
 )
 
+// long marks a test that takes over about 15 s, which -short leaves out.
+func long(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes too long for -short")
+	}
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

@@ -19,6 +19,7 @@ type load struct {
 	retiredBelow atomic.Uint64
 	stopping     atomic.Bool
 	running      sync.WaitGroup
+	stalls       *stallMeter
 }
 
 type writer struct {
@@ -26,7 +27,8 @@ type writer struct {
 	commits   atomic.Int64
 	committed []ledgerlock.Verdict
 	closed    []ledgerlock.Verdict
-	began     time.Time // Its latest call began then.
+	// stalledBefore is how long this process had been stalled in all when the writer's latest call began.
+	stalledBefore time.Duration
 }
 
 func (w *writer) contents(version int) []byte {
@@ -34,10 +36,10 @@ func (w *writer) contents(version int) []byte {
 }
 
 func (c cluster) startLoad() *load {
-	l := &load{cluster: c}
+	l := &load{cluster: c, stalls: meterStalls(c.t.Context())}
 	for i := range l.writers {
 		w := &l.writers[i]
-		w.object, w.began = fmt.Sprintf("load/%d", i), time.Now()
+		w.object = fmt.Sprintf("load/%d", i)
 		session := must(c.client().Open(patient(c.t), w.object))
 		l.running.Go(func() {
 			for !l.stopping.Load() && l.commit(w, session) {
@@ -54,14 +56,16 @@ func (l *load) commit(w *writer, session *ledgerlock.Session) bool {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
 	retiredBelow, version := l.retiredBelow.Load(), len(w.committed)+1
-	informed := w.began // This call's keys are chosen by the reply to the last, which may have waited for a stalled client to read it.
-	w.began = time.Now()
+	// The reply to the last call chooses this call's keys, and it lies unread for as long as this process is stalled.
+	began, stalled := time.Now(), l.stalls.total()
+	unread := stalled - w.stalledBefore
+	w.stalledBefore = stalled
 	v, err := session.Commit(ctx, session.Head(), w.contents(version))
 	switch {
 	case l.t.Context().Err() != nil:
 		return false
 	case err == nil && v.Outcome == ledgerlock.Closed:
-		if !l.outwaited(w, v, time.Since(informed)) {
+		if !l.outwaited(w, v, unread+time.Since(began)) {
 			w.closed = append(w.closed, v)
 		}
 		return true

@@ -143,8 +143,7 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 	expiring := filepath.Join(t.TempDir(), "expiring.toml")
 	sh.run(ok, "enroll", "expiring", "--read", "", "--valid-for", "2d", "--out", expiring)
 	must(newClient(t, must(ledgerlock.LoadProfile(expiring))).Head(patient(t), last.Object))
-	c.statusSays(`The certificate of "expiring", which is connected, expires`)
-	sh.run(ok, "status", "--wait", patience.String())
+	sh.run(ok, "status").says(`The certificate of "expiring", which is connected, expires`)
 	sh.run(ok, "keys", "rotate")
 	c.reaches(3*2, "key_retired_below")
 	c.reaches(6*2, "replica_key_generation")
@@ -193,7 +192,7 @@ func TestMonitoringShowsTrouble(t *testing.T) {
 	c.logs("node-1", "anchor is lost")
 	c.answers("node-1", "/readyz", http.StatusOK, "ready")
 	c.admin().run(ok, "status", "--wait", "1m")
-	c.strictStatusFails("anchor-1: ")
+	c.admin().run(failed, "status", "--strict").says("anchor-1: ")
 	c.each([]string{"anchor-2"}, c.Kill)
 	c.answers("node-1", "/readyz", http.StatusServiceUnavailable, "anchors")
 	c.answers("node-1", "/healthz", http.StatusOK, "ok")
@@ -208,7 +207,7 @@ func TestMonitoringShowsTrouble(t *testing.T) {
 	kept := read(rootKeys)
 	check(t, os.WriteFile(rootKeys, []byte(c.admin().run(ok, "keys", "root", "new").stdout.String()), 0o600))
 	c.reaches(1, "missing_root_keys")
-	c.strictStatusFails("node-3: it serves, but could not start again")
+	c.admin().run(failed, "status", "--strict").says("node-3: it serves, but could not start again")
 	check(t, os.WriteFile(rootKeys, kept, 0o600))
 
 	// Every copy of a commit is lost, so its shard refuses, until one good disk returns.

@@ -27,6 +27,7 @@ var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+f
 
 // TestNewFixture makes a fixture from this code, and opens it. Only one that is kept takes the time to reach the stores.
 func TestNewFixture(t *testing.T) {
+	long(t)
 	t.Parallel()
 	archive := filepath.Join(t.TempDir(), "new.tar.gz")
 	if *newFixture != "" {
@@ -70,7 +71,7 @@ func makeFixture(t *testing.T, archive string) {
 	a.appliance()
 	a.commands()
 	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
-	a.KeyGeneration = a.activeKeys()
+	a.KeyGeneration = a.keys().Active
 
 	eventually(t, "every replica has all of its shard's log", func() bool {
 		status := must(a.writer.Admin().Status(patient(t)))

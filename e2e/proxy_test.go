@@ -96,7 +96,7 @@ func TestCommandsGoThroughTheProxyThatTheEnvironmentNames(t *testing.T) {
 		with(hidden, variables...).with("contents").run(ok, "commit", "config", "-")
 	}
 	admin := with(hidden, "HTTPS_PROXY="+through)
-	admin.run(ok, "status", "--wait", patience.String())
+	admin.run(ok, "status")
 	admin.run(ok, "enroll", "a1", "--write", "a1/", "--out", filepath.Join(t.TempDir(), "a1.toml"))
 	with(direct).run(ok, "clients").says("a1")
 

@@ -56,7 +56,7 @@ func TestARehearsalRunsBesideTheRealClusterAndCannotPassForIt(t *testing.T) {
 	if err := c.presents(drill); !errors.Is(err, link.ErrInvalid) {
 		t.Errorf("the real cluster took a rehearsal's proof: %v", err)
 	}
-	admin.run(ok, "status", "--wait", patience.String())
+	admin.run(ok, "status")
 
 	admin.with(saved).run(failed, "verify", "-", "--ca", c.Path("ca.pem")).says("is from rehearsal")
 	admin.with(saved).run(ok, "verify", "-", "--ca", rehearsal.Path("ca.pem")).says("REHEARSAL")

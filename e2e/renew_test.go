@@ -93,7 +93,7 @@ func TestExpiredClientsAndAdminsGetBackIn(t *testing.T) {
 	}
 	admin.run(failed, "status").says("expired")
 	admin.renew("90d", admin.profile)
-	admin.run(ok, "status", "--wait", patience.String())
+	admin.run(ok, "status")
 
 	sent := file(t, append(snapshot, "# rack 7\n"...)) // the admin has no key beside it
 	check(t, os.Chmod(sent, 0o640))

@@ -52,6 +52,7 @@ func (c cluster) flawless() {
 }
 
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Shards: 3, RotateEvery: 2 * time.Second})
 	l := c.startLoad()

@@ -20,8 +20,7 @@ func TestNamedAdminDoesAllButIssue(t *testing.T) {
 	bob, a1 := admin.enroll("bob", "--role", "admin"), admin.enroll("a1", "--write", "a1/")
 	alice.commits("a1/config")
 	for _, args := range [][]string{
-		{"status", "--wait", patience.String()}, {"keys", "rotate"}, {"shard", "split", "1"},
-		{"list", ""}, {"backup", "create", filepath.Join(t.TempDir(), "backup")}, {"revoke", "a1"},
+		{"status"}, {"keys", "rotate"}, {"shard", "split", "1"}, {"list", ""}, {"backup", "create", filepath.Join(t.TempDir(), "backup")}, {"revoke", "a1"},
 	} {
 		alice.run(ok, args...)
 	}
@@ -51,7 +50,7 @@ func TestOperatorCanOnlyLook(t *testing.T) {
 	admin := c.admin()
 	admin.commits("a")
 	olga := admin.enroll("olga", "--role", "operator")
-	olga.run(ok, "status", "--wait", patience.String())
+	olga.run(ok, "status")
 	olga.run(ok, "keys", "status")
 	olga.run(ok, "shard", "list").says("node-1")
 	page := olga.spawn("page")

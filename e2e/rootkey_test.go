@@ -10,6 +10,7 @@ import (
 )
 
 func TestRootKeyChangesUnderLoad(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin, load := c.admin(), c.startLoad()

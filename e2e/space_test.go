@@ -111,7 +111,7 @@ func (c cluster) servesAllButCommits(id string) {
 	refused := sh.newID()
 	sh.with("two").run(unknown, "commit", "a", "-", "--id", refused, "--timeout", "2s").says(noRoom)
 	sh.run(closed, "resolve", "a", refused)
-	c.strictStatusFails("short of disk space", "takes no new commits")
+	sh.run(failed, "status", "--strict").says("short of disk space", "takes no new commits")
 	check(c.t, c.Crashed())
 }
 
@@ -131,6 +131,7 @@ func (c cluster) entries() (sum int64) {
 }
 
 func TestAClusterThatHasFilledItsDisksServesUntilARetentionMakesRoom(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{})
 	disks, sh := c.moveNodesToSmallDisks("64m"), c.admin()
@@ -203,7 +204,7 @@ func TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns(t *testing.T) {
 	for range 160 {
 		must(writer.Put(patient(t), "large", make([]byte, 1<<20)))
 	}
-	c.strictStatusFails("node-1", "short of disk space")
+	sh.run(failed, "status", "--strict").says("node-1", "short of disk space")
 	sh.run(ok, "retention", "--contents", "1s")
 	eventually(t, "it has room", func() bool { return small.free() > 24<<20 })
 	eventually(t, "it has caught up", func() bool { return sh.spawn("status", "--strict").code() == ok })

@@ -277,6 +277,7 @@ func TestAcceptingTheLossOfAShardWhoseNodesAreGone(t *testing.T) {
 }
 
 func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1, ElectionTimeout: 150 * time.Millisecond})
 	client, contents := c.client(), bytes.Repeat([]byte("x"), ledgerlock.MaxContents)

@@ -23,6 +23,9 @@ import (
 
 // playDrill plays every machine's part on loopback, on a cluster with one shard. The report must pass, and have the wanted texts.
 func playDrill(t *testing.T, steps string, wanted ...string) (*Drill, []string) {
+	if testing.Short() {
+		t.Skip("a drill takes too long for -short")
+	}
 	must := func(err error) {
 		t.Helper()
 		if err != nil {

@@ -39,6 +39,9 @@ func TestScenarios(t *testing.T) {
 			if t.Parallel(); s.traced {
 				needTracer(t)
 			}
+			if testing.Short() && (s.mixed || s.Name == "collection") && s.Name != "mixed" {
+				t.Skip("it takes too long for -short")
+			}
 			size := Size{Clients: 50, Rate: 150, Duration: 2 * time.Second}
 			if s.mixed {
 				size.Clients, size.Duration = 20, 15*time.Second

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"path"
 	"testing"
 	"time"
 
@@ -63,39 +62,31 @@ func (s *server) terms() (sum uint64) {
 	return sum
 }
 
-// A few syncs that happen to be long can cost one run a quarter of its commits. So the rate must hold in one run
-// on steady disks, and over three on disks that vary.
 func TestNobodyGivesWayWhenAllAreSlow(t *testing.T) {
-	t.Run("steady", func(t *testing.T) { nobodyGivesWay(t, 1, true) })
-	t.Run("varying", func(t *testing.T) { nobodyGivesWay(t, 3, false) })
+	eachSeed(t, 3, func(t *testing.T) { nobodyGivesWay(t, false) })
 }
 
-func nobodyGivesWay(t *testing.T, runs int, steady bool) {
-	const writers, writes = 4, 40
-	commits := map[string]int{} // by the way of being slow
-	eachSeed(t, uint64(runs), func(t *testing.T) {
-		eachAllSlow(t, func(t *testing.T, c *cluster, slowDown func(), write time.Duration) {
-			each(c.servers(), func(s *server) { s.disk.Steady = steady })
-			l := c.startLoad(writers, 100, 50*time.Millisecond)
-			c.RunFor(time.Second)
-			terms, before := c.a.terms(), l.commits
-			slowDown()
-			for range writes {
-				c.RunFor(write)
-				each(c.nodes, func(s *server) { must.Equal(t, s.status().GetSlowness(), nil) })
-			}
-			must.Equal(t, c.a.terms(), terms)
-			t.Logf("%d commits, and the slowest took %v", l.commits-before, l.worst)
-			must.Equal(t, l.commits-before >= writers*writes/4*7/8, true) // Two good runs must not hide a stall in the third.
-			commits[path.Base(t.Name())] += l.commits - before
-		})
-	})
-	for way, n := range commits {
-		// A commit may wait for room among the entries under way, for a write that has begun, and then for its own.
-		if n < runs*writers*writes/4 {
-			t.Errorf("%s: %d commits in the time of %d writes", way, n, runs*writes)
+func TestNobodyGivesWayWhenAllAreSteadilySlow(t *testing.T) { nobodyGivesWay(t, true) }
+
+func nobodyGivesWay(t *testing.T, steady bool) {
+	eachAllSlow(t, func(t *testing.T, c *cluster, slowDown func(), write time.Duration) {
+		const writers, writes = 4, 40
+		each(c.servers(), func(s *server) { s.disk.Steady = steady })
+		l := c.startLoad(writers, 100, 50*time.Millisecond)
+		c.RunFor(time.Second)
+		terms, before := c.a.terms(), l.commits
+		slowDown()
+		for range writes {
+			c.RunFor(write)
+			each(c.nodes, func(s *server) { must.Equal(t, s.status().GetSlowness(), nil) })
 		}
-	}
+		must.Equal(t, c.a.terms(), terms)
+		t.Logf("%d commits, and the slowest took %v", l.commits-before, l.worst)
+		// A commit may wait for room among the entries under way, for a write that has begun, and then for its own.
+		if commits := l.commits - before; commits < writers*writes/4 {
+			t.Errorf("%d commits in the time of %d writes", commits, writes)
+		}
+	})
 }
 
 func TestSlowNodesElectALeader(t *testing.T) {
