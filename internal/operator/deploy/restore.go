@@ -19,7 +19,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -299,7 +298,6 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		if err := rescue.MakeRestoredRoom(c.clusterMap); err != nil {
 			return c, err
 		}
-		time.Sleep(ledger.Spacing)
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.First == shard.First })]
 			for _, m := range shard.Members {

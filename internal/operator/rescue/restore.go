@@ -19,7 +19,7 @@ import (
 
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
 // Every shard starts a new epoch from its part. The old nodes and anchors have no place in it.
-// Its date is provisional, and ledger.Spacing must pass before it starts.
+// It has only a least date. Its nodes take the real one when they first serve.
 func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.ClusterMap, error) {
 	old := b.Map
 	// A date never falls, so one from a fast clock would outlast it. This one is only a least date, and the nodes raise it to

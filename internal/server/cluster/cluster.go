@@ -1,11 +1,11 @@
 // Package cluster is a node's part in running the cluster as a whole. Nothing here is on the way of a commit,
-// except for two checks that take no lock: Timekeeper.KnowsTime and Dating.EpochNotFinal.
+// except for two checks that take no lock: Timekeeper.KnowsTime and AwaitsDate.
 //
 // Every node spreads the map (gossip.go), keeps the cluster's time (time.go), takes part in dating a restored
-// cluster (dating.go), and can gather a status (status.go, inquiry.go). The node that leads the control group also
+// cluster (date.go), and can gather a status (status.go, inquiry.go). The node that leads the control group also
 // moves replicas (reconcile.go), and records the feature level (level.go).
 //
-// A node has one Cluster, one Timekeeper and one Dating. Each has its own goroutines, and any goroutine may call their methods.
+// A node has one Cluster and one Timekeeper. Each has its own goroutines, and any goroutine may call their methods.
 // They see the rest of the node only through Router and Local.
 package cluster
 

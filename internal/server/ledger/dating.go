@@ -9,7 +9,7 @@ import (
 
 // A restored cluster can't know what other restores of its backup have decided, or under which keys. So its first
 // epoch is a date, in seconds, and its floor and its key generations follow from that. They are past those of any
-// cluster that had stopped by then. When the date is taken is in cluster/dating.go.
+// cluster that had stopped by then. When the date is taken is in cluster/date.go.
 
 const (
 	// Spacing must pass between reading the clock for a new epoch and letting it serve. The floor and the epoch of

@@ -90,7 +90,6 @@ type node struct {
 	watches  *watch.Hub
 	cluster  *cluster.Cluster
 	time     *cluster.Timekeeper
-	dating   *cluster.Dating
 	admin    *adminapi.API
 
 	mapChanged  host.Signal // This is for the goroutine that closes the connections of revoked clients.
@@ -147,7 +146,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.shards.FinishSplits)
 	n.Goroutines.Go(n.router.Run)
 	n.Goroutines.Go(n.shards.Retain)
-	n.Goroutines.Go(n.dating.Run)
+	n.Goroutines.Go(func() { n.cluster.TakeDate(n.time) })
 	n.Goroutines.Go(n.hosting.Scrub)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
@@ -193,10 +192,9 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env.LongestTurn = n.rounds.LongestTurn
 	n.watches = watch.NewHub(env, n.router)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
-	n.dating = cluster.NewDating(n.cluster, n.time)
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
 	n.shards = shard.NewSet(shard.Config{
-		Env: env, Router: n.router, Time: n.time, Dating: n.dating, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
+		Env: env, Router: n.router, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 
 		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)

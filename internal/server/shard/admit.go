@@ -30,8 +30,8 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case g.revocationsStale(c): // The map is on its way, and seldom more than a moment behind.
 		g.set.Router.OldMap().Notify()
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: access.OldRevocations, RetryAfterMs: 2})
-	case g.Id != control.Group && g.set.Dating.EpochNotFinal(c.Request, g.ledger.Load(), g.set.Cluster):
-		c.Unavailable(cluster.EpochPending)
+	case g.Id != control.Group && cluster.AwaitsDate(g.set.Map().Settings, g.ledger.Load().Epoch(), c.Request):
+		c.Unavailable(cluster.DatePending)
 	case c.Request.GetInstallKeys().GetLevel() > g.set.Map().LevelInUse(): // This node's links may still lead to an older release.
 		g.set.Router.OldMap().Notify()
 		c.Busy("the leader has yet to learn of the feature level")

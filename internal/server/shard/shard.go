@@ -43,7 +43,6 @@ type Config struct {
 	*nodeenv.Env
 	Router *route.Router
 	Time   *cluster.Timekeeper
-	Dating *cluster.Dating
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)

@@ -643,7 +643,7 @@ type MapChange struct {
 	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
 	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`
 	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
-	// These act only while a restored cluster's date is provisional:
+	// These act only until a restored cluster has its date:
 	Redate         *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
 	FinalDate      bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
 	KnowsSpareRoom bool     `protobuf:"varint,13,opt,name=knows_spare_room,json=knowsSpareRoom,proto3" json:"knows_spare_room,omitempty"` // add_node's folder will have Settings.spare_room
@@ -876,7 +876,7 @@ type Settings struct {
 	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
 	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
 	FirstEpoch          uint32                 `protobuf:"varint,63,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                             // of a cluster that was restored from a backup, which is its date; otherwise 0
-	Provisional         bool                   `protobuf:"varint,65,opt,name=provisional,proto3" json:"provisional,omitempty"`                                             // no client has written to the restored cluster yet, so its first epoch may still rise
+	Provisional         bool                   `protobuf:"varint,65,opt,name=provisional,proto3" json:"provisional,omitempty"`                                             // the restored cluster has yet to take its date, so its first epoch will rise
 	LeastGeneration     uint64                 `protobuf:"varint,64,opt,name=least_generation,json=leastGeneration,proto3" json:"least_generation,omitempty"`              // key generations below this one may have been used in a past that was lost
 	SpareRoom           bool                   `protobuf:"varint,66,opt,name=spare_room,json=spareRoom,proto3" json:"spare_room,omitempty"`                                // the cluster was restored from a full map, so its values have a higher limit
 	unknownFields       protoimpl.UnknownFields

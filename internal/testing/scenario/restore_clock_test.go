@@ -22,7 +22,7 @@ func TestAFastClockAtOneRestoreGivesNoSecondVerdictAtTheNext(t *testing.T) {
 	committed, _ := c.decide()
 	second := c.writeFolders(d, b)
 	c.switchTo(second)
-	c.fill(2, 2) // This makes the date final.
+	c.fill(2, 2)
 	each(second.nodes, func(s *server) { s.Skew = 65 * time.Minute })
 	c.RunFor(patience)
 	for _, id := range committed {
@@ -53,4 +53,18 @@ func TestARestoredClusterWaitsWhileItsTimeIsBehindItsBackup(t *testing.T) {
 	each(f.nodes, func(s *server) { s.Skew = 0 })
 	c.RunFor(patience)
 	c.fill(2, 2)
+}
+
+// The clock is too near the others to be outvoted. A date from it would lie before that of the restore which has just served.
+func TestOneSlightlySlowClockGivesNoOldDate(t *testing.T) {
+	for slow := range 3 {
+		c, restore := backedUp(t)
+		c.RunFor(time.Minute)
+		earlier := restore()
+		c.switchTo(restore())
+		first := c.ends(c.newClient().put("v2"), "v2").Receipt
+		earlier.nodes[slow].Skew = -25 * time.Second
+		c.switchTo(earlier)
+		must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.Epoch > first.Epoch, true)
+	}
 }

@@ -107,7 +107,7 @@ func TestEarlierFoldersStartAfterLaterOnesHaveServed(t *testing.T) {
 }
 
 // Its clock is behind the folders' date, and a client asks it to write from the first moment.
-// The others never run for long enough to renew the date.
+// The others never run for long enough to take the date.
 func TestOneSlowClockKeepsNoOldDate(t *testing.T) {
 	for slow := range 3 {
 		c, restore := backedUp(t)
@@ -150,53 +150,6 @@ func TestEveryRequestWaitsForTheNewDate(t *testing.T) {
 	must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
 }
 
-// They are stopped at any step of their start, or after they have answered reads.
-func TestFoldersThatHaveDecidedNothingStartAgainAfterOthersHaveServed(t *testing.T) {
-	for _, millis := range []int{0, 300, 700, 1500, 2300, 2600, 2900, 3300, 8000} {
-		c, restore := backedUp(t)
-		earlier := restore()
-		c.switchTo(earlier)
-		if c.RunFor(time.Duration(millis) * time.Millisecond); millis == 8000 {
-			c.holds(1)
-		}
-		each(c.servers(), (*server).losePower)
-		c.switchTo(restore())
-		committed, k := c.decide()
-		c.switchTo(earlier)
-		c.hasLost(committed, k)
-	}
-}
-
-// The nodes run throughout, out of the clients' reach, but can't serve without their anchors.
-func TestNodesThatStoodStillWhileOthersServedTakeANewDate(t *testing.T) {
-	for _, served := range []bool{false, true} {
-		c, restore := backedUp(t)
-		earlier := restore()
-		for i, info := range earlier.layout.Nodes {
-			info.Address = info.Name
-			earlier.nodes[i].Name = info.Name
-		}
-		c.switchTo(earlier)
-		if served {
-			c.RunFor(patience)
-		}
-		c.nodes = nil
-		c.switchTo(restore())
-		committed, _ := c.decide()
-
-		each(c.servers(), (*server).kill)
-		each(earlier.anchors, (*server).start)
-		for _, id := range committed {
-			var reply *pb.Reply
-			c.eventually(func() bool {
-				reply = c.send(applianceID, earlier.nodes[0], resolveRequest(id)).wait()
-				return reply.GetStatus() != pb.Reply_UNAVAILABLE
-			})
-			must.Equal(t, reply.GetStatus(), pb.Reply_TOO_OLD)
-		}
-	}
-}
-
 func TestACopyOfUnstartedFoldersIsAnotherRestore(t *testing.T) {
 	c, restore := backedUp(t)
 	f, copies := restore(), map[*server]data{}
@@ -223,18 +176,19 @@ func TestACopyOfUnstartedFoldersIsAnotherRestore(t *testing.T) {
 	c.holds(30)
 }
 
-// Once it has decided, a restart must not make the IDs in flight too old.
-func TestARestoredClusterKeepsItsDateOnceAClientHasWritten(t *testing.T) {
+// A restart must not make the IDs in flight too old, even if no client has written yet.
+func TestARestoredClusterTakesItsDateOnce(t *testing.T) {
 	c, restore := backedUp(t)
 	c.switchTo(restore())
+	c.holds(1)
 	k := c.newClient()
-	first := c.ends(k.put("v2"), "v2").Receipt
+	epoch := c.send(applianceID, c.a, readRequest()).statement().Epoch
 	id := get(k, k.NewID)
 	each(c.servers(), (*server).kill)
 	c.RunFor(time.Minute)
 	each(c.servers(), (*server).start)
 	c.RunFor(patience)
-	must.Equal(t, c.ends(k.put("v3", ledgerlock.WithID(id)), "v3").Receipt.Epoch, first.Epoch)
+	must.Equal(t, c.ends(k.put("v2", ledgerlock.WithID(id)), "v2").Receipt.Epoch, epoch)
 }
 
 // This can't be made safe for every client. One that has been to the later cluster gets no verdict.
