@@ -24,6 +24,7 @@ func TestTwoFlippedBitsStopNoShardOnDisksThatAreOverHalfFull(t *testing.T) {
 	c.RunFor(30 * time.Second)
 	for i, s := range []*server{c.a, c.b} {
 		s.kill()
+		s.countTables() // A copy would take space.
 		s.rotInStore(verdicts[5+30*i].Receipt.Binding[:])
 	}
 	// The contents take 59% of each disk.
@@ -34,7 +35,7 @@ func TestTwoFlippedBitsStopNoShardOnDisksThatAreOverHalfFull(t *testing.T) {
 		c.RunFor(20 * time.Second)
 		each(c.nodes, func(s *server) {
 			_, free := s.disk.Space()
-			must.Equal(t, s.replica().Joined && free > short, true)
+			must.Equal(t, s.replica().Joined && free-s.tableBytes.Load() > short, true)
 		})
 		c.ends(c.newClient().put("x"), fmt.Sprint("v", versions+round+1))
 	}
