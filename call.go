@@ -111,6 +111,9 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 		if reply, err = k.pool.CallWith(ctx, k.complete(request), commit); err == nil {
 			facts, err = k.take(reply)
 		}
+		if err == nil && request.GetOpen() != nil && len(facts) > 0 {
+			k.keepDecision(&facts[0])
+		}
 		if err == nil && (request.GetRead() != nil || request.GetPrepare() != nil) {
 			err = k.checkDisplaced(ctx)
 		}
@@ -149,6 +152,9 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 		if (first.Kind == proof.Receipt || first.Kind == proof.State) && k.prove(first) {
 			return nil, errLate
 		}
+		if first.Kind == proof.Closure {
+			k.keepDecision(first)
+		}
 		if epoch := reply.Fence.GetEpoch(); first.Kind == proof.Receipt && epoch > first.Epoch && epoch >= k.seenEpoch {
 			k.known.heads.Vouch(first.Head, epoch) // A later epoch has answered with this receipt.
 			k.oldProof = k.known.heads.ProvenBefore(first.Head, epoch)
@@ -162,6 +168,11 @@ func (k *call) accept(reply *pb.Reply) ([]fact, error) {
 	}
 	k.known.put(&k.view)
 	return facts, nil
+}
+
+// keepDecision keeps the proof of a closure or a fence, which no head records, as evidence against a rollback.
+func (k *call) keepDecision(f *fact) {
+	k.state.KeepDecision(&f.Statement, f.proof, k.verifier.Certificate(f.proof.Signer))
 }
 
 // verified returns what a reply proves, all of it about the object.

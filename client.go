@@ -74,6 +74,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if c.pool.Remember(c.state); !c.sharesState {
 		c.pool.RememberHome(c.state)
 	}
+	c.pool.RememberProofs(c.state.LatestProofs)
 	if c.intents == nil {
 		c.intents = c.state
 	}

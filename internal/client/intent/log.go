@@ -42,6 +42,9 @@ const (
 	kindDisplaced                     // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
 )
 
+// kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.
+const kindDecision kind = 32
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendHeader(b []byte, format uint32, cluster pki.ClusterID, edition uint64) []byte {

@@ -24,6 +24,7 @@ type state struct {
 	signers     []signer
 	nodes       nodes
 	home        home
+	decisions   decisions
 }
 
 type key struct {
@@ -113,6 +114,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
+	case k == kindDecision:
+		d.applyDecision(fields)
 	case k == kindNodes:
 		s.nodes.apply(fields)
 	case k == kindHome:
@@ -129,6 +132,7 @@ func (s *state) forgetLog() {
 // forgetShared notes that the log lacks the records that belong to no object.
 func (s *state) forgetShared() {
 	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
+	s.decisions.forgetLog()
 	for i := range s.signers {
 		s.signers[i].logged = false
 	}
@@ -141,7 +145,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	b = s.home.appendTo(s.nodes.appendTo(b))
+	b = s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(b)))
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
 		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
 			b = s.appendHeads(b, h)

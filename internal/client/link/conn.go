@@ -139,6 +139,9 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 		if reply.Nodes != nil {
 			p.learn(reply.Nodes)
 		}
+		if reply.WantsProofs {
+			p.showProofs(c)
+		}
 		for _, certificate := range reply.Certificates {
 			if p.verifier.Learn(certificate) != nil { // It may be from a new CA, which the profile has by now.
 				transport.Reload(p.network)

@@ -29,6 +29,7 @@ type Pool struct {
 	memory   Memory     // This may be nil.
 	homes    HomeMemory // This may be nil.
 	homeKey  string
+	proofs   Proofs // This may be nil.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool

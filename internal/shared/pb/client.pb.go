@@ -510,12 +510,15 @@ type Request struct {
 	//	*Request_List
 	//	*Request_Watch
 	//	*Request_Unwatch
+	//	*Request_ShowProof
 	//	*Request_Follow
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
 	//	*Request_ChangeMap
 	//	*Request_UseRoot
+	//	*Request_Resume
 	//	*Request_NodeStatus
+	//	*Request_NodeEvidence
 	//	*Request_InstallKeys
 	//	*Request_Control
 	//	*Request_Probe
@@ -803,6 +806,15 @@ func (x *Request) GetUnwatch() *Unwatch {
 	return nil
 }
 
+func (x *Request) GetShowProof() *Proof {
+	if x != nil {
+		if x, ok := x.Call.(*Request_ShowProof); ok {
+			return x.ShowProof
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Follow); ok {
@@ -848,10 +860,28 @@ func (x *Request) GetUseRoot() *UseRoot {
 	return nil
 }
 
+func (x *Request) GetResume() *Resume {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
 			return x.NodeStatus
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetNodeEvidence() *EvidenceCall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_NodeEvidence); ok {
+			return x.NodeEvidence
 		}
 	}
 	return nil
@@ -959,6 +989,10 @@ type Request_Unwatch struct {
 	Unwatch *Unwatch `protobuf:"bytes,40,opt,name=unwatch,proto3,oneof"`
 }
 
+type Request_ShowProof struct {
+	ShowProof *Proof `protobuf:"bytes,330,opt,name=show_proof,json=showProof,proto3,oneof"` // an exported proof, for a node that wants_proofs; the reply is empty
+}
+
 type Request_Follow struct {
 	Follow *Follow `protobuf:"bytes,41,opt,name=follow,proto3,oneof"` // for nodes
 }
@@ -980,9 +1014,17 @@ type Request_UseRoot struct {
 	UseRoot *UseRoot `protobuf:"bytes,71,opt,name=use_root,json=useRoot,proto3,oneof"`
 }
 
+type Request_Resume struct {
+	Resume *Resume `protobuf:"bytes,331,opt,name=resume,proto3,oneof"`
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
+}
+
+type Request_NodeEvidence struct {
+	NodeEvidence *EvidenceCall `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3,oneof"`
 }
 
 type Request_InstallKeys struct {
@@ -1031,6 +1073,8 @@ func (*Request_Watch) isRequest_Call() {}
 
 func (*Request_Unwatch) isRequest_Call() {}
 
+func (*Request_ShowProof) isRequest_Call() {}
+
 func (*Request_Follow) isRequest_Call() {}
 
 func (*Request_ClusterStatus) isRequest_Call() {}
@@ -1041,7 +1085,11 @@ func (*Request_ChangeMap) isRequest_Call() {}
 
 func (*Request_UseRoot) isRequest_Call() {}
 
+func (*Request_Resume) isRequest_Call() {}
+
 func (*Request_NodeStatus) isRequest_Call() {}
+
+func (*Request_NodeEvidence) isRequest_Call() {}
 
 func (*Request_InstallKeys) isRequest_Call() {}
 
@@ -1696,6 +1744,9 @@ type Reply struct {
 	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
 	ClusterStatus  *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus     *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	WantsProofs    bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
+	ResumePlan     *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
+	NodeEvidence   *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
 	Control        *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
 	Revision       uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	Nodes          *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
@@ -1891,6 +1942,27 @@ func (x *Reply) GetClusterStatus() *ClusterStatus {
 func (x *Reply) GetNodeStatus() *NodeStatus {
 	if x != nil {
 		return x.NodeStatus
+	}
+	return nil
+}
+
+func (x *Reply) GetWantsProofs() bool {
+	if x != nil {
+		return x.WantsProofs
+	}
+	return false
+}
+
+func (x *Reply) GetResumePlan() *ResumePlan {
+	if x != nil {
+		return x.ResumePlan
+	}
+	return nil
+}
+
+func (x *Reply) GetNodeEvidence() *NodeEvidence {
+	if x != nil {
+		return x.NodeEvidence
 	}
 	return nil
 }
@@ -2275,7 +2347,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\"\xe1\x03\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\xe1\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2308,7 +2380,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xed\r\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x93\x0f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2346,16 +2418,20 @@ const file_client_proto_rawDesc = "" +
 	"\bevidence\x18\r \x01(\v2\x11.ledgerlock.ProofH\x00R\bevidence\x12&\n" +
 	"\x04list\x18\x0e \x01(\v2\x10.ledgerlock.ListH\x00R\x04list\x12)\n" +
 	"\x05watch\x18\x0f \x01(\v2\x11.ledgerlock.WatchH\x00R\x05watch\x12/\n" +
-	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x12,\n" +
+	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x123\n" +
+	"\n" +
+	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12,\n" +
 	"\x06follow\x18) \x01(\v2\x12.ledgerlock.FollowH\x00R\x06follow\x12F\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x1d.ledgerlock.ClusterStatusCallH\x00R\rclusterStatus\x129\n" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
 	"rotateKeys\x126\n" +
 	"\n" +
 	"change_map\x182 \x01(\v2\x15.ledgerlock.MapChangeH\x00R\tchangeMap\x120\n" +
-	"\buse_root\x18G \x01(\v2\x13.ledgerlock.UseRootH\x00R\auseRoot\x12=\n" +
+	"\buse_root\x18G \x01(\v2\x13.ledgerlock.UseRootH\x00R\auseRoot\x12-\n" +
+	"\x06resume\x18\xcb\x02 \x01(\v2\x12.ledgerlock.ResumeH\x00R\x06resume\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
-	"nodeStatus\x128\n" +
+	"nodeStatus\x12@\n" +
+	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.EvidenceCallH\x00R\fnodeEvidence\x128\n" +
 	"\finstall_keys\x18\x1f \x01(\v2\x13.ledgerlock.KeyringH\x00R\vinstallKeys\x123\n" +
 	"\acontrol\x18  \x01(\v2\x17.ledgerlock.ControlCallH\x00R\acontrol\x12)\n" +
 	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
@@ -2407,7 +2483,8 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\xcb\t\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\xe9\n" +
+	"\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2434,7 +2511,11 @@ const file_client_proto_rawDesc = "" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
-	"nodeStatus\x122\n" +
+	"nodeStatus\x12\"\n" +
+	"\fwants_proofs\x18\xca\x02 \x01(\bR\vwantsProofs\x128\n" +
+	"\vresume_plan\x18\xcb\x02 \x01(\v2\x16.ledgerlock.ResumePlanR\n" +
+	"resumePlan\x12>\n" +
+	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.NodeEvidenceR\fnodeEvidence\x122\n" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
@@ -2534,16 +2615,20 @@ var file_client_proto_goTypes = []any{
 	(*RotateKeys)(nil),        // 27: ledgerlock.RotateKeys
 	(*MapChange)(nil),         // 28: ledgerlock.MapChange
 	(*UseRoot)(nil),           // 29: ledgerlock.UseRoot
-	(*NodeStatusCall)(nil),    // 30: ledgerlock.NodeStatusCall
-	(*Keyring)(nil),           // 31: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 32: ledgerlock.ControlCall
-	(*Retention)(nil),         // 33: ledgerlock.Retention
-	(*Release)(nil),           // 34: ledgerlock.Release
-	(*Listing)(nil),           // 35: ledgerlock.Listing
-	(*Followed)(nil),          // 36: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 37: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 38: ledgerlock.NodeStatus
-	(*ControlState)(nil),      // 39: ledgerlock.ControlState
+	(*Resume)(nil),            // 30: ledgerlock.Resume
+	(*NodeStatusCall)(nil),    // 31: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 32: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 33: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 34: ledgerlock.ControlCall
+	(*Retention)(nil),         // 35: ledgerlock.Retention
+	(*Release)(nil),           // 36: ledgerlock.Release
+	(*Listing)(nil),           // 37: ledgerlock.Listing
+	(*Followed)(nil),          // 38: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 39: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 40: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 41: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 42: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 43: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2560,43 +2645,48 @@ var file_client_proto_depIdxs = []int32{
 	22, // 11: ledgerlock.Request.list:type_name -> ledgerlock.List
 	23, // 12: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
 	24, // 13: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	25, // 14: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	26, // 15: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	27, // 16: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	28, // 17: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	29, // 18: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	30, // 19: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	31, // 20: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	32, // 21: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 22: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 23: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	33, // 24: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	34, // 25: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	4,  // 26: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 27: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 28: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 29: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 30: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 31: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 32: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 33: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 34: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 35: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 36: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 37: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 38: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	35, // 39: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	36, // 40: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	37, // 41: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	38, // 42: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	39, // 43: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	3,  // 44: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 45: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	18, // 14: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	25, // 15: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	26, // 16: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	27, // 17: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	28, // 18: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	29, // 19: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	30, // 20: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	31, // 21: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	32, // 22: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	33, // 23: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	34, // 24: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 25: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 26: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	35, // 27: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	36, // 28: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	4,  // 29: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 30: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 31: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 32: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 33: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 34: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 35: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 36: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 37: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 38: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 39: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 40: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 41: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	37, // 42: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	38, // 43: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	39, // 44: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	40, // 45: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	41, // 46: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	42, // 47: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	43, // 48: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	3,  // 49: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 50: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2608,6 +2698,7 @@ func file_client_proto_init() {
 	file_storage_proto_init()
 	file_watch_proto_init()
 	file_identity_proto_init()
+	file_resume_proto_init()
 	file_client_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
@@ -2620,12 +2711,15 @@ func file_client_proto_init() {
 		(*Request_List)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Unwatch)(nil),
+		(*Request_ShowProof)(nil),
 		(*Request_Follow)(nil),
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),
 		(*Request_ChangeMap)(nil),
 		(*Request_UseRoot)(nil),
+		(*Request_Resume)(nil),
 		(*Request_NodeStatus)(nil),
+		(*Request_NodeEvidence)(nil),
 		(*Request_InstallKeys)(nil),
 		(*Request_Control)(nil),
 		(*Request_Probe)(nil),
