@@ -23,25 +23,90 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskEvidence is what an anchor can tell of the directory on which a life began.
+type DiskEvidence int32
+
+const (
+	DiskEvidence_DISK_OWN        DiskEvidence = 0 // Nothing shows that it is other than the last warm life left it. A snapshot of a block device looks the same.
+	DiskEvidence_DISK_EMPTY      DiskEvidence = 1
+	DiskEvidence_DISK_COPY       DiskEvidence = 2 // Its files are a copy, are damaged, or are older than its witness.
+	DiskEvidence_DISK_UNREADABLE DiskEvidence = 3 // Its witness can't be read.
+	DiskEvidence_DISK_LEVEL_1    DiskEvidence = 4 // It was last used before the upgrade to level 2.
+	DiskEvidence_DISK_OUTRANKED  DiskEvidence = 5 // Another life has run in the anchor's place since.
+)
+
+// Enum value maps for DiskEvidence.
+var (
+	DiskEvidence_name = map[int32]string{
+		0: "DISK_OWN",
+		1: "DISK_EMPTY",
+		2: "DISK_COPY",
+		3: "DISK_UNREADABLE",
+		4: "DISK_LEVEL_1",
+		5: "DISK_OUTRANKED",
+	}
+	DiskEvidence_value = map[string]int32{
+		"DISK_OWN":        0,
+		"DISK_EMPTY":      1,
+		"DISK_COPY":       2,
+		"DISK_UNREADABLE": 3,
+		"DISK_LEVEL_1":    4,
+		"DISK_OUTRANKED":  5,
+	}
+)
+
+func (x DiskEvidence) Enum() *DiskEvidence {
+	p := new(DiskEvidence)
+	*p = x
+	return p
+}
+
+func (x DiskEvidence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskEvidence) Descriptor() protoreflect.EnumDescriptor {
+	return file_anchor_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskEvidence) Type() protoreflect.EnumType {
+	return &file_anchor_proto_enumTypes[0]
+}
+
+func (x DiskEvidence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskEvidence.Descriptor instead.
+func (DiskEvidence) EnumDescriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{0}
+}
+
 type AnchorReply_Status int32
 
 const (
 	AnchorReply_OK         AnchorReply_Status = 0
 	AnchorReply_OTHER_BOOT AnchorReply_Status = 1
 	AnchorReply_SUPERSEDED AnchorReply_Status = 2
+	AnchorReply_NOT_WARM   AnchorReply_Status = 310 // the life says why
+	AnchorReply_RETIRED    AnchorReply_Status = 311
 )
 
 // Enum value maps for AnchorReply_Status.
 var (
 	AnchorReply_Status_name = map[int32]string{
-		0: "OK",
-		1: "OTHER_BOOT",
-		2: "SUPERSEDED",
+		0:   "OK",
+		1:   "OTHER_BOOT",
+		2:   "SUPERSEDED",
+		310: "NOT_WARM",
+		311: "RETIRED",
 	}
 	AnchorReply_Status_value = map[string]int32{
 		"OK":         0,
 		"OTHER_BOOT": 1,
 		"SUPERSEDED": 2,
+		"NOT_WARM":   310,
+		"RETIRED":    311,
 	}
 )
 
@@ -56,11 +121,11 @@ func (x AnchorReply_Status) String() string {
 }
 
 func (AnchorReply_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_anchor_proto_enumTypes[0].Descriptor()
+	return file_anchor_proto_enumTypes[1].Descriptor()
 }
 
 func (AnchorReply_Status) Type() protoreflect.EnumType {
-	return &file_anchor_proto_enumTypes[0]
+	return &file_anchor_proto_enumTypes[1]
 }
 
 func (x AnchorReply_Status) Number() protoreflect.EnumNumber {
@@ -314,6 +379,7 @@ type AnchorRequest struct {
 	Moves         uint32                 `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"`     // of the anchor that is addressed
 	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`      // in a claim: the node's anchors that have ever moved
 	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
+	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: the node knows that its anchors have level 2, and where they are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +470,13 @@ func (x *AnchorRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *AnchorRequest) GetSet() *AnchorSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
 type AnchorReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -415,6 +488,7 @@ type AnchorReply struct {
 	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`             // answers a claim: the record was in a copy of the anchor's directory, so it may be old
 	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`          // in a connection's first reply, and whenever they have changed
 	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"` // how long the anchor's latest write to its disk took
+	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                  // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +586,537 @@ func (x *AnchorReply) GetSyncUs() int64 {
 	return 0
 }
 
+func (x *AnchorReply) GetLife() *AnchorLife {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+// AnchorSet lists the anchors that hold the records of the same nodes.
+type AnchorSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Anchors       []*AnchorInfo          `protobuf:"bytes,1,rep,name=anchors,proto3" json:"anchors,omitempty"` // by rising name; an anchor's index is its place
+	Budget        uint32                 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorSet) Reset() {
+	*x = AnchorSet{}
+	mi := &file_anchor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorSet) ProtoMessage() {}
+
+func (x *AnchorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorSet.ProtoReflect.Descriptor instead.
+func (*AnchorSet) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AnchorSet) GetAnchors() []*AnchorInfo {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *AnchorSet) GetBudget() uint32 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+// AnchorLife is a stretch of time through which an anchor has remembered everything.
+type AnchorLife struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
+	State         AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
+	Ranks         []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                    // the highest that it knows for each place
+	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                          // if it is attested: so many of the attested lives may have been put back
+	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                            // the highest count of moves under which the anchor has been addressed
+	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"` // OWN once the life is warm
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorLife) Reset() {
+	*x = AnchorLife{}
+	mi := &file_anchor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorLife) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorLife) ProtoMessage() {}
+
+func (x *AnchorLife) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorLife.ProtoReflect.Descriptor instead.
+func (*AnchorLife) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AnchorLife) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *AnchorLife) GetState() AnchorLifeState {
+	if x != nil {
+		return x.State
+	}
+	return AnchorLifeState_LIFE_NONE
+}
+
+func (x *AnchorLife) GetRanks() []uint64 {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *AnchorLife) GetBudget() uint32 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *AnchorLife) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *AnchorLife) GetDisk() DiskEvidence {
+	if x != nil {
+		return x.Disk
+	}
+	return DiskEvidence_DISK_OWN
+}
+
+// Retirement ends a cluster for good.
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Admin         string                 `protobuf:"bytes,1,opt,name=admin,proto3" json:"admin,omitempty"` // the anchor takes this from the caller's certificate
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_anchor_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Retirement) GetAdmin() string {
+	if x != nil {
+		return x.Admin
+	}
+	return ""
+}
+
+func (x *Retirement) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Retirement) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// AnchorGreeting is what an anchor sends to a peer, and what the peer answers.
+type AnchorGreeting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	Set           *AnchorSet             `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	Life          *AnchorLife            `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`
+	Retirement    *Retirement            `protobuf:"bytes,4,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	WantsNodes    bool                   `protobuf:"varint,5,opt,name=wants_nodes,json=wantsNodes,proto3" json:"wants_nodes,omitempty"` // in a request: the sender is filling itself
+	Nodes         []*AnchorState_Node    `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`                              // in the answer to that, from a warm or attested life
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorGreeting) Reset() {
+	*x = AnchorGreeting{}
+	mi := &file_anchor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorGreeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorGreeting) ProtoMessage() {}
+
+func (x *AnchorGreeting) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorGreeting.ProtoReflect.Descriptor instead.
+func (*AnchorGreeting) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AnchorGreeting) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *AnchorGreeting) GetSet() *AnchorSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *AnchorGreeting) GetLife() *AnchorLife {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *AnchorGreeting) GetRetirement() *Retirement {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+func (x *AnchorGreeting) GetWantsNodes() bool {
+	if x != nil {
+		return x.WantsNodes
+	}
+	return false
+}
+
+func (x *AnchorGreeting) GetNodes() []*AnchorState_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// AnchorCall is an admin's call to an anchor, which a node may pass on. With no action, it changes nothing.
+type AnchorCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Action:
+	//
+	//	*AnchorCall_Attest_
+	//	*AnchorCall_Retire
+	//	*AnchorCall_Prepare_
+	//	*AnchorCall_Start
+	Action        isAnchorCall_Action `protobuf_oneof:"action"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorCall) Reset() {
+	*x = AnchorCall{}
+	mi := &file_anchor_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorCall) ProtoMessage() {}
+
+func (x *AnchorCall) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorCall.ProtoReflect.Descriptor instead.
+func (*AnchorCall) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AnchorCall) GetAction() isAnchorCall_Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *AnchorCall) GetAttest() *AnchorCall_Attest {
+	if x != nil {
+		if x, ok := x.Action.(*AnchorCall_Attest_); ok {
+			return x.Attest
+		}
+	}
+	return nil
+}
+
+func (x *AnchorCall) GetRetire() *Retirement {
+	if x != nil {
+		if x, ok := x.Action.(*AnchorCall_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *AnchorCall) GetPrepare() *AnchorCall_Prepare {
+	if x != nil {
+		if x, ok := x.Action.(*AnchorCall_Prepare_); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *AnchorCall) GetStart() *AnchorSet {
+	if x != nil {
+		if x, ok := x.Action.(*AnchorCall_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+type isAnchorCall_Action interface {
+	isAnchorCall_Action()
+}
+
+type AnchorCall_Attest_ struct {
+	Attest *AnchorCall_Attest `protobuf:"bytes,1,opt,name=attest,proto3,oneof"`
+}
+
+type AnchorCall_Retire struct {
+	Retire *Retirement `protobuf:"bytes,2,opt,name=retire,proto3,oneof"`
+}
+
+type AnchorCall_Prepare_ struct {
+	Prepare *AnchorCall_Prepare `protobuf:"bytes,3,opt,name=prepare,proto3,oneof"` // at level 1: get warm, so that level 2 can start with no pause
+}
+
+type AnchorCall_Start struct {
+	Start *AnchorSet `protobuf:"bytes,4,opt,name=start,proto3,oneof"` // use level 2
+}
+
+func (*AnchorCall_Attest_) isAnchorCall_Action() {}
+
+func (*AnchorCall_Retire) isAnchorCall_Action() {}
+
+func (*AnchorCall_Prepare_) isAnchorCall_Action() {}
+
+func (*AnchorCall_Start) isAnchorCall_Action() {}
+
+// AnchorReport answers an AnchorCall, once its effect is durable.
+type AnchorReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the action was not taken
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // 1 or 2
+	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`         // names the life, or at level 1 the process
+	Set           *AnchorSet             `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`         // absent, like the life, until the anchor has been told its set
+	Life          *AnchorLife            `protobuf:"bytes,5,opt,name=life,proto3" json:"life,omitempty"`
+	Retirement    *Retirement            `protobuf:"bytes,6,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	Nodes         []*AnchorState_Node    `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
+	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
+	Written       []string               `protobuf:"bytes,10,rep,name=written,proto3" json:"written,omitempty"`                          // at level 1: the nodes that have written to this process
+	AutoResume    bool                   `protobuf:"varint,11,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorReport) Reset() {
+	*x = AnchorReport{}
+	mi := &file_anchor_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorReport) ProtoMessage() {}
+
+func (x *AnchorReport) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorReport.ProtoReflect.Descriptor instead.
+func (*AnchorReport) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AnchorReport) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *AnchorReport) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *AnchorReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AnchorReport) GetSet() *AnchorSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetLife() *AnchorLife {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetRetirement() *Retirement {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetNodes() []*AnchorState_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetPeers() []*AnchorReport_Peer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetRemembers() bool {
+	if x != nil {
+		return x.Remembers
+	}
+	return false
+}
+
+func (x *AnchorReport) GetWritten() []string {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *AnchorReport) GetAutoResume() bool {
+	if x != nil {
+		return x.AutoResume
+	}
+	return false
+}
+
 // AnchorState is an anchor's disk.
 type AnchorState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -520,13 +1125,18 @@ type AnchorState struct {
 	Witnessed       bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                    // the directory has had a witness file
 	UnconfirmedCopy bool                   `protobuf:"varint,101,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"` // no admin has said that the latest copy was a move
 	Counted         bool                   `protobuf:"varint,102,opt,name=counted,proto3" json:"counted,omitempty"`                                        // the directory has had a counter file
+	Level           uint32                 `protobuf:"varint,310,opt,name=level,proto3" json:"level,omitempty"`                                            // 2, or 0 for level 1
+	Set             *AnchorSet             `protobuf:"bytes,311,opt,name=set,proto3" json:"set,omitempty"`
+	Life            *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
+	Retirement      *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	FirstWord       bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AnchorState) Reset() {
 	*x = AnchorState{}
-	mi := &file_anchor_proto_msgTypes[5]
+	mi := &file_anchor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +1148,7 @@ func (x *AnchorState) String() string {
 func (*AnchorState) ProtoMessage() {}
 
 func (x *AnchorState) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[5]
+	mi := &file_anchor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +1161,7 @@ func (x *AnchorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorState.ProtoReflect.Descriptor instead.
 func (*AnchorState) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{5}
+	return file_anchor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnchorState) GetSequence() uint64 {
@@ -589,6 +1199,41 @@ func (x *AnchorState) GetCounted() bool {
 	return false
 }
 
+func (x *AnchorState) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *AnchorState) GetSet() *AnchorSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *AnchorState) GetLife() *AnchorLife {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *AnchorState) GetRetirement() *Retirement {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+func (x *AnchorState) GetFirstWord() bool {
+	if x != nil {
+		return x.FirstWord
+	}
+	return false
+}
+
 // AnchorWitness is the file by which an anchor recognizes the directory that it left.
 type AnchorWitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +1246,7 @@ type AnchorWitness struct {
 
 func (x *AnchorWitness) Reset() {
 	*x = AnchorWitness{}
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +1258,7 @@ func (x *AnchorWitness) String() string {
 func (*AnchorWitness) ProtoMessage() {}
 
 func (x *AnchorWitness) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +1271,7 @@ func (x *AnchorWitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorWitness.ProtoReflect.Descriptor instead.
 func (*AnchorWitness) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{6}
+	return file_anchor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AnchorWitness) GetFiles() []string {
@@ -650,6 +1295,170 @@ func (x *AnchorWitness) GetCounted() bool {
 	return false
 }
 
+type AnchorCall_Attest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"` // AnchorReport.id
+	Budget        uint32                 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	First         []*AnchorState_Node    `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"` // for a cluster's first start: the first record of each node
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorCall_Attest) Reset() {
+	*x = AnchorCall_Attest{}
+	mi := &file_anchor_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorCall_Attest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorCall_Attest) ProtoMessage() {}
+
+func (x *AnchorCall_Attest) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorCall_Attest.ProtoReflect.Descriptor instead.
+func (*AnchorCall_Attest) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *AnchorCall_Attest) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *AnchorCall_Attest) GetBudget() uint32 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *AnchorCall_Attest) GetFirst() []*AnchorState_Node {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+type AnchorCall_Prepare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // AnchorReport.id
+	Set           *AnchorSet             `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorCall_Prepare) Reset() {
+	*x = AnchorCall_Prepare{}
+	mi := &file_anchor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorCall_Prepare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorCall_Prepare) ProtoMessage() {}
+
+func (x *AnchorCall_Prepare) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorCall_Prepare.ProtoReflect.Descriptor instead.
+func (*AnchorCall_Prepare) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *AnchorCall_Prepare) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AnchorCall_Prepare) GetSet() *AnchorSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+type AnchorReport_Peer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // empty if the peer has answered the latest greeting
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorReport_Peer) Reset() {
+	*x = AnchorReport_Peer{}
+	mi := &file_anchor_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorReport_Peer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorReport_Peer) ProtoMessage() {}
+
+func (x *AnchorReport_Peer) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorReport_Peer.ProtoReflect.Descriptor instead.
+func (*AnchorReport_Peer) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *AnchorReport_Peer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AnchorReport_Peer) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type AnchorState_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -657,14 +1466,15 @@ type AnchorState_Node struct {
 	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	Moved         []*AnchorInfo          `protobuf:"bytes,5,rep,name=moved,proto3" json:"moved,omitempty"`
-	Copies        uint32                 `protobuf:"varint,100,opt,name=copies,proto3" json:"copies,omitempty"` // how often the directory has been copied since the node last wrote to it
+	Copies        uint32                 `protobuf:"varint,100,opt,name=copies,proto3" json:"copies,omitempty"`                        // how often the directory has been copied since the node last wrote to it
+	WrittenMs     int64                  `protobuf:"varint,310,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // when the record reached an anchor, by that anchor's clock; 0 if unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorState_Node) Reset() {
 	*x = AnchorState_Node{}
-	mi := &file_anchor_proto_msgTypes[7]
+	mi := &file_anchor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +1486,7 @@ func (x *AnchorState_Node) String() string {
 func (*AnchorState_Node) ProtoMessage() {}
 
 func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[7]
+	mi := &file_anchor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +1499,7 @@ func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorState_Node.ProtoReflect.Descriptor instead.
 func (*AnchorState_Node) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{5, 0}
+	return file_anchor_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *AnchorState_Node) GetName() string {
@@ -734,6 +1544,13 @@ func (x *AnchorState_Node) GetCopies() uint32 {
 	return 0
 }
 
+func (x *AnchorState_Node) GetWrittenMs() int64 {
+	if x != nil {
+		return x.WrittenMs
+	}
+	return 0
+}
+
 var File_anchor_proto protoreflect.FileDescriptor
 
 const file_anchor_proto_rawDesc = "" +
@@ -760,7 +1577,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
 	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xf7\x01\n" +
+	"mapVersion\"\xa1\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -769,7 +1586,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
 	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\bR\aconfirm\"\x80\x03\n" +
+	"\aconfirm\x18\b \x01(\bR\aconfirm\x12(\n" +
+	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\"\xca\x03\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
@@ -779,30 +1597,110 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copied\x18d \x01(\bR\x06copied\x126\n" +
 	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x12\x17\n" +
-	"\async_us\x18\a \x01(\x03R\x06syncUs\"0\n" +
+	"\async_us\x18\a \x01(\x03R\x06syncUs\x12+\n" +
+	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"M\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\"\xff\x02\n" +
+	"SUPERSEDED\x10\x02\x12\r\n" +
+	"\bNOT_WARM\x10\xb6\x02\x12\f\n" +
+	"\aRETIRED\x10\xb7\x02\"U\n" +
+	"\tAnchorSet\x120\n" +
+	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xc5\x01\n" +
+	"\n" +
+	"AnchorLife\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x05state\x12\x14\n" +
+	"\x05ranks\x18\x03 \x03(\x06R\x05ranks\x12\x16\n" +
+	"\x06budget\x18\x04 \x01(\rR\x06budget\x12\x14\n" +
+	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
+	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\"S\n" +
+	"\n" +
+	"Retirement\x12\x14\n" +
+	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x88\x02\n" +
+	"\x0eAnchorGreeting\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12'\n" +
+	"\x03set\x18\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12*\n" +
+	"\x04life\x18\x03 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x126\n" +
+	"\n" +
+	"retirement\x18\x04 \x01(\v2\x16.ledgerlock.RetirementR\n" +
+	"retirement\x12\x1f\n" +
+	"\vwants_nodes\x18\x05 \x01(\bR\n" +
+	"wantsNodes\x122\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\x9a\x03\n" +
+	"\n" +
+	"AnchorCall\x127\n" +
+	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
+	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12:\n" +
+	"\aprepare\x18\x03 \x01(\v2\x1e.ledgerlock.AnchorCall.PrepareH\x00R\aprepare\x12-\n" +
+	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1ah\n" +
+	"\x06Attest\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
+	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x1aB\n" +
+	"\aPrepare\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x03set\x18\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03setB\b\n" +
+	"\x06action\"\xd3\x03\n" +
+	"\fAnchorReport\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12'\n" +
+	"\x03set\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12*\n" +
+	"\x04life\x18\x05 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x126\n" +
+	"\n" +
+	"retirement\x18\x06 \x01(\v2\x16.ledgerlock.RetirementR\n" +
+	"retirement\x122\n" +
+	"\x05nodes\x18\a \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x123\n" +
+	"\x05peers\x18\b \x03(\v2\x1d.ledgerlock.AnchorReport.PeerR\x05peers\x12\x1c\n" +
+	"\tremembers\x18\t \x01(\bR\tremembers\x12\x18\n" +
+	"\awritten\x18\n" +
+	" \x03(\tR\awritten\x12\x1f\n" +
+	"\vauto_resume\x18\v \x01(\bR\n" +
+	"autoResume\x1a4\n" +
+	"\x04Peer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe6\x04\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
 	"\twitnessed\x18d \x01(\bR\twitnessed\x12)\n" +
 	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x12\x18\n" +
-	"\acounted\x18f \x01(\bR\acounted\x1a\xbc\x01\n" +
+	"\acounted\x18f \x01(\bR\acounted\x12\x15\n" +
+	"\x05level\x18\xb6\x02 \x01(\rR\x05level\x12(\n" +
+	"\x03set\x18\xb7\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12+\n" +
+	"\x04life\x18\xb8\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x127\n" +
+	"\n" +
+	"retirement\x18\xb9\x02 \x01(\v2\x16.ledgerlock.RetirementR\n" +
+	"retirement\x12\x1e\n" +
+	"\n" +
+	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x1a\xdc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12*\n" +
 	"\x06record\x18\x04 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
 	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
-	"\x06copies\x18d \x01(\rR\x06copies\"[\n" +
+	"\x06copies\x18d \x01(\rR\x06copies\x12\x1e\n" +
+	"\n" +
+	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMs\"[\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\acounted\x18\x03 \x01(\bR\acountedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\acounted\x18\x03 \x01(\bR\acounted*v\n" +
+	"\fDiskEvidence\x12\f\n" +
+	"\bDISK_OWN\x10\x00\x12\x0e\n" +
+	"\n" +
+	"DISK_EMPTY\x10\x01\x12\r\n" +
+	"\tDISK_COPY\x10\x02\x12\x13\n" +
+	"\x0fDISK_UNREADABLE\x10\x03\x12\x10\n" +
+	"\fDISK_LEVEL_1\x10\x04\x12\x12\n" +
+	"\x0eDISK_OUTRANKED\x10\x05B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_anchor_proto_rawDescOnce sync.Once
@@ -816,41 +1714,75 @@ func file_anchor_proto_rawDescGZIP() []byte {
 	return file_anchor_proto_rawDescData
 }
 
-var file_anchor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_anchor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_anchor_proto_goTypes = []any{
-	(AnchorReply_Status)(0),  // 0: ledgerlock.AnchorReply.Status
-	(*Stamp)(nil),            // 1: ledgerlock.Stamp
-	(*Promise)(nil),          // 2: ledgerlock.Promise
-	(*Record)(nil),           // 3: ledgerlock.Record
-	(*AnchorRequest)(nil),    // 4: ledgerlock.AnchorRequest
-	(*AnchorReply)(nil),      // 5: ledgerlock.AnchorReply
-	(*AnchorState)(nil),      // 6: ledgerlock.AnchorState
-	(*AnchorWitness)(nil),    // 7: ledgerlock.AnchorWitness
-	(*AnchorState_Node)(nil), // 8: ledgerlock.AnchorState.Node
-	(*Member)(nil),           // 9: ledgerlock.Member
-	(*AnchorInfo)(nil),       // 10: ledgerlock.AnchorInfo
-	(*AnchorHoldings)(nil),   // 11: ledgerlock.AnchorHoldings
+	(DiskEvidence)(0),          // 0: ledgerlock.DiskEvidence
+	(AnchorReply_Status)(0),    // 1: ledgerlock.AnchorReply.Status
+	(*Stamp)(nil),              // 2: ledgerlock.Stamp
+	(*Promise)(nil),            // 3: ledgerlock.Promise
+	(*Record)(nil),             // 4: ledgerlock.Record
+	(*AnchorRequest)(nil),      // 5: ledgerlock.AnchorRequest
+	(*AnchorReply)(nil),        // 6: ledgerlock.AnchorReply
+	(*AnchorSet)(nil),          // 7: ledgerlock.AnchorSet
+	(*AnchorLife)(nil),         // 8: ledgerlock.AnchorLife
+	(*Retirement)(nil),         // 9: ledgerlock.Retirement
+	(*AnchorGreeting)(nil),     // 10: ledgerlock.AnchorGreeting
+	(*AnchorCall)(nil),         // 11: ledgerlock.AnchorCall
+	(*AnchorReport)(nil),       // 12: ledgerlock.AnchorReport
+	(*AnchorState)(nil),        // 13: ledgerlock.AnchorState
+	(*AnchorWitness)(nil),      // 14: ledgerlock.AnchorWitness
+	(*AnchorCall_Attest)(nil),  // 15: ledgerlock.AnchorCall.Attest
+	(*AnchorCall_Prepare)(nil), // 16: ledgerlock.AnchorCall.Prepare
+	(*AnchorReport_Peer)(nil),  // 17: ledgerlock.AnchorReport.Peer
+	(*AnchorState_Node)(nil),   // 18: ledgerlock.AnchorState.Node
+	(*Member)(nil),             // 19: ledgerlock.Member
+	(*AnchorInfo)(nil),         // 20: ledgerlock.AnchorInfo
+	(*AnchorHoldings)(nil),     // 21: ledgerlock.AnchorHoldings
+	(AnchorLifeState)(0),       // 22: ledgerlock.AnchorLifeState
 }
 var file_anchor_proto_depIdxs = []int32{
-	9,  // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
-	1,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
-	1,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
-	2,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
-	3,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
-	10, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
-	0,  // 6: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
-	3,  // 7: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
-	10, // 8: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
-	11, // 9: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
-	8,  // 10: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	3,  // 11: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	10, // 12: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
+	2,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
+	2,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
+	3,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
+	4,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
+	20, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
+	7,  // 6: ledgerlock.AnchorRequest.set:type_name -> ledgerlock.AnchorSet
+	1,  // 7: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
+	4,  // 8: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
+	20, // 9: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
+	21, // 10: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
+	8,  // 11: ledgerlock.AnchorReply.life:type_name -> ledgerlock.AnchorLife
+	20, // 12: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
+	22, // 13: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
+	0,  // 14: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
+	7,  // 15: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
+	8,  // 16: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
+	9,  // 17: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
+	18, // 18: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
+	15, // 19: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
+	9,  // 20: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
+	16, // 21: ledgerlock.AnchorCall.prepare:type_name -> ledgerlock.AnchorCall.Prepare
+	7,  // 22: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
+	7,  // 23: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
+	8,  // 24: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
+	9,  // 25: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
+	18, // 26: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
+	17, // 27: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
+	18, // 28: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	7,  // 29: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
+	8,  // 30: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
+	9,  // 31: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
+	18, // 32: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
+	7,  // 33: ledgerlock.AnchorCall.Prepare.set:type_name -> ledgerlock.AnchorSet
+	4,  // 34: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	20, // 35: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }
@@ -859,13 +1791,19 @@ func file_anchor_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_anchor_proto_msgTypes[9].OneofWrappers = []any{
+		(*AnchorCall_Attest_)(nil),
+		(*AnchorCall_Retire)(nil),
+		(*AnchorCall_Prepare_)(nil),
+		(*AnchorCall_Start)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_anchor_proto_rawDesc), len(file_anchor_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
