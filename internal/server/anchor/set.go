@@ -50,12 +50,13 @@ type Set struct {
 	links              []*link
 	moved              []*pb.AnchorInfo // These are the links' anchors that have ever moved.
 	incarnation, nonce uint64
-	round              uint64     // This is the tag of the current round's claims.
-	record             *pb.Record // This is the newest record. It is nil before the first sufficient round.
-	anchored           uint64     // This is the highest counter that a majority has stored. It is 0 until the node has joined.
-	hurried            bool       // The node has stopped waiting for the last anchors, which may know of a higher claim.
-	unknown            bool       // Every anchor has answered, and none has a record.
-	peersAsked         bool       // The node has heard of every move that its peers could tell it of.
+	round              uint64           // This is the tag of the current round's claims.
+	record             *pb.Record       // This is the newest record. It is nil before the first sufficient round.
+	anchored           uint64           // This is the highest counter that a majority has stored. It is 0 until the node has joined.
+	hurried            bool             // The node has stopped waiting for the last anchors, which may know of a higher claim.
+	unknown            bool             // Every anchor has answered, and none has a record.
+	peersAsked         bool             // The node has heard of every move that its peers could tell it of.
+	fenced             map[*link]uint64 // These boots answered the last sufficient round, before the node had a record.
 	spares
 	confirmations
 }
@@ -186,7 +187,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 
 // raiseIncarnation starts afresh, on new connections, so that no answer to the old incarnation counts.
 func (s *Set) raiseIncarnation(above uint64) {
-	s.incarnation, s.record = max(s.incarnation+1, above), nil
+	s.incarnation, s.record, s.fenced = max(s.incarnation+1, above), nil, nil
 	s.round++
 	for _, l := range s.links {
 		l.claim, l.roster, l.stored = nil, 0, 0
@@ -208,6 +209,9 @@ func (s *Set) closeRound() {
 		return
 	}
 	if s.record == nil {
+		if !s.heldTogether() {
+			return
+		}
 		if s.mustAskPeers(round, highest) {
 			s.AskPeers()
 			return
@@ -255,4 +259,26 @@ func (s *Set) count() {
 	}
 	s.anchored, s.waitingSince = counter, s.Runtime.Elapsed()
 	s.Anchored(counter)
+}
+
+// heldTogether reports whether enough boots have answered two rounds in a row, and so held the claim at one moment. If not, it asks again.
+func (s *Set) heldTogether() bool {
+	var again tally
+	answered, news := map[*link]uint64{}, false
+	for _, l := range s.links {
+		if l.claim == nil {
+			continue
+		}
+		if answered[l] = l.claimBoot; s.fenced[l] != l.claimBoot {
+			news = true
+		} else if again.add(l.claim); l.claim.Record == nil {
+			again.empty++
+		}
+	}
+	if !news || again.sufficient(len(s.links), s.Budget) {
+		return true
+	}
+	s.fenced = answered
+	s.startRound()
+	return false
 }

@@ -27,11 +27,13 @@ const (
 type Hello_Purpose int32
 
 const (
-	Hello_REQUESTS Hello_Purpose = 0 // Request and Reply
-	Hello_TRANSFER Hello_Purpose = 2
-	Hello_ANCHOR   Hello_Purpose = 3
-	Hello_SEED     Hello_Purpose = 60 // an admin sends a shard's part of a backup
-	Hello_MAP      Hello_Purpose = 50 // MapNews
+	Hello_REQUESTS     Hello_Purpose = 0 // Request and Reply
+	Hello_TRANSFER     Hello_Purpose = 2
+	Hello_ANCHOR       Hello_Purpose = 3
+	Hello_SEED         Hello_Purpose = 60  // an admin sends a shard's part of a backup
+	Hello_ANCHOR_PEER  Hello_Purpose = 310 // AnchorGreeting
+	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
+	Hello_MAP          Hello_Purpose = 50  // MapNews
 	// Each feature level has its own purpose for Raft, so that a node refuses entries of a level that it lacks.
 	Hello_RAFT_LEVEL_1 Hello_Purpose = 150
 	Hello_RAFT         Hello_Purpose = 151
@@ -44,6 +46,8 @@ var (
 		2:   "TRANSFER",
 		3:   "ANCHOR",
 		60:  "SEED",
+		310: "ANCHOR_PEER",
+		311: "ANCHOR_ADMIN",
 		50:  "MAP",
 		150: "RAFT_LEVEL_1",
 		151: "RAFT",
@@ -53,6 +57,8 @@ var (
 		"TRANSFER":     2,
 		"ANCHOR":       3,
 		"SEED":         60,
+		"ANCHOR_PEER":  310,
+		"ANCHOR_ADMIN": 311,
 		"MAP":          50,
 		"RAFT_LEVEL_1": 150,
 		"RAFT":         151,
@@ -2347,7 +2353,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\xe1\x03\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\x87\x04\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2361,13 +2367,15 @@ const file_client_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
 	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
-	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"h\n" +
+	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"\x8d\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
 	"\n" +
 	"\x06ANCHOR\x10\x03\x12\b\n" +
-	"\x04SEED\x10<\x12\a\n" +
+	"\x04SEED\x10<\x12\x10\n" +
+	"\vANCHOR_PEER\x10\xb6\x02\x12\x11\n" +
+	"\fANCHOR_ADMIN\x10\xb7\x02\x12\a\n" +
 	"\x03MAP\x102\x12\x11\n" +
 	"\fRAFT_LEVEL_1\x10\x96\x01\x12\t\n" +
 	"\x04RAFT\x10\x97\x01\"\x04\b\x01\x10\x01\"B\n" +

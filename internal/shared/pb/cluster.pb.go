@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AnchorLifeState says whether an anchor may vouch for what it holds.
+type AnchorLifeState int32
+
+const (
+	AnchorLifeState_LIFE_NONE      AnchorLifeState = 0
+	AnchorLifeState_LIFE_COLD      AnchorLifeState = 1 // It may have forgotten something.
+	AnchorLifeState_LIFE_ATTESTED  AnchorLifeState = 2 // An admin has given the word for its disk. It answers its peers.
+	AnchorLifeState_LIFE_WARM      AnchorLifeState = 3 // It has been filled, and answers nodes too.
+	AnchorLifeState_LIFE_OUTRANKED AnchorLifeState = 4 // Another life has taken its place.
+)
+
+// Enum value maps for AnchorLifeState.
+var (
+	AnchorLifeState_name = map[int32]string{
+		0: "LIFE_NONE",
+		1: "LIFE_COLD",
+		2: "LIFE_ATTESTED",
+		3: "LIFE_WARM",
+		4: "LIFE_OUTRANKED",
+	}
+	AnchorLifeState_value = map[string]int32{
+		"LIFE_NONE":      0,
+		"LIFE_COLD":      1,
+		"LIFE_ATTESTED":  2,
+		"LIFE_WARM":      3,
+		"LIFE_OUTRANKED": 4,
+	}
+)
+
+func (x AnchorLifeState) Enum() *AnchorLifeState {
+	p := new(AnchorLifeState)
+	*p = x
+	return p
+}
+
+func (x AnchorLifeState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AnchorLifeState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (AnchorLifeState) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[0]
+}
+
+func (x AnchorLifeState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AnchorLifeState.Descriptor instead.
+func (AnchorLifeState) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // ClusterMap is what the control group tells every node. It holds no secret.
 type ClusterMap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1775,10 +1831,12 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 type AnchorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`      // empty if it stores this node's writes
-	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"` // of the anchor, as this node knows it
-	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`  // absent unless the node is connected to it
-	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`    // absent unless it is much slower than the node's other anchors
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
+	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
+	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`                          // absent unless the node is connected to it
+	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
+	Life          AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE at level 1, and unless the node is connected to it
+	Retired       bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,6 +1904,20 @@ func (x *AnchorStatus) GetSlowness() *Slowness {
 		return x.Slowness
 	}
 	return nil
+}
+
+func (x *AnchorStatus) GetLife() AnchorLifeState {
+	if x != nil {
+		return x.Life
+	}
+	return AnchorLifeState_LIFE_NONE
+}
+
+func (x *AnchorStatus) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 // AnchorHoldings names the nodes whose records an anchor holds. It has lost the record of any other, or has only a copy.
@@ -2299,13 +2371,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xcb\x01\n" +
+	"_known_map\"\x98\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
 	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x126\n" +
 	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x120\n" +
-	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\b\n" +
+	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
+	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
+	"\aretired\x18\xb7\x02 \x01(\bR\aretiredB\b\n" +
 	"\x06_moves\">\n" +
 	"\x0eAnchorHoldings\x12\x18\n" +
 	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +
@@ -2321,7 +2395,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\fcopied_bytes\x18\b \x01(\x04H\x00R\vcopiedBytes\x88\x01\x01\x12-\n" +
 	"\x05store\x18< \x01(\v2\x17.ledgerlock.StoreStatusR\x05store\x124\n" +
 	"\afigures\x18P \x01(\v2\x1a.ledgerlock.ReplicaFiguresR\afiguresB\x0f\n" +
-	"\r_copied_bytesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\r_copied_bytes*e\n" +
+	"\x0fAnchorLifeState\x12\r\n" +
+	"\tLIFE_NONE\x10\x00\x12\r\n" +
+	"\tLIFE_COLD\x10\x01\x12\x11\n" +
+	"\rLIFE_ATTESTED\x10\x02\x12\r\n" +
+	"\tLIFE_WARM\x10\x03\x12\x12\n" +
+	"\x0eLIFE_OUTRANKED\x10\x04B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -2335,89 +2415,92 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cluster_proto_goTypes = []any{
-	(*ClusterMap)(nil),         // 0: ledgerlock.ClusterMap
-	(*Value)(nil),              // 1: ledgerlock.Value
-	(*NodeInfo)(nil),           // 2: ledgerlock.NodeInfo
-	(*NewAddress)(nil),         // 3: ledgerlock.NewAddress
-	(*AnchorInfo)(nil),         // 4: ledgerlock.AnchorInfo
-	(*ShardInfo)(nil),          // 5: ledgerlock.ShardInfo
-	(*Origin)(nil),             // 6: ledgerlock.Origin
-	(*Member)(nil),             // 7: ledgerlock.Member
-	(*MapChange)(nil),          // 8: ledgerlock.MapChange
-	(*MapNews)(nil),            // 9: ledgerlock.MapNews
-	(*Settings)(nil),           // 10: ledgerlock.Settings
-	(*Keyring)(nil),            // 11: ledgerlock.Keyring
-	(*ControlState)(nil),       // 12: ledgerlock.ControlState
-	(*ControlCall)(nil),        // 13: ledgerlock.ControlCall
-	(*RotateKeys)(nil),         // 14: ledgerlock.RotateKeys
-	(*ClusterStatusCall)(nil),  // 15: ledgerlock.ClusterStatusCall
-	(*NodeStatusCall)(nil),     // 16: ledgerlock.NodeStatusCall
-	(*ClusterStatus)(nil),      // 17: ledgerlock.ClusterStatus
-	(*ShardStatus)(nil),        // 18: ledgerlock.ShardStatus
-	(*NodeStatus)(nil),         // 19: ledgerlock.NodeStatus
-	(*AnchorStatus)(nil),       // 20: ledgerlock.AnchorStatus
-	(*AnchorHoldings)(nil),     // 21: ledgerlock.AnchorHoldings
-	(*ReplicaStatus)(nil),      // 22: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 23: ledgerlock.MapChange.Settle
-	(*ControlCall_Rotate)(nil), // 24: ledgerlock.ControlCall.Rotate
-	(*Loss)(nil),               // 25: ledgerlock.Loss
-	(*Release)(nil),            // 26: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 27: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 28: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 29: ledgerlock.NodeFigures
-	(*Slowness)(nil),           // 30: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 31: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 32: ledgerlock.ReplicaFigures
+	(AnchorLifeState)(0),       // 0: ledgerlock.AnchorLifeState
+	(*ClusterMap)(nil),         // 1: ledgerlock.ClusterMap
+	(*Value)(nil),              // 2: ledgerlock.Value
+	(*NodeInfo)(nil),           // 3: ledgerlock.NodeInfo
+	(*NewAddress)(nil),         // 4: ledgerlock.NewAddress
+	(*AnchorInfo)(nil),         // 5: ledgerlock.AnchorInfo
+	(*ShardInfo)(nil),          // 6: ledgerlock.ShardInfo
+	(*Origin)(nil),             // 7: ledgerlock.Origin
+	(*Member)(nil),             // 8: ledgerlock.Member
+	(*MapChange)(nil),          // 9: ledgerlock.MapChange
+	(*MapNews)(nil),            // 10: ledgerlock.MapNews
+	(*Settings)(nil),           // 11: ledgerlock.Settings
+	(*Keyring)(nil),            // 12: ledgerlock.Keyring
+	(*ControlState)(nil),       // 13: ledgerlock.ControlState
+	(*ControlCall)(nil),        // 14: ledgerlock.ControlCall
+	(*RotateKeys)(nil),         // 15: ledgerlock.RotateKeys
+	(*ClusterStatusCall)(nil),  // 16: ledgerlock.ClusterStatusCall
+	(*NodeStatusCall)(nil),     // 17: ledgerlock.NodeStatusCall
+	(*ClusterStatus)(nil),      // 18: ledgerlock.ClusterStatus
+	(*ShardStatus)(nil),        // 19: ledgerlock.ShardStatus
+	(*NodeStatus)(nil),         // 20: ledgerlock.NodeStatus
+	(*AnchorStatus)(nil),       // 21: ledgerlock.AnchorStatus
+	(*AnchorHoldings)(nil),     // 22: ledgerlock.AnchorHoldings
+	(*ReplicaStatus)(nil),      // 23: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 24: ledgerlock.MapChange.Settle
+	(*ControlCall_Rotate)(nil), // 25: ledgerlock.ControlCall.Rotate
+	(*Loss)(nil),               // 26: ledgerlock.Loss
+	(*Release)(nil),            // 27: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 28: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 29: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 30: ledgerlock.NodeFigures
+	(*Slowness)(nil),           // 31: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 32: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 33: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
-	2,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
-	4,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
-	5,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
-	10, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
-	1,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
-	2,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	7,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
-	6,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	25, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
-	7,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
-	1,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	10, // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
-	2,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
-	4,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
-	5,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	23, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	3,  // 16: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	26, // 17: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
-	0,  // 18: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	3,  // 19: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
-	11, // 20: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	0,  // 21: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	24, // 22: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	8,  // 23: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	0,  // 24: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	11, // 25: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	0,  // 26: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	19, // 27: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	18, // 28: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	27, // 29: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	3,  // 30: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	20, // 31: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	22, // 32: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	28, // 33: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	29, // 34: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	30, // 35: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	21, // 36: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	30, // 37: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	31, // 38: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	32, // 39: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	11, // 40: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
+	5,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
+	6,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
+	11, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
+	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
+	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
+	8,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
+	7,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
+	26, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	8,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	2,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
+	11, // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	3,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
+	5,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	6,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	24, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	4,  // 16: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
+	27, // 17: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	1,  // 18: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	4,  // 19: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
+	12, // 20: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 21: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	25, // 22: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	9,  // 23: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 24: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	12, // 25: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	1,  // 26: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	20, // 27: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	19, // 28: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	28, // 29: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	4,  // 30: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	21, // 31: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	23, // 32: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	29, // 33: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	30, // 34: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	31, // 35: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	22, // 36: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	31, // 37: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 38: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	32, // 39: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	33, // 40: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	12, // 41: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2438,13 +2521,14 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_cluster_proto_goTypes,
 		DependencyIndexes: file_cluster_proto_depIdxs,
+		EnumInfos:         file_cluster_proto_enumTypes,
 		MessageInfos:      file_cluster_proto_msgTypes,
 	}.Build()
 	File_cluster_proto = out.File
