@@ -63,7 +63,6 @@ func TestARunningClientHearsOfAnotherProcessesAcknowledgement(t *testing.T) {
 		s.wipe()
 		s.startEpoch()
 
-		must.Get(s.app.Dir(disk).Lock()) // A busy process may never let go of this.
 		_, err := command.Head(s.ctx, object)
 		loss, _ := errors.AsType[*LossError](err)
 		s.is(errors.Join(command.AcknowledgeLoss(s.ctx, loss), command.Close()), nil)
@@ -83,9 +82,7 @@ func TestASessionWithNothingToReportStillNoticesALoss(t *testing.T) {
 		head := s.put(c, "a").Receipt.Head()
 		session := must.Get(c.Open(s.ctx, object))
 		s.startEpoch()
-		_, err := versions(session.Missed(s.ctx))
-		s.is(err, ErrFenced)
-		_, err = versions(session.MissedSince(s.ctx, head))
+		_, err := versions(session.MissedSince(s.ctx, head))
 		s.is(err, ErrFenced)
 	})
 }

@@ -316,7 +316,7 @@ func (w *write) resolved(r result) action {
 
 func (w *write) conclude() action {
 	f := w.last
-	w.verdict = w.report(f.verdictOn(w.mine))
+	w.verdict = f.verdictOn(w.mine)
 	w.verdict.Earlier = f.Reason != proof.Resolved && w.isEarlier(f)
 	if w.verdict.Outcome == Closed {
 		w.verdict.Cause = w.cause
@@ -359,12 +359,4 @@ func (w *write) failed(err error) (Verdict, error) {
 		return v, nil
 	}
 	return v, err
-}
-
-// report moves the cursor over a commit that the application is about to be told of.
-func (k *call) report(v Verdict) Verdict {
-	if v.Outcome == Committed {
-		k.known.heads.Reported(Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}, v.Receipt.Head())
-	}
-	return v
 }

@@ -125,7 +125,7 @@ func (c *Client) DefaultStateDir() (string, error) {
 func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool) }
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
-// An error says nothing about any verdict. It may mean that [Client.InDoubt] will return an intent whose verdict was told.
+// An error says nothing about any verdict. It may mean that [Client.InDoubt] will list an intent that has been settled.
 func (c *Client) Close() error {
 	if c.pool.Close(); c.sharesState {
 		return nil

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // driver carries out a write's actions, and decides nothing. It has no goroutine or timer of its own: its owner, a blocking
@@ -23,8 +22,6 @@ type driver struct {
 	wake host.Notifier
 	// shared is set if the owner looks after other writes too, so that whatever waits needs a goroutine.
 	shared bool
-	// underWay is set from the first save to the end. Meanwhile InDoubt gives the intent to nobody.
-	underWay bool
 
 	action  action
 	started bool // The action is under way, as one of these:
@@ -66,10 +63,6 @@ func (d *driver) advance() (wait time.Duration, ended bool) {
 			d.abandonTurn(d.ctx)
 		}
 	}
-	if d.underWay {
-		d.underWay = false
-		d.state.End(d.object, d.id)
-	}
 	return 0, true
 }
 
@@ -89,7 +82,7 @@ func (d *driver) perform() (result, time.Duration) {
 		return d.save()
 	case doSettle:
 		if d.usesDirectory() {
-			d.bufferHeld = !d.state.Conclude(d.object, d.id, d.last.Kind == proof.Receipt)
+			d.bufferHeld = !d.state.Drop(d.object, d.id)
 			return result{}, 0
 		}
 		return d.block(func() result { d.intents.Settle(d.object, d.id); return result{} })
@@ -135,21 +128,6 @@ func (d *driver) block(f func() result) (result, time.Duration) {
 // usesDirectory is false if the intents are in a store of the caller's, whose every method may wait.
 func (c *Client) usesDirectory() bool { return c.intents == IntentStore(c.state) }
 
-// drop lets go of the intent of a verdict that the caller is about to be given.
-// One that may have committed stays for a call that is under way, which may yet end as Unknown, and be repeated.
-func (c *Client) drop(v Verdict) {
-	switch mayHaveCommitted := v.Outcome == Unknown || v.Receipt != nil; {
-	case mayHaveCommitted && c.state.MayBeTold(v.Object, v.ID):
-		if v.Receipt != nil && c.usesDirectory() {
-			c.state.NoteListed(v.Object, v.ID)
-		}
-	case c.usesDirectory():
-		c.state.Conclude(v.Object, v.ID, mayHaveCommitted)
-	default:
-		c.intents.Settle(v.Object, v.ID)
-	}
-}
-
 func (d *driver) load() (result, time.Duration) {
 	if d.usesDirectory() {
 		if data, ok := d.state.TryLoad(d.object, d.id); ok {
@@ -173,10 +151,6 @@ func (d *driver) save() (result, time.Duration) {
 	if err := d.ctx.Err(); err != nil {
 		return result{err: err}, 0
 	}
-	if !d.underWay {
-		d.underWay = true
-		d.state.Begin(d.object, d.id)
-	}
 	d.fitTurn(d.ctx)
 	d.link = d.pool.NewCall(d.ctx, d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
@@ -190,7 +164,7 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	var err error
 	d.bufferHeld = true
-	if d.saving, err = d.state.StartOwnSave(d.object, d.id, d.sending.saved, d.kind == kindPutAt, d.wake, d.link); err != nil {
+	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
 		return d.saveResult(err), 0
 	}
 	return result{}, link.MaxOwnerSleep

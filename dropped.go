@@ -3,8 +3,6 @@ package ledgerlock
 import (
 	"errors"
 	"fmt"
-
-	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 // DroppedError says that a history retention has dropped the start of an object's chain. It matches ErrDropped.
@@ -43,17 +41,6 @@ func fromOldest(yield func(Verdict, error) bool) func(Verdict, error) bool {
 			return true
 		}
 		started = true
-		return yield(v, err)
-	}
-}
-
-// notingGaps moves the cursor over dropped history that the application is about to be told of,
-// or one that stops at every error would never get past it.
-func (k *call) notingGaps(cursor intent.Mark, yield func(Verdict, error) bool) func(Verdict, error) bool {
-	return func(v Verdict, err error) bool {
-		if gap, ok := errors.AsType[*DroppedError](err); ok {
-			k.known.heads.ReportedSince(cursor, gap.Through)
-		}
 		return yield(v, err)
 	}
 }

@@ -49,7 +49,7 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 }
 
 func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	return answerOf(f.client.lookupID(ctx, object, id))
+	return answerOf(f.client.Lookup(ctx, object, id))
 }
 
 func (f fleetClient) Check(ctx context.Context, object string, id ID, contents []byte, settle bool) (fleet.Answer, error) {
@@ -64,8 +64,7 @@ func (f fleetClient) Check(ctx context.Context, object string, id ID, contents [
 	if found != nil {
 		v := found.verdictOn(w.identify(found.secret))
 		if v.Earlier = true; settle {
-			w.drop(v) // A run that was killed left this intent.
-			w.report(v)
+			w.intents.Settle(object, id) // A run that was killed left this intent.
 		}
 		return answerOf(v, nil)
 	}

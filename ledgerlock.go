@@ -60,7 +60,7 @@ type (
 	//	Load(ctx context.Context, object string, id ID) ([]byte, error)
 	//	// Unsettled returns the IDs of an object's stored requests.
 	//	Unsettled(ctx context.Context, object string) ([]ID, error)
-	//	// Settle drops a request, if it is there. That need be durable only for a caller of InDoubt.
+	//	// Settle drops a request, if it is there. That need not be durable.
 	//	Settle(object string, id ID)
 	IntentStore = intent.Store
 )

@@ -60,8 +60,7 @@ func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
 
 // AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.
 // Their IDs are too old to tell, and can never commit again, so a change that is still wanted needs a new ID.
-// Every session from before the loss is fenced. The next one's Missed starts again from the first version,
-// since nothing shows how far the history that was kept is the one that the application knows.
+// Every session from before the loss is fenced. MissedSince fails with ErrNotFound for an applied head that was lost.
 func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	if loss == nil || loss.statement == nil {
 		return errors.New("only a loss that the authority has stated can be acknowledged")

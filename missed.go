@@ -58,39 +58,6 @@ func (s *Session) missedSince(ctx context.Context, applied Head, yield func(Verd
 	return err
 }
 
-// Missed yields the versions that committed before the session opened, and that this state directory has no record
-// of reporting: those of other writers, of intents in doubt, and of intents lost with a restored disk.
-// An application that must act on every version uses [Session.MissedSince], since only it knows what it has acted on.
-//
-// Once Missed has run to its end, later sessions start after those versions. The application's own commit counts as
-// reported once it has committed to the object again, or has closed the client. A version may be reported twice.
-// A [DroppedError] stands for those that a history retention has dropped.
-// After an accepted loss it fails with ErrFenced, since the history that the session opened on may be gone.
-func (s *Session) Missed(ctx context.Context) iter.Seq2[Verdict, error] {
-	return func(yield func(Verdict, error) bool) {
-		if err := s.missed(ctx, yield); err != nil {
-			yield(Verdict{}, err)
-		}
-	}
-}
-
-func (s *Session) missed(ctx context.Context, yield func(Verdict, error) bool) error {
-	k, err := s.client.begin(ctx, s.object)
-	if err != nil {
-		return err
-	}
-	if s.cursor.Version >= s.openedAt.Version {
-		if err := s.checkEpoch(ctx, &k); err != nil {
-			return err
-		}
-	}
-	finished, err := k.walk(ctx, s.cursor.Head, &s.openedAt, s.inItsEpoch(&k), k.notingGaps(s.cursor, yield))
-	if finished && !s.known.heads.ReportedSince(s.cursor, s.openedAt) {
-		return s.overtaken()
-	}
-	return err
-}
-
 // inItsEpoch reads only from the history that the session opened on.
 func (s *Session) inItsEpoch(k *call) reader {
 	return func(ctx context.Context, read *pb.Read) (page, error) {

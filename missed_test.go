@@ -15,7 +15,6 @@ func TestMissedSinceGoesByWhatTheApplicationHasApplied(t *testing.T) {
 		c := s.client()
 		one, two := s.put(c, "1").Receipt.Head(), s.put(c, "2").Receipt.Head()
 		s.doubt(c, "3", true)
-		s.missed(c)
 		session := must.Get(c.Open(s.ctx, object))
 		for applied, want := range map[Head]string{{}: "[1 2 3]", one: "[2 3]", {Version: 2}: "[3]", session.Head(): "[]"} {
 			for range 2 {
@@ -30,41 +29,21 @@ func TestMissedSinceGoesByWhatTheApplicationHasApplied(t *testing.T) {
 	})
 }
 
-func TestMissedShowsAReceiptThatAKilledProgramMayNotHaveApplied(t *testing.T) {
+func TestMissedSinceShowsAReceiptThatAProgramFailedToApplyBeforeItClosed(t *testing.T) {
 	play(t, func(s *stage) {
 		disk := s.NewDisk("state")
 		c := s.clientOn(disk)
-		s.put(c, "1")
-		s.put(c, "2")
-		s.sleep(time.Minute)
-		s.equal("after a kill", s.missed(s.clientOn(disk.Copy())), "[2]")
+		applied := s.put(c, "1").Receipt.Head()
+		s.put(c, "never applied")
 		s.is(c.Close(), nil)
-		s.equal("after a clean end", s.missed(s.clientOn(disk)), "[]")
+		session := must.Get(s.clientOn(disk).Open(s.ctx, object))
+		s.equal("missed", must.Get(versions(session.MissedSince(s.ctx, applied))), "[2]")
 	})
 }
 
 // commandOn returns a client as the ledgerlock command sets it up.
 func (s *stage) commandOn(disk *machine.Disk) *Client {
 	return s.clientWith(nil, func(c *setup.Client) { c.Dir, c.OnState = s.app.Dir(disk), (*intent.Directory).UseForCommand })
-}
-
-func TestTheCommandHasACursorOfItsOwn(t *testing.T) {
-	play(t, func(s *stage) {
-		disk := s.NewDisk("state")
-		missed := func(c *Client) []Version {
-			defer c.Close()
-			return s.missed(c)
-		}
-		s.put(s.client(), "1")
-		s.equal("the program", missed(s.clientOn(disk)), "[1]")
-		s.put(s.client(), "2")
-		s.equal("the command", missed(s.commandOn(disk)), "[2]")
-		command := s.commandOn(disk)
-		s.put(command, "3")
-		s.is(command.Close(), nil)
-		s.equal("the command again", missed(s.commandOn(disk)), "[]")
-		s.equal("the program again", missed(s.clientOn(disk)), "[2 3]")
-	})
 }
 
 func TestAReleasedIntentIsDroppedThoughAnotherProcessKeepsTheLock(t *testing.T) {

@@ -16,8 +16,14 @@ import (
 //
 // A closure on a misspelt object would be read as the verdict of a change that may have committed. So if the object has
 // no version, and no intent or verdict for the ID, and the state directory knows the ID on another, it closes nothing, and returns ErrNotFound.
+// If the name is right, use [Client.ResolveCreation].
 func (c *Client) Resolve(ctx context.Context, object string, id ID) (Verdict, error) {
 	return c.resolveID(ctx, object, id, true)
+}
+
+// ResolveCreation is [Client.Resolve] for a change that would create its object. It takes the name as it is.
+func (c *Client) ResolveCreation(ctx context.Context, object string, id ID) (Verdict, error) {
+	return c.resolveID(ctx, object, id, false)
 }
 
 func (c *Client) resolveID(ctx context.Context, object string, id ID, mayBeMisspelt bool) (Verdict, error) {
@@ -33,10 +39,10 @@ func (c *Client) resolveID(ctx context.Context, object string, id ID, mayBeMissp
 		return w.failed(err)
 	}
 	v := w.settle(ctx, id, saved)
-	if v.Outcome != Unknown {
-		c.intents.Settle(object, id) // A caller that knows the ID speaks for its sender, of whatever kind.
+	if v.Outcome != Unknown || errors.Is(v.Cause, ErrTooOld) { // An ID that is too old can never commit, nor get a verdict.
+		c.intents.Settle(object, id)
 	}
-	return w.report(v), nil
+	return v, nil
 }
 
 // checkSpelling refuses an object that seems to be a slip for another. One ID may be in use on many objects, though.
@@ -62,7 +68,7 @@ func (k *call) checkSpelling(ctx context.Context, id ID) error {
 	} else if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: %q has no version and no intent, and this client knows the ID on %q", ErrNotFound, k.object, others[0])
+	return fmt.Errorf("%w: %q has no version and no intent, and this client knows the ID on %q. If the name is right, resolve it as a creation", ErrNotFound, k.object, others[0])
 }
 
 // settle resolves an ID, whose unsettled request may be nil.
@@ -87,19 +93,7 @@ func (k *call) resolve(ctx context.Context, id ID) (*fact, error) {
 
 // Lookup returns the ID's verdict, and changes nothing. If there is none yet, it is Unknown with ErrNoVerdict
 // as its Cause, and the ID may still commit. An error means that the authority gave no answer.
-//
-// The ID's intent stays, since the caller may not be its sender. See [Client.InDoubt] for what then becomes of it.
 func (c *Client) Lookup(ctx context.Context, object string, id ID) (Verdict, error) {
-	v, err := c.lookupID(ctx, object, id)
-	if v.Outcome == Committed && c.usesDirectory() {
-		if err = c.state.NoteShown(ctx, object, id); err != nil {
-			return Verdict{Object: object, ID: id, Cause: err}, err
-		}
-	}
-	return v, err
-}
-
-func (c *Client) lookupID(ctx context.Context, object string, id ID) (Verdict, error) {
 	var f *fact
 	k, err := c.begin(ctx, object)
 	if err == nil {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -19,13 +18,11 @@ import (
 // Session is an object's only writer, until another takes the fence. It never opens again by itself.
 // It is safe for concurrent use, and needs no closing.
 type Session struct {
-	client   *Client
-	object   string
-	known    known
-	writer   proof.Writer
-	cursor   intent.Mark // The application had been told of everything up to here when the session opened.
-	openedAt Head
-	settled  []Verdict
+	client  *Client
+	object  string
+	known   known
+	writer  proof.Writer
+	settled []Verdict
 
 	mu     sync.Mutex
 	head   Head
@@ -44,11 +41,10 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{client: c, object: object, known: k.known, writer: state.Fence, openedAt: state.Head, head: state.Head}
+	s := &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head}
 	if s.settled, err = k.settleAll(ctx); err != nil {
 		return nil, err
 	}
-	s.cursor = k.known.heads.Mark()
 	return s, nil
 }
 
@@ -107,7 +103,7 @@ func (k *call) settleAll(ctx context.Context) ([]Verdict, error) {
 		return nil, *failure.Load()
 	}
 	for _, v := range verdicts {
-		k.drop(v)
+		k.intents.Settle(k.object, v.ID)
 	}
 	return verdicts, nil
 }

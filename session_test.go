@@ -20,10 +20,6 @@ func versions(verdicts iter.Seq2[Verdict, error]) (list []Version, err error) {
 	return list, nil
 }
 
-func (s *stage) missed(c *Client) []Version {
-	return must.Get(versions(must.Get(c.Open(s.ctx, object)).Missed(s.ctx)))
-}
-
 func TestOpenSettlesIntents(t *testing.T) {
 	play(t, func(s *stage) {
 		disk := s.NewDisk("state")
@@ -35,27 +31,6 @@ func TestOpenSettlesIntents(t *testing.T) {
 		s.equal("settled", []any{len(got), got[0].ID, got[0].Outcome, got[1].ID, got[1].Outcome}, []any{2, committed, Committed, lost, Closed})
 		s.equal("head", session.Head(), got[0].Receipt.Head())
 		s.equal("settled again", must.Get(c.Open(s.ctx, object)).Settled(), "[]")
-	})
-}
-
-func TestNoVersionGoesUnreported(t *testing.T) {
-	play(t, func(s *stage) {
-		disk := s.NewDisk("state")
-		c := s.clientOn(disk)
-		s.put(c, "1")
-		s.equal("after its own commit", s.missed(c), "[]")
-		s.is(c.Close(), nil)
-		snapshot := disk.Copy()
-
-		c = s.clientOn(disk)
-		s.put(s.client(), "2")
-		s.put(c, "3")
-		must.Get(c.Get(s.ctx, object))
-		must.Get(c.Open(s.ctx, object)).Missed(s.ctx)(func(Verdict, error) bool { return false })
-		s.equal("after a gap", s.missed(c), "[2 3]")
-		s.equal("once reported", s.missed(c), "[]")
-		s.equal("after a restore", s.missed(s.clientOn(snapshot)), "[2 3]")
-		s.equal("after a wipe", s.missed(s.client()), "[1 2 3]")
 	})
 }
 

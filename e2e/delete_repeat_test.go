@@ -42,7 +42,6 @@ func TestALostDeletionGetsItsVerdictAfterAnotherHasDeletedTheObject(t *testing.T
 		// This is what a line with --id leaves behind if its request is lost.
 		state := intent.New(host.Real, cluster, func() (host.Dir, error) { return host.OpenDir(sh.state) })
 		check(t, state.Save(patient(t), object, id, catcher.request))
-		check(t, state.NoteShown(patient(t), object, id))
 		check(t, state.Close())
 
 		other.run(ok, "delete", object)

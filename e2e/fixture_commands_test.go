@@ -25,7 +25,7 @@ type unfinished struct {
 // commands leaves an intent of commit, an agent's record, half a rollout and a deletion.
 func (a *author) commands() {
 	t, sh := a.t, a.admin()
-	sh.redirected(`>"$0"`, "/dev/full").with("untold").spawn("commit", "command/untold", "-").code()
+	sh.killBeforeVerdict("command/untold", "untold")
 	check(t, local.CopyDir(sh.state, a.Path(fixtureCommandState)))
 	a.Unfinished = &unfinished{Untold: a.admin().run(ok, "log", "command/untold", "--json").verdict("committed").ID, Rollout: sh.newID()}
 
@@ -46,7 +46,8 @@ func (a *author) commands() {
 func (u *unfinished) finish(c cluster) {
 	sh := c.admin()
 	sh.state = c.Path(fixtureCommandState)
-	sh.with("untold").run(ok, "commit", "command/untold", "-", "--json").commits(u.Untold, 1)
+	sh.with("untold").run(unknown, "commit", "command/untold", "-", "--json").refusesFor(u.Untold)
+	sh.with("untold").run(ok, "commit", "command/untold", "-", "--json", "--id", u.Untold).commits(u.Untold, 1)
 	sh.isAt("command/untold", 1)
 	sh.run(failed, "get", "command/deleted").says("deleted")
 

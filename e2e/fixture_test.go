@@ -311,13 +311,9 @@ func (f *facts) checkAppliance(c cluster) {
 			t.Errorf("the intent %s should be %s, and the session settled %v", intent.ID, outcome, settled)
 		}
 	}
-	var missed []ledgerlock.ID
-	for v, err := range must(appliance.Open(ctx, f.Missed.Object)).Missed(ctx) {
-		check(t, err)
-		missed = append(missed, v.ID)
-	}
-	if !slices.Equal(missed, []ledgerlock.ID{f.Missed.ID}) {
-		t.Errorf("the appliance missed only %s, and was told of %v", f.Missed.ID, missed)
+	reconciler := shell{t: t, profile: c.Path(fixtureProfile), state: c.Path(fixtureState)}
+	if missed := reconciler.run(ok, "reconcile", f.Missed.Object, "--json").verdicts(); len(missed) == 0 || missed[len(missed)-1].ID != f.Missed.ID.String() {
+		t.Errorf("the appliance missed %s, and was told of %v", f.Missed.ID, missed)
 	}
 	request := new(ledgerlock.Request)
 	check(t, request.UnmarshalBinary(f.Outbox))

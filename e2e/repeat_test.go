@@ -1,14 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -79,191 +81,167 @@ func fullPipe(t *testing.T) string {
 	}
 }
 
-func TestARepeatedCommitLineCommitsOnce(t *testing.T) {
+// hang starts a commit that can never print its verdict, and returns once that has made the object's first version.
+func (s shell) hang(object, contents string) *command {
+	s.t.Helper()
+	stuck := s.redirected(`>"$0"`, fullPipe(s.t)).with(contents).spawn("commit", object, "-", "--timeout", patience.String())
+	watcher := newShell(s.t, s.profile)
+	eventually(s.t, "it has committed", func() bool { return watcher.spawn("get", object).code() == ok })
+	return stuck
+}
+
+// killBeforeVerdict leaves the intent of a commit that has happened.
+func (s shell) killBeforeVerdict(object, contents string) {
+	s.t.Helper()
+	stuck := s.hang(object, contents)
+	time.Sleep(300 * time.Millisecond) // A command that drops its intent too soon needs time to write that down.
+	check(s.t, stuck.Kill())
+}
+
+// unsettled returns the IDs for which a command with no ID of its own has refused to send anything.
+func (c *command) unsettled() []string {
+	var answer struct {
+		Outcome, ID string
+		Unsettled   []string
+	}
+	if json.Unmarshal([]byte(c.stdout.String()), &answer) != nil || answer.Outcome != "unknown" || answer.ID != "" {
+		return nil
+	}
+	return answer.Unsettled
+}
+
+func (c *command) refusesFor(ids ...string) *command {
+	c.t.Helper()
+	if !slices.Equal(c.unsettled(), ids) {
+		c.t.Fatalf("want a refusal for %v: %s", ids, c)
+	}
+	return c
+}
+
+func TestACommandWithoutAnIDSendsNothingWhileAnIntentIsUnsettled(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)
-	for _, test := range []struct {
-		object  string
-		arrives bool
-		flags   []string
-	}{
-		{"reply lost", true, nil}, {"request lost", false, nil},
-		{"reply lost, expecting", true, []string{"--expect", "0"}}, {"request lost, expecting", false, []string{"--expect", "0"}},
-	} {
-		id := d.doubt(test.arrives, test.object, test.flags...)
-		d.run(ok, "keys", "rotate")
-		if cmd := d.commit(ok, test.object, test.flags...).commits(id, 1).says("resuming"); cmd.said("has moved") {
-			t.Errorf("the head has not moved: %s", cmd)
-		}
-		d.isAt(test.object, 1)
-		if v := d.commit(ok, test.object).verdict("committed"); v.ID == id || v.Receipt.Version != 2 {
-			t.Errorf("once its verdict is shown, the line is a new change: %+v", v)
+	for object, arrives := range map[string]bool{"arrived": true, "held": false} {
+		id := d.doubt(arrives, object)
+		d.commit(unknown, object).refusesFor(id).says("ledgerlock commit "+object+" - --id "+id, "ledgerlock resolve "+object+" "+id)
+		d.commit(unknown, object, "--expect", "1").refusesFor(id).says("--id " + id + " --expect 1")
+		d.with("other contents").run(unknown, "commit", object, "-").says(id)
+		d.run(unknown, "delete", object, "--json").refusesFor(id)
+		d.spawn("lookup", object, id).code()
+		d.commit(unknown, object).refusesFor(id)
+		d.put("another object", "is not held up")
+
+		d.commit(ok, object, "--id", id).commits(id, 1).says("an earlier run's", "still the head")
+		if v := d.commit(ok, object).verdict("committed"); v.ID == id || v.Receipt.Version != 2 {
+			t.Errorf("once the intent is settled, the command is a new change: %+v", v)
 		}
 	}
 
-	id := d.doubt(true, "offline")
-	check(t, d.cluster.Kill("node-1"))
-	d.commit(unknown, "offline", "--timeout", "300ms").says(id)
-	check(t, d.cluster.Restart("node-1"))
-	d.commit(ok, "offline").commits(id, 1)
+	first, second := d.doubt(true, "several"), d.doubt(false, "several", "--id", d.newID())
+	d.cluster.each(d.cluster.Nodes(), d.cluster.Kill)
+	d.commit(unknown, "several").refusesFor(first, second)
+	d.cluster.each(d.cluster.Nodes(), d.cluster.restart)
+	d.run(ok, "resolve", "several", first)
+	d.commit(unknown, "several").refusesFor(second)
+	d.run(ok, "reconcile", "several").says("closed", second)
+	d.commit(ok, "several")
+	d.isAt("several", 2)
 }
 
-func TestARepeatedCommitLineNotesAHeadThatHasMoved(t *testing.T) {
+func TestOnlyARunThatHasEndedHoldsUpAnother(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)
-	id := d.doubt(true, "a")
-	d.put("a", "other contents are another change")
-	d.commit(ok, "a").commits(id, 1).says("has moved", "version 2")
-	d.holds("a", "other contents are another change")
-
-	id = d.doubt(false, "b")
-	d.put("b", "between")
-	d.commit(ok, "b").commits(id, 2).says("had moved")
-}
-
-func TestACommitLineThatExpectsAnotherVersionSettlesTheEarlierOne(t *testing.T) {
-	t.Parallel()
-	d := newDoubter(t)
-	id := d.doubt(true, "arrived")
-	d.commit(ok, "arrived", "--expect", "0").commits(id, 1)
-
-	id = d.doubt(false, "guarded")
-	d.commit(closed, "guarded", "--expect", "7").says(id)
-	d.isAt("guarded", 0)
-
-	id = d.doubt(false, "unguarded", "--expect", "7")
-	d.commit(ok, "unguarded").says(id)
-	d.run(closed, "lookup", "unguarded", id)
-	d.isAt("unguarded", 1)
-
-	d.doubt(false, "twice")
-	id = d.doubt(true, "twice", "--id", d.newID())
-	d.commit(ok, "twice").commits(id, 1)
-	d.isAt("twice", 1)
-}
-
-func TestAnIntentStaysUntilItsVerdictIsShown(t *testing.T) {
-	t.Parallel()
-	d := newDoubter(t)
-	deaf := d
-	deaf.shell = d.redirected(`>"$0"`, "/dev/full")
-	deaf.commit(ok, "a")
+	running := d.hang("a", d.contents)
+	d.commit(closed, "a", "--expect", "0")
 	d.commit(ok, "a")
-	d.isAt("a", 1)
-
-	id := d.doubt(true, "b")
-	deaf.run(ok, "resolve", "b", id)
-	deaf.run(failed, "reconcile", "b")
-	d.commit(ok, "b").commits(id, 1)
-
-	id = d.doubt(false, "c")
-	deaf.run(failed, "reconcile", "c")
-	d.run(ok, "reconcile", "c").says("closed", id)
-
-	stuck := d.redirected(`>"$0"`, fullPipe(t)).with(d.contents).spawn("commit", "d", "-")
-	watcher := d.cluster.client()
-	eventually(t, "it has committed", func() bool { return must(watcher.Head(patient(t), "d")).Version == 1 })
-	time.Sleep(300 * time.Millisecond) // a command that drops its intent too soon needs time to write that down
-	check(t, stuck.Kill())
-	d.commit(ok, "d")
-	d.isAt("d", 1)
+	check(t, running.Kill())
+	d.commit(unknown, "a").refusesFor(d.run(ok, "log", "a", "--json").verdicts()[0].ID)
+	d.isAt("a", 2)
 }
 
-func TestALineNeverGuessesAboutAVerdictThatMayHaveBeenTold(t *testing.T) {
+func TestAnIntentStaysUntilItsVerdictIsPrinted(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)
-	deaf := d
-	deaf.shell = d.redirected(`>"$0"`, "/dev/full")
-	deaf.commit(ok, "unprinted")
-	d.run(ok, "lookup", "looked-up", d.doubt(true, "looked-up"))
-	for _, name := range []string{"unprinted", "looked-up"} {
-		d.put(name, "later")
-		d.commit(unknown, name).says("may have been told", "ledgerlock reconcile "+name)
-		d.isAt(name, 2)
-		d.run(ok, "reconcile", name)
-		d.commit(ok, name)
-		d.isAt(name, 3)
-	}
+	d.killBeforeVerdict("a", d.contents)
+	id := d.run(ok, "log", "a", "--json").verdict("committed").ID
+	d.redirected(`>"$0"`, "/dev/full").run(failed, "reconcile", "a")
+	d.commit(unknown, "a").refusesFor(id)
 }
 
-// A repeat and a new change get different answers even while the version is the head.
-func TestALineWithAConditionNeverTakesAVerdictThatMayHaveBeenTold(t *testing.T) {
+func TestAStateDirectoryThatGoesBackGivesNoChangeAnEarlierReceipt(t *testing.T) {
 	t.Parallel()
-	d := newDoubter(t)
-	deaf := d
-	deaf.shell = d.redirected(`>"$0"`, "/dev/full")
-	deaf.commit(ok, "rival", "--expect", "0")
-	d.commit(unknown, "rival", "--expect", "0").says("may have been told")
-	d.run(ok, "reconcile", "rival")
-	d.commit(closed, "rival", "--expect", "0")
-
-	d.run(ok, "lookup", "next", d.doubt(true, "next"))
-	d.commit(unknown, "next", "--expect", "1").says("may have been told")
-	d.run(ok, "reconcile", "next")
-	d.commit(ok, "next", "--expect", "1")
-	d.isAt("next", 2)
-
-	deaf.run(ok, "delete", "next")
-	d.run(unknown, "delete", "next").says("may have been told")
-}
-
-// A caller with an ID can learn its verdict anywhere, at any time.
-func TestALineNeverGuessesAboutTheIntentOfALineWithAnID(t *testing.T) {
-	t.Parallel()
-	d := newDoubter(t)
-	for name, arrives := range map[string]bool{"arrived": true, "held": false} {
-		id := d.doubt(arrives, name, "--expect", "0", "--id", d.newID())
-		d.commit(unknown, name, "--expect", "0").says(id)
-		d.commit(ok, name, "--expect", "0", "--id", id).commits(id, 1)
-		d.commit(closed, name, "--expect", "0")
-	}
-	d.doubt(true, "replaced", "--id", d.newID())
-	d.put("replaced", "later")
-	d.commit(unknown, "replaced").says("may have been told")
-}
-
-// The first line has no ID. Its caller follows the advice to retry with the one that it prints, and is told on another machine.
-func TestALineNeverGuessesAboutAnIntentThatWasRetriedByItsID(t *testing.T) {
-	t.Parallel()
-	d := newDoubter(t)
-	id := d.doubt(true, "a")
-	d.doubt(true, "a", "--id", id)
-	d.cluster.admin().run(ok, "resolve", "a", id)
-	d.put("a", "later")
-	d.commit(unknown, "a").says("may have been told")
+	d, snapshot := newDoubter(t), t.TempDir()
+	id, log := d.doubt(true, "a"), filepath.Join(d.state, "intents.log")
+	size := must(os.Stat(log)).Size()
+	check(t, os.CopyFS(snapshot, os.DirFS(d.state)))
 	d.commit(ok, "a", "--id", id).commits(id, 1)
+	d.put("a", "later")
+
+	check(t, os.Truncate(log, size))
+	d.commit(unknown, "a").refusesFor(id)
+	d.state = snapshot
+	d.commit(unknown, "a").refusesFor(id)
+	d.run(ok, "resolve", "a", id)
 	d.commit(ok, "a")
 	d.isAt("a", 3)
-
-	// While its version is the head, the plain line still resumes it.
-	id = d.doubt(false, "b")
-	d.doubt(true, "b", "--id", id)
-	d.commit(ok, "b").commits(id, 1)
 }
 
-func TestARepeatedLineCommitsOnceIfItsIntentIsDamaged(t *testing.T) {
+func TestADamagedIntentStillHoldsUpACommandWithoutAnID(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)
-	damage := func() {
-		path := filepath.Join(d.state, "intents.log")
+	for object, arrives := range map[string]bool{"arrived": true, "held": false} {
+		id, path := d.doubt(arrives, object), filepath.Join(d.state, "intents.log")
 		log := must(os.ReadFile(path))
 		log[len(log)-len(d.contents)/2] ^= 1 // This is within the newest intent.
 		check(t, os.WriteFile(path, log, 0o600))
+		d.commit(unknown, object).refusesFor(id)
+		d.commit(ok, object, "--id", id).commits(id, 1)
+		d.isAt(object, 1)
 	}
-	id := d.doubt(true, "arrived")
-	damage()
-	d.commit(unknown, "arrived").says(id, "damaged")
-	d.commit(ok, "arrived", "--id", id).commits(id, 1)
-	d.isAt("arrived", 1)
-
-	id = d.doubt(false, "held")
-	damage()
-	d.commit(ok, "held")
-	d.run(closed, "lookup", "held", id)
-	d.isAt("held", 1)
 }
 
-func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
+func TestAnIDFileMakesACommandSafeToRepeatWithoutItsState(t *testing.T) {
+	t.Parallel()
+	d, path := newDoubter(t), filepath.Join(t.TempDir(), "job.id")
+	id := d.doubt(true, "a", "--id-file", path)
+	if kept := string(must(os.ReadFile(path))); kept != id+"\n" {
+		t.Fatalf("the file has %q, and the ID is %s", kept, id)
+	}
+	d.state = t.TempDir()
+	d.cluster.each(d.cluster.Nodes(), d.cluster.Kill)
+	d.commit(unknown, "a", "--id-file", path, "--timeout", "300ms").says("ledgerlock commit a - --id-file " + path).verdict("unknown")
+	d.commit(failed, "a", "--id-file", path+".new", "--timeout", "300ms").says("nothing was sent")
+	d.cluster.each(d.cluster.Nodes(), d.cluster.restart)
+	d.put("a", "later")
+	d.commit(ok, "a", "--id-file", path).commits(id, 1).says("an earlier run's", "has moved since, to version 2")
+	d.with("other contents").run(reused, "commit", "a", "-", "--id-file", path)
+
+	if first := d.run(ok, "delete", "a", "--id-file", path+".new"); first.said("earlier") {
+		t.Errorf("this run has made the version: %s", first)
+	}
+	d.run(ok, "delete", "a", "--id-file", path+".new").says("an earlier run's")
+	d.commit(failed, "a", "--id-file", file(t, []byte("mtu = 9000\n"))).says("other than one ID")
+	d.commit(usage, "a", "--id-file", path, "--id", id)
+	d.commit(usage, "a", "--id-file", "")
+	d.isAt("a", 3)
+}
+
+func TestADerivedIDIsTheSameOnEveryMachine(t *testing.T) {
+	t.Parallel()
+	sh, now := start(t, local.Options{Nodes: 1}).admin(), time.Now()
+	derive := func(text, at string) string {
+		return strings.TrimSpace(newShell(t, "").run(ok, "id", "--from", text, "--at", at).stdout.String())
+	}
+	id := derive("nowhere/../run 7", now.Format(time.RFC3339))
+	sh.with("one").run(ok, "commit", "a", "-", "--json", "--id", id).commits(id, 1)
+	sh.with("one").run(ok, "commit", "a", "-", "--json", "--id", derive("nowhere/../run 7", fmt.Sprint(now.Unix()))).commits(id, 1)
+	sh.with("one").run(ok, "commit", "a", "-", "--id", derive("run 7", fmt.Sprint(now.Unix())))
+	sh.isAt("a", 2)
+	sh.run(usage, "id", "--from", "run 7")
+	sh.run(usage, "id", "--from", "", "--at", fmt.Sprint(now.Unix()))
+}
+
+func TestResolveSettlesAnIDThatIsTooOld(t *testing.T) {
 	t.Parallel()
 	d := newDoubter(t)
 	id, other := d.doubt(true, "a"), d.cluster.admin()
@@ -271,13 +249,10 @@ func TestARepeatedCommitLineNeverReplacesAnIDThatIsTooOld(t *testing.T) {
 	other.run(ok, "retention", "--history", "2s")
 	eventually(t, "the ID is too old", func() bool { return other.spawn("lookup", "a", id).code() == unknown })
 	other.run(ok, "retention", "--history", "0")
-	for _, flags := range [][]string{nil, nil, {"--expect", "2"}} {
-		if v := d.commit(unknown, "a", flags...).says("too old", "ledgerlock reconcile a").verdict("unknown"); v.ID != id {
-			t.Fatalf("the verdict is for %s, not %s", v.ID, id)
-		}
-	}
+	d.commit(unknown, "a", "--id", id).says("too old")
+	d.commit(unknown, "a").refusesFor(id)
 	d.holds("a", "later")
-	d.run(unknown, "reconcile", "a")
+	d.run(unknown, "resolve", "a", id).says("too old")
 	d.commit(ok, "a")
 }
 
@@ -319,12 +294,15 @@ func TestResolveRefusesAMisspeltObject(t *testing.T) {
 	d.doubt(false, "site/9/config", "--id", id)
 	d.run(closed, "resolve", "site/9/config", id)
 	d.run(closed, "resolve", "site/10/config", d.newID())
+	d.run(failed, "resolve", "site/11/config", id).says("ledgerlock resolve site/11/config " + id + " --creation")
+	d.run(closed, "resolve", "site/11/config", id, "--creation")
+	d.commit(closed, "site/11/config", "--id", id)
 }
 
-func TestCommandsLeaveAProgramsMissedAlone(t *testing.T) {
+func TestReconcileListsWhatHasNotBeenPrinted(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	sh, ctx := c.admin(), patient(t)
+	sh := c.admin()
 	sh.put("a", "one")
 	id := c.admin().put("a", "two").ID
 	sh.run(ok, "resolve", "a", id)
@@ -335,16 +313,10 @@ func TestCommandsLeaveAProgramsMissedAlone(t *testing.T) {
 	if again := sh.run(ok, "reconcile", "a", "--json"); len(again.verdicts()) > 0 {
 		t.Fatalf("a second reconcile listed more: %s", again)
 	}
+	c.admin().put("a", "four")
+	sh.put("a", "five")
 	sh.run(ok, "get", "a")
-	sh.run(ok, "log", "a")
-	sh.run(ok, "watch", "a", "--count", "1")
-
-	var missed []ledgerlock.Version
-	for v, err := range must(c.client(ledgerlock.WithStateDir(sh.state)).Open(ctx, "a")).Missed(ctx) {
-		check(t, err)
-		missed = append(missed, v.Receipt.Version)
-	}
-	if !slices.Equal(missed, []ledgerlock.Version{1, 2, 3}) {
-		t.Errorf("the program was told of the versions %v", missed)
+	if listed := sh.run(ok, "reconcile", "a", "--json"); len(listed.verdicts()) != 2 {
+		t.Fatalf("want all that follows the gap: %s", listed)
 	}
 }

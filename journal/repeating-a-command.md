@@ -1,5 +1,7 @@
 # Repeating a command, and what counts as "told"
 
+[a-change-is-its-id](a-change-is-its-id.md) has replaced the resuming and the `Missed` that this entry chose.
+
 ## The problem
 
 The library never moves a change to a new ID, but the command did it for the user. `commit OBJ f` ended `unknown`, the same line was typed again,

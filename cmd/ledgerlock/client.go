@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,11 +81,10 @@ type invocation struct {
 	timer      *time.Timer
 	firstAdmin bool // The profile is that of the first admin.
 	directory  *intent.Directory
-	told       []ledgerlock.Verdict // These are the receipts that it has told, whose intents it is to drop or mark.
 }
 
 // withClient runs talk with a client, within the time-out.
-func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) error) (result error) {
+func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) error) error {
 	profile, err := f.loadProfile()
 	if err != nil {
 		return err
@@ -103,13 +101,8 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 	}
 	c := &invocation{Client: client, clientFlags: f, cmd: cmd, directory: directory, firstAdmin: profile.Credentials.Identity.FirstAdmin()}
 	defer func() {
-		err := client.Close()
-		if err != nil {
+		if err := client.Close(); err != nil {
 			note(cmd, "%v", err)
-		}
-		if result == nil && errors.Is(err, intent.ErrUnrecorded) && c.wouldBeToldAgain(profile) {
-			note(cmd, "run the same line again once that is mended")
-			result = exitUnknown
 		}
 	}()
 	ctx, cancel := context.WithCancelCause(cmd.Context())
@@ -131,27 +124,6 @@ func (f *clientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock
 	return client, directory, err
 }
 
-// wouldBeToldAgain reports whether the next change with the same contents will be given a receipt that this command has told.
-// That must then be a repeat, and not a later change. A write that has failed may be readable all the same, so it reads the directory afresh.
-func (c *invocation) wouldBeToldAgain(profile *ledgerlock.Profile) bool {
-	client, directory, err := c.newClient(profile)
-	if err != nil {
-		return len(c.told) > 0
-	}
-	defer client.Close()
-	return slices.ContainsFunc(c.told, func(v ledgerlock.Verdict) bool {
-		untold, err := directory.SeemsUntold(context.WithoutCancel(c.ctx), v.Object, v.ID)
-		return err != nil || untold
-	})
-}
-
-// noteTold is for a verdict that the command tells its caller.
-func (c *invocation) noteTold(v ledgerlock.Verdict) {
-	if v.Outcome == ledgerlock.Committed {
-		c.told = append(c.told, v)
-	}
-}
-
 // list prints one of many results. The time-out starts afresh, however long the printing waits.
 func (c *invocation) list(v any, text string) error {
 	c.timer.Stop()
@@ -169,27 +141,24 @@ func (f *clientFlags) print(cmd *cobra.Command, value any, text string) error {
 
 // conclude prints a verdict, and returns its exit code even if it can't be printed.
 func (f *clientFlags) conclude(cmd *cobra.Command, v ledgerlock.Verdict) error {
-	f.printVerdict(cmd, v)
+	if err := f.print(cmd, v, v.String()); err != nil {
+		note(cmd, "%v\n%s", err, v)
+	}
 	return exitFor(v.Outcome)
 }
 
 // concludeWrite is conclude for a command that has told the state directory to hold its intents.
-// They stay unless the verdict has been printed, so that the next command still finds them.
+// A run that is killed before it has printed its verdict so leaves its intent.
 func (c *invocation) concludeWrite(v ledgerlock.Verdict) error {
-	if c.noteTold(v); c.printVerdict(c.cmd, v) {
-		c.directory.Release()
-	} else {
-		c.directory.ReleaseAsShown()
+	exit := c.conclude(c.cmd, v)
+	c.directory.Release()
+	if v.Outcome == ledgerlock.Committed {
+		heads := c.directory.Heads(v.Object)
+		if mark := heads.Mark(); mark.Hash == v.Receipt.Previous {
+			heads.Printed(mark, v.Receipt.Head())
+		}
 	}
-	return exitFor(v.Outcome)
-}
-
-func (f *clientFlags) printVerdict(cmd *cobra.Command, v ledgerlock.Verdict) (printed bool) {
-	err := f.print(cmd, v, v.String())
-	if err != nil {
-		note(cmd, "%v\n%s", err, v)
-	}
-	return err == nil
+	return exit
 }
 
 func exitFor(outcome ledgerlock.Outcome) error {

@@ -19,11 +19,15 @@ func commitCommand() *cobra.Command {
 
 Exit codes: 0 committed, 3 closed (it can never commit), 4 unknown (no proof yet), 5 reused (the ID
 belongs to other contents). 1 means that this call sent nothing, which says nothing about earlier
-calls with the ID. Repeating a commit with its --id is always safe.
+calls with the ID.
 
-Without --id, a commit resumes an earlier one of the same contents to the same object, if the state
-directory has one whose verdict was never printed. If that command is still running, this one waits for it.`,
-		Args: arguments("OBJECT", "FILE"),
+With --id-file or --id, repeating the command is always safe: the change commits at most once.
+An ID file names one change. Keep it with the job, and give the next change another.
+
+Without an ID, each run is a new change. If a run that has ended has left an unsettled intent for the
+object in the state directory, this one sends nothing, exits 4, and says how to repeat or settle that.`,
+		Example: `  until ledgerlock commit site/7/config config.toml --id-file job.id; [ $? != 4 ]; do sleep 1; done`,
+		Args:    arguments("OBJECT", "FILE"),
 	}
 	f, input, naming := addClientFlags(cmd), addContentsFlags(cmd), addChangeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -55,7 +59,7 @@ func (f *changeFlags) change(cmd *cobra.Command, object string) (ch change, err 
 	if ch.object = object; cmd.Flags().Changed("expect") {
 		ch.expect = new(ledgerlock.Version(f.expect))
 	}
-	ch.ids = f.ids
+	ch.idFlags = f.ids
 	return ch, f.ids.parse(cmd)
 }
 
@@ -63,78 +67,70 @@ func (f *changeFlags) change(cmd *cobra.Command, object string) (ch change, err 
 type change struct {
 	object   string
 	contents []byte
-	ids      *idFlags
+	*idFlags                     // The ID is zero if the library is to mint one.
 	deletion bool                // It has no contents.
-	id       ledgerlock.ID       // This is zero if the library is to mint the ID.
 	expect   *ledgerlock.Version // This is nil if any head will do.
 }
 
 // change makes a change, and prints its verdict.
-func (c *invocation) change(ch change) (err error) {
+func (c *invocation) change(ch change) error {
 	// The leader gives turns by a call's deadline, which the invocation's timer does not show.
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeoutCause(c.ctx, c.timeout, link.Timeoutf("timed out after %s", c.timeout))
 	defer cancel()
-	if ch.id, err = c.loadID(ch.ids); err != nil {
+	id, err := c.loadID(ch.idFlags)
+	if err == nil && id == (ledgerlock.ID{}) {
+		err = c.refuseIfUnsettled(ch)
+	}
+	if err != nil {
 		return err
 	}
 	c.directory.Hold()
-	if ch.id != (ledgerlock.ID{}) {
-		c.directory.NoteNamed()
-		return c.commit(ch)
-	}
-	return c.commitOnce(ch)
-}
-
-func (c *invocation) commit(ch change) error {
-	var earlier []byte
-	if ch.id != (ledgerlock.ID{}) {
-		earlier, _ = c.directory.Load(c.ctx, ch.object, ch.id) // The call meets the same error.
-	}
 	v, err := c.send(ch)
-	if err != nil && earlier == nil {
-		return err
+	if err != nil && !c.isInDoubt(ch, err) {
+		return fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {
-		v = ledgerlock.Verdict{Object: ch.object, ID: ch.id, Cause: err} // An earlier command may have sent it.
+		v = ledgerlock.Verdict{Object: ch.object, ID: id, Cause: err}
 	}
 	return c.concludeCommit(ch, v)
 }
 
-func (c *invocation) send(ch change) (v ledgerlock.Verdict, err error) {
+// isInDoubt reports whether a run that has sent nothing ends as unknown all the same, since an earlier run may have used its ID.
+// An ID file's loop must outlast an outage even if the state directory is gone.
+func (c *invocation) isInDoubt(ch change, err error) bool {
+	if code := codeOf(err, context.Cause(c.cmd.Context())); ch.file != "" && (code == codeUnavailable || code == codeInterrupted) {
+		return true
+	}
+	saved, _ := c.directory.TryLoad(ch.object, ch.id)
+	return saved != nil
+}
+
+func (c *invocation) send(ch change) (ledgerlock.Verdict, error) {
 	var options []ledgerlock.WriteOption
 	if ch.id != (ledgerlock.ID{}) {
 		options = append(options, ledgerlock.WithID(ch.id))
 	}
 	switch {
 	case ch.deletion:
-		v, err = c.sendDeletion(ch, options)
+		return c.sendDeletion(ch, options)
 	case ch.expect != nil:
-		v, err = c.Commit(c.ctx, ch.object, ledgerlock.Head{Version: *ch.expect}, ch.contents, options...)
-	default:
-		v, err = c.Put(c.ctx, ch.object, ch.contents, options...)
+		return c.Commit(c.ctx, ch.object, ledgerlock.Head{Version: *ch.expect}, ch.contents, options...)
 	}
-	if err != nil {
-		return v, fmt.Errorf("nothing was sent: %w", err)
-	}
-	return v, nil
+	return c.Put(c.ctx, ch.object, ch.contents, options...)
 }
 
 func (c *invocation) concludeCommit(ch change, v ledgerlock.Verdict) error {
-	if v.Outcome == ledgerlock.Closed && errors.Is(v.Cause, ledgerlock.ErrNotFound) && ch.ids.id == (ledgerlock.ID{}) {
+	if v.Outcome == ledgerlock.Closed && errors.Is(v.Cause, ledgerlock.ErrNotFound) && ch.id == (ledgerlock.ID{}) {
 		c.directory.Release() // Another deletion has won the race, and this line ends as if it had come afterwards.
 		return v.Cause
 	}
-	if v.Outcome == ledgerlock.Unknown {
-		again := append([]string{"--id", v.ID.String()}, givenFlags(c.cmd, "expect")...)
-		how := ", with the same contents"
-		if ch.deletion {
-			how = ""
-		} else if len(ch.contents) == 0 {
-			again = append(again, "--allow-empty")
-		}
-		defer advise(c.cmd, v, "it may have committed, or may still. To keep trying%s:\n  %s\n"+
-			"To get its verdict, and close it if it has none:\n  %s",
-			how, suggest(c.cmd, c.cmd.Name(), c.cmd.Flags().Args(), again...), suggestResolve(c.cmd, v))
+	exit := c.concludeWrite(v)
+	switch {
+	case v.Outcome == ledgerlock.Unknown:
+		advise(c.cmd, v, "it may have committed, or may still. To keep trying%s:\n  %s\n"+
+			"To get its verdict, and close it if it has none:\n  %s", ch.sameContents(), c.suggestRepeat(ch, v.ID), suggestResolve(c.cmd, v))
+	case v.Outcome == ledgerlock.Committed && v.Earlier:
+		c.noteEarlier(v)
 	}
-	return c.concludeWrite(v)
+	return exit
 }

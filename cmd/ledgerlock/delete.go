@@ -16,7 +16,7 @@ func deleteCommand() *cobra.Command {
 		Long: `Commit a deletion as the object's next version, and print the verified verdict. "get" then finds nothing,
 and "list" and "rollout" pass the object by. Its history stays, and a later commit takes the next version number.
 
-The exit codes are those of "commit", and repeating it is as safe. If the object has no version,
+The exit codes are those of "commit", and so are the rules for repeating it. If the object has no version,
 or is deleted already, it commits nothing and exits 1.`,
 		Args: arguments("OBJECT"),
 	}

@@ -16,11 +16,18 @@ func advise(cmd *cobra.Command, v ledgerlock.Verdict, usual string, args ...any)
 			"If it is, it needs a new ID:\n  %s", suggest(cmd, "get", []string{v.Object}), suggest(cmd, "id", nil))
 	case errors.Is(v.Cause, ledgerlock.ErrLost):
 		note(cmd, "to acknowledge the loss, and settle the ID:\n  %s", suggest(cmd, "reconcile", []string{v.Object}, "--"+acknowledgeFlag))
+	case errors.Is(v.Cause, ledgerlock.ErrInvalid):
+		note(cmd, usual, args...)
+		note(cmd, "to fence its request, and drop its intent:\n  %s", suggest(cmd, "reconcile", []string{v.Object}))
 	default:
 		note(cmd, usual, args...)
 	}
 }
 
 func suggestResolve(cmd *cobra.Command, v ledgerlock.Verdict) string {
-	return suggest(cmd, "resolve", []string{v.Object, v.ID.String()})
+	var flags []string
+	if creation, _ := cmd.Flags().GetBool("creation"); creation { // Only resolve has this flag.
+		flags = []string{"--creation"}
+	}
+	return suggest(cmd, "resolve", []string{v.Object, v.ID.String()}, flags...)
 }

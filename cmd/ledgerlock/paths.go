@@ -11,6 +11,9 @@ import (
 // resolvePaths makes a ".." mean what it does to the shell's other commands, in the paths of files that those read or write too.
 // Machines' folders and state directories are left as they are, since the data that they lead to must not seem to vanish.
 func resolvePaths(cmd *cobra.Command, args []string) error {
+	if cmd.Name() == "id" { // Its --from is text.
+		return nil
+	}
 	for _, name := range []string{"from", "out", "export", "token-file"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed {
 			path, err := host.Resolve(flag.Value.String())

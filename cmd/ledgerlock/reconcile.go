@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +15,7 @@ func reconcileCommand() *cobra.Command {
 		Use:   "reconcile OBJECT",
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
-what committed since this client last knew. Run it after a crash, or a restore from a snapshot.
-A program that shares the state directory is still told of those versions, and of its own intents.
+the versions after those that it has printed before. Run it after a crash, or a restore from a snapshot.
 With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: arguments("OBJECT"),
 	}
@@ -53,20 +51,10 @@ func (c *invocation) reconcile(object string) error {
 		if err := c.list(v, v.String()); err != nil {
 			return err
 		}
-		c.noteTold(v)
 	}
 	c.directory.Release()
-	for v, err := range session.Missed(c.ctx) {
-		if passGap(c.cmd, err) {
-			continue
-		}
-		listed := func(s ledgerlock.Verdict) bool { return s.ID == v.ID && s.Outcome == v.Outcome }
-		if err == nil && !slices.ContainsFunc(settled, listed) {
-			err = c.list(v, v.String())
-		}
-		if err != nil {
-			return err
-		}
+	if err := c.listUnprinted(object, session); err != nil {
+		return err
 	}
 	if !c.json {
 		err = printLine(c.cmd, "%q is at version %d. No earlier request can commit any more.", object, session.Head().Version)
@@ -78,6 +66,29 @@ func (c *invocation) reconcile(object string) error {
 		}
 	}
 	return err
+}
+
+// listUnprinted lists the versions after the cursor, apart from those of the intents that the session has settled.
+func (c *invocation) listUnprinted(object string, session *ledgerlock.Session) error {
+	listed := map[ledgerlock.ID]bool{}
+	for _, v := range session.Settled() {
+		listed[v.ID] = v.Outcome == ledgerlock.Committed
+	}
+	heads := c.directory.Heads(object)
+	mark := heads.Mark()
+	for v, err := range session.MissedSince(c.ctx, mark.Head) {
+		if passGap(c.cmd, err) {
+			continue
+		}
+		if err == nil && !listed[v.ID] {
+			err = c.list(v, v.String())
+		}
+		if err != nil {
+			return err
+		}
+		heads.Printed(mark, v.Receipt.Head())
+	}
+	return nil
 }
 
 // acknowledging returns an object's head, after acknowledging any loss.

@@ -18,10 +18,11 @@ func resolveCommand() *cobra.Command {
 		Long: `Print an ID's verdict, and close the ID if it has none. A verdict is for an ID on one object.
 
 If the state directory knows the ID only under other names, and OBJECT has no version, the name is
-taken to be misspelt, and nothing is closed.`,
+taken to be misspelt, and nothing is closed. If the change would create OBJECT, say so with --creation.`,
 		Args: arguments("OBJECT", "ID"),
 	}
 	f := addClientFlags(cmd)
+	creation := cmd.Flags().Bool("creation", false, "the change would create the object: close the ID even if this client knows it under other names")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := parseID(args[1])
 		if err != nil {
@@ -33,10 +34,15 @@ taken to be misspelt, and nothing is closed.`,
 				return err
 			}
 			c.directory.Hold()
-			v, err := c.Resolve(c.ctx, args[0], id)
+			resolve := c.Resolve
+			if *creation {
+				resolve = c.ResolveCreation
+			}
+			v, err := resolve(c.ctx, args[0], id)
 			switch {
 			case errors.Is(err, ledgerlock.ErrNotFound):
-				return codeNotFound.errorf("nothing was closed, since %q has no version and no intent. If that name is right, use another --state.\n%s", args[0], elsewhere)
+				return codeNotFound.errorf("nothing was closed, since %q has no version and no intent. %s\nIf the name is right:\n  %s",
+					args[0], elsewhere, suggest(cmd, "resolve", []string{args[0], id.String()}, "--creation"))
 			case err != nil && elsewhere != "":
 				return fmt.Errorf("nothing was closed: %w\n%s", err, elsewhere)
 			case err != nil:
@@ -95,7 +101,6 @@ So an ID without a verdict is unknown, and may still commit.`,
 			case v.Outcome == ledgerlock.Unknown:
 				defer advise(cmd, v, "it may still commit. To close it unless it has:\n  %s", suggestResolve(cmd, v))
 			}
-			c.noteTold(v)
 			return f.conclude(cmd, v)
 		})
 	}

@@ -1,6 +1,6 @@
 # A flipped bit in an intent made a repeated line commit twice
 
-Status: open
+Status: fixed
 
 **Found by:** independent testing of the clients.
 
@@ -8,14 +8,15 @@ Status: open
 
 **Cause.** The reader dropped the record, though the intact label before it still named the object and the ID.
 
-**Fix.** Such an ID stays as an intent without a request. `InDoubt` and a line resolve it. If it is closed they go on, so a write that a power cut has mangled costs nothing. If it has committed, they answer `unknown` until it is retried, resolved or reconciled.
+**The first fixes.** Such an ID stays as an intent without a request. `InDoubt` and a line resolve it. If it is closed they go on, so a write that a power cut has mangled costs nothing. If it has committed, they answer `unknown` until it is retried, resolved or reconciled.
 
 The first fix passed over damage that reached the end of the log, such as a zeroed last sector. Independent testing of that fix found it, and only an end that is cut short is passed over now.
 
-**What remains.** Without its label, nothing says which object the damage concerns. And damage that makes the log's last record look torn leaves the bytes of an intent that was never sent. Both count as a lost state directory.
+They left the same fault if the label was damaged too, or if the damage looked like a torn end. Nothing can name an ID that the disk has lost.
 
-**Test.** `e2e.TestARepeatedLineCommitsOnceIfItsIntentIsDamaged`, `intent.TestAnIntentWhoseDamageReachesTheLogsEndStaysInDoubt`. `intent.TestAnIntentThatIsDamagedWithItsLabelStaysInDoubt` is expected to fail.
+**Fix.** The promise no longer rests on the state directory ([a-change-is-its-id](../a-change-is-its-id.md)). A command is a repeat only if it has the ID, which `--id-file` keeps with the job, and it then commits at most once whatever the damage.
+A command without an ID is a new change by its contract. It still refuses while either of an intent's two records is intact, and now also if the second is torn.
 
-**Cost.** After such damage, a change with other contents is refused too, until that ID has been resolved.
+**Test.** `e2e.TestRandomRepeatsNeverTakeOneChangeForAnother`, `e2e.TestADamagedIntentStillHoldsUpACommandWithoutAnID`, `intent.TestDamageLosesOnlyTheRecordsThatItTouches`
 
-Known issue: If damage to a state directory takes an intent together with its label, or one that an earlier release saved, or looks like a torn end, a repeated `commit` without `--id` commits twice. Use `--id` for a change that must apply once.
+**Cost.** A script that repeats a command needs `--id-file` or `--id`. After a write that a crash has torn, a command without an ID refuses for an ID that was never sent, until that is resolved.

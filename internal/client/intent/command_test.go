@@ -26,7 +26,7 @@ func TestASearchForAnIDHoldsUpNoSave(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	free := make(chan struct{})
 	go func() {
-		d.IsUnderWay(object, id(1))
+		d.TryLoad(object, id(1))
 		close(free)
 	}()
 	select {

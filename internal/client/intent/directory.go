@@ -1,5 +1,5 @@
 // Package intent is the client's state directory: the requests that have no verdict yet and, for each object,
-// the newest proven head and how far the application has been told. All of it is a hint, never the truth:
+// the newest proven head. All of it is a hint, never the truth:
 // losing any part can't make a verdict wrong.
 //
 // The directory holds one append-only log. Intents are synced before Save returns, and share their syncs.
@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,7 +39,7 @@ const maxIntentBytes = 1 << 30
 var ErrMayBeSaved = errors.New("it may have been saved all the same")
 
 // ErrUnrecorded is Close's error if a drop, or the acknowledgement of a loss, could not be made durable.
-var ErrUnrecorded = errors.New("cannot record that a verdict was told or a loss acknowledged, so it will be reported again")
+var ErrUnrecorded = errors.New("cannot record that an intent was settled or a loss acknowledged, so that must be done again")
 
 var errClosed = errors.New("the state directory is closed")
 
@@ -77,12 +76,8 @@ type Directory struct {
 	// These count the writes that may have put an intent on the disk. They differ while one is under way.
 	writesBegun, writesEnded uint64
 
-	calls   calls
-	holding bool      // While this is set, Settle and End leave their work to Release.
-	named   bool      // The command's caller has chosen its ID.
-	held    []change  // Settle has been asked to make these meanwhile.
-	ended   []key     // These calls have ended meanwhile.
-	claim   io.Closer // This is the lock that Claim has taken.
+	holding bool     // While this is set, Settle leaves its work to Release.
+	held    []change // Settle has been asked to make these meanwhile.
 }
 
 type waiter struct {
@@ -193,12 +188,23 @@ type Saving struct {
 // StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
 // or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
 func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
-	return d.startSave(key{object, id}, request, wake, next, func(key) label { return label{} })
-}
-
-// StartOwnSave is StartSave for a call that has begun, and gives the intent its owner. That is this kind of process, or Other.
-func (d *Directory) StartOwnSave(object string, id proof.ID, request []byte, other bool, wake host.Notifier, next Starter) (*Saving, error) {
-	return d.startSave(key{object, id}, request, wake, next, func(k key) label { return d.labelFor(k, other) })
+	k := key{object, id}
+	s := &Saving{directory: d, key: k, waiter: waiter{wake: wake, next: next}}
+	s.waiter.sleeps.Store(next != nil)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.closed:
+		return nil, d.refusal
+	case d.state.intentBytes+len(request) > maxIntentBytes && d.state.intents[k].request == nil: // A retry is how room is made.
+		return nil, fmt.Errorf("the requests without a verdict are at their limit of %d bytes: open or reconcile their objects", maxIntentBytes)
+	}
+	c := change{key: k, saved: saved{request, d.state.sender.own(), &s.waiter}}
+	s.writesBefore = d.writesEnded
+	d.state.save(c.key, c.saved)
+	d.queue = append(d.queue, c)
+	d.join(&d.savers, c.by)
+	return s, nil
 }
 
 // Poll reports whether the save has ended, as it does with ctx. If not, the saver will be notified when it has.
@@ -231,25 +237,6 @@ func (d *Directory) sweep() {
 	}
 }
 
-func (d *Directory) startSave(k key, request []byte, wake host.Notifier, next Starter, labelFor func(key) label) (*Saving, error) {
-	s := &Saving{directory: d, key: k, waiter: waiter{wake: wake, next: next}}
-	s.waiter.sleeps.Store(next != nil)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case d.closed:
-		return nil, d.refusal
-	case d.state.intentBytes+len(request) > maxIntentBytes && d.state.intents[k].request == nil: // A retry is how room is made.
-		return nil, fmt.Errorf("the requests without a verdict are at their limit of %d bytes: open or reconcile their objects", maxIntentBytes)
-	}
-	c := change{key: k, saved: saved{request, labelFor(k), &s.waiter}}
-	s.writesBefore = d.writesEnded
-	d.state.save(c.key, c.saved)
-	d.queue = append(d.queue, c)
-	d.join(&d.savers, c.by)
-	return s, nil
-}
-
 // Load implements Store.
 func (d *Directory) Load(ctx context.Context, object string, id proof.ID) ([]byte, error) {
 	d.mu.Lock()
@@ -265,29 +252,22 @@ func (d *Directory) TryLoad(object string, id proof.ID) (request []byte, ok bool
 	return slices.Clone(d.state.intents[key{object, id}].request), d.current && !d.closed
 }
 
-// Unsettled implements Store. The IDs rise. It leaves out those that stay only for an owner of another kind.
+// Unsettled implements Store. The IDs rise.
 func (d *Directory) Unsettled(ctx context.Context, object string) ([]proof.ID, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wanted := func(l label) bool { return !l.listed || !d.isAnothers(l) }
 	err := d.refresh(ctx)
-	ids := d.state.idsOf(object, wanted)
-	if err == nil && len(ids) > 0 && d.current { // Their drops may have been set aside since the writer took the lock.
-		err = d.await(ctx, &d.readers)
-		ids = d.state.idsOf(object, wanted)
-	}
-	return ids, err
+	return d.state.idsOf(object), err
 }
 
-// Settle implements Store. It drops an intent whoever owns it.
-func (d *Directory) Settle(object string, id proof.ID) {
+// Settle implements Store.
+func (d *Directory) Settle(object string, id proof.ID) { d.Drop(object, id) }
+
+// Drop is Settle, and reports whether the directory has let go of every request that it has made durable under the ID.
+func (d *Directory) Drop(object string, id proof.ID) (dropped bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.conclude(change{key: key{object, id}})
-}
-
-// conclude reports whether the directory has let go of every request that it has made durable under the change's ID.
-func (d *Directory) conclude(c change) (dropped bool) {
+	c := change{key: key{object, id}}
 	if d.holding {
 		d.held = append(d.held, c)
 		return false
@@ -295,7 +275,7 @@ func (d *Directory) conclude(c change) (dropped bool) {
 	if d.note(c) && d.closed { // The verdict came just as the client was closed.
 		_ = d.await(context.Background(), &d.closers) // There is nobody left to tell of a failure.
 	}
-	return !c.left
+	return true
 }
 
 // note makes a change that nobody waits for, and reports whether it had any effect.
@@ -328,13 +308,8 @@ func (d *Directory) CloseWith(refusal error) error {
 	if d.retry != nil {
 		d.retry.Notify()
 	}
-	defer func() {
-		if d.unlockSender(); d.claim != nil && !d.keepsLocks() {
-			_ = d.claim.Close() // The file is empty.
-			d.claim = nil
-		}
-	}()
-	if d.catchUpCursors(); !d.running && !d.unwritten() {
+	defer d.unlockSender()
+	if !d.running && !d.unwritten() {
 		return nil
 	}
 	return d.await(context.Background(), &d.closers)

@@ -206,18 +206,20 @@ func TestDamageLosesOnlyTheRecordsThatItTouches(t *testing.T) {
 			check(t, open(p, damaged).Save(ctx, object, id(4), request(4, 5)))
 			expectUnsettled(t, open(p, damaged), want)
 		}
-		record := recordOverhead + len(object) + idSize + 5
+		// An ID stays unsettled while either of its two records is intact.
+		first := recordOverhead + len(object) + idSize + senderSize
+		record := first + recordOverhead + len(object) + idSize + 5
 		for at := range headerSize + 3*record {
-			cut, flipped := "[4]", "[4]"
-			if n := (at - headerSize) / record; at >= headerSize {
-				cut, flipped = []string{"[4]", "[1 4]", "[1 2 4]"}[n], []string{"[2 3 4]", "[1 3 4]", "[1 2 4]"}[n]
+			cut, flipped := "[4]", "[1 2 3 4]"
+			if at >= headerSize {
+				cut = []string{"[4]", "[1 4]", "[1 2 4]", "[1 2 3 4]"}[(at-headerSize+record-first)/record]
 			}
 			expectAfter(func(b []byte) []byte { return b[:at] }, cut)
 			for bit := range 8 {
 				expectAfter(func(b []byte) []byte { b[at] ^= 1 << bit; return b }, flipped)
 			}
 		}
-		expectAfter(func(b []byte) []byte { clear(b[headerSize+20 : headerSize+record+20]); return b }, "[3 4]")
+		expectAfter(func(b []byte) []byte { clear(b[headerSize+20 : headerSize+record+first+20]); return b }, "[3 4]")
 	})
 }
 
@@ -301,8 +303,8 @@ func TestIntentsShareSyncsAndTheLogStaysSmall(t *testing.T) {
 			})
 		}
 		group.Wait()
-		d.Heads(object).Reported(head(0), head(2))
-		d.Heads(object).Reported(head(3), head(4))
+		d.Heads(object).Printed(Mark{}, head(2))
+		d.Heads(object).Printed(Mark{losses: 1}, head(4))
 		check(t, d.Close())
 		log, err := host.ReadFile(p.Dir(disk), fileName)
 		if check(t, err); syncs > writers*each/10 || len(log) > 2<<20 {

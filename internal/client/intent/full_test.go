@@ -2,7 +2,7 @@ package intent
 
 import (
 	"errors"
-	"sync/atomic"
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -74,71 +74,17 @@ func TestAFailedSaveSaysSoIfTheLogHasItsIntent(t *testing.T) {
 			}
 
 			after := openOn(disk.Dir)
-			expectUnsettled(t, after, c.found)
+			var whole []int // The ID alone may be left of another, which no call can send.
+			for n := 1; n <= 2; n++ {
+				if saved, _ := after.Load(ctx, object, id(n)); len(saved) == size {
+					whole = append(whole, n)
+				}
+			}
+			if fmt.Sprint(whole) != c.found {
+				t.Errorf("the log has the requests %v, want %s", whole, c.found)
+			}
 			check(t, after.Close())
 			_ = d.Close() // Its disk still fails.
 		})
 	}
-}
-
-// A line that waits would take the intent up, and the command would then take that for its own drop.
-func TestACommandThatCannotDropAnIntentKeepsItFromOthersUntilItEnds(t *testing.T) {
-	disk := host.DirAt(t.TempDir())
-	command := func(dir host.Dir) *Directory {
-		d := New(host.Real, cluster, func() (host.Dir, error) { return dir, nil })
-		d.UseForCommand()
-		d.Hold()
-		return d
-	}
-	failing := &failingDir{Dir: disk}
-	line, wake := command(failing), host.Real.NewSignal()
-	line.Begin(object, id(1))
-	saving, err := line.StartOwnSave(object, id(1), request(1, 5), false, wake, nil)
-	for ended := err != nil; !ended; ended, err = saving.Poll(ctx) {
-		wake.Wait(ctx, host.Forever)
-	}
-	check(t, err)
-	failing.fails.Store(true)
-	line.Settle(object, id(1))
-	line.End(object, id(1))
-	line.Release()
-	if err := line.Close(); !errors.Is(err, ErrUnrecorded) {
-		t.Fatalf("closing ends with %v", err)
-	}
-	other := command(disk)
-	doubts, err := other.Doubts(ctx, object)
-	if check(t, errors.Join(err, other.Close())); len(doubts) != 1 || !doubts[0].UnderWay {
-		t.Errorf("another line finds %+v", doubts)
-	}
-	line.calls.closeLocks()
-}
-
-// failingDir takes no write once it fails.
-type failingDir struct {
-	host.Dir
-	fails atomic.Bool
-}
-
-func (d *failingDir) Open(name string) (host.File, error) {
-	f, err := d.Dir.Open(name)
-	return failingFile{f, d}, err
-}
-
-func (d *failingDir) Create(name string) (host.File, error) {
-	if d.fails.Load() {
-		return nil, syscall.EIO
-	}
-	return d.Dir.Create(name)
-}
-
-type failingFile struct {
-	host.File
-	dir *failingDir
-}
-
-func (f failingFile) WriteAt(b []byte, offset int64) (int, error) {
-	if f.dir.fails.Load() {
-		return 0, syscall.EIO
-	}
-	return f.File.WriteAt(b, offset)
 }

@@ -35,7 +35,7 @@ type Heads struct {
 	inLog     uint64        // This is the short hash of the last head that was read from the log, or written to it.
 	foreign   bool          // The proven head is from the log, and no reply has borne it out since.
 	displaced []displaced
-	cursors   cursors
+	cursor    proof.Head
 	dirty     bool   // The heads differ from the log.
 	losses    uint32 // This counts how often the heads have been set back.
 }
@@ -50,11 +50,11 @@ func Attached[T any](h *Heads) *T {
 	return h.attached.(*T)
 }
 
-// Get returns the newest proven head, and the cursor: the head up to which every version has been reported.
+// Get returns the newest proven head, and the cursor.
 func (h *Heads) Get() (proven, cursor proof.Head) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.proven, h.cursor()
+	return h.proven, h.cursor
 }
 
 // Seen returns the newest proven head, and the latest epoch that is known to have it.
@@ -122,7 +122,7 @@ func (h *Heads) Forget(lost proof.Head) {
 		if h.proven != lost {
 			return false
 		}
-		h.proven, h.epoch, h.carried, h.proof, h.cursors = proof.Head{}, 0, 0, nil, cursors{}
+		h.proven, h.epoch, h.carried, h.proof, h.cursor = proof.Head{}, 0, 0, nil, proof.Head{}
 		h.losses, h.displaced, h.foreign = h.losses+1, nil, false
 		record = appendRecord(nil, kindHeads, h.object, binary.BigEndian.AppendUint32(make([]byte, 2*headSize), h.losses))
 		return true
@@ -190,8 +190,8 @@ func (h *Heads) appendTo(b []byte) []byte {
 	defer h.mu.Unlock()
 	var both [headsSize]byte
 	h.dirty, h.inLog = false, shortHash(h.proven)
-	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], h.cursors.stored), h.proven), h.losses), h.proof)
-	return h.appendDisplaced(h.appendCommandCursor(b))
+	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], proof.Head{}), h.proven), h.losses), h.proof)
+	return h.appendDisplaced(h.appendCursor(b))
 }
 
 // apply takes in a record's fields. Within an epoch heads only rise, so records of them may come in any order.
@@ -201,10 +201,9 @@ func (h *Heads) apply(fields []byte) {
 	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
 		return
 	} else if losses > h.losses {
-		h.proven, h.carried, h.proof, h.cursors, h.displaced, h.losses = proof.Head{}, 0, nil, cursors{}, nil, losses
+		h.proven, h.carried, h.proof, h.cursor, h.displaced, h.losses = proof.Head{}, 0, nil, proof.Head{}, nil, losses
 	}
-	cursor := parseHead(fields)
-	h.cursors.program, h.cursors.stored = later(h.cursors.program, cursor), later(h.cursors.stored, cursor)
+	h.cursor = later(h.cursor, parseHead(fields))
 	logged, itsProof := parseHead(fields[headSize:]), fields[headsSize:]
 	if h.meet(logged, itsProof); h.yieldsTo(logged, itsProof) {
 		h.proven, h.epoch, h.proof, h.foreign = logged, 0, append(h.proof[:0], itsProof...), true

@@ -30,16 +30,16 @@ const (
 type kind byte
 
 const (
-	kindIntent        kind = iota + 1 // ID, request
-	kindSettled                       // ID
-	kindHeads                         // cursor, proven head (each a version and a hash), losses (4 bytes), that head's proof
-	kindCertificate                   // a signing certificate that proofs name; no object
-	kindNodes                         // a pb.NodeList; no object
-	kindCommandCursor                 // the command's cursor, losses (4 bytes); it follows the object's heads
-	kindHome                          // the address to dial first, if any; its key stands in the object's place
-	kindOwner                         // ID, label: owner (1), listed (1), sender (8); it comes just before its intent
-	kindLeft                          // ID, label of a sender that has left the intent behind
-	kindDisplaced                     // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
+	kindIntent      kind = iota + 1 // ID, request
+	kindSettled                     // ID
+	kindHeads                       // an earlier release's cursor or zeros, proven head (each a version and a hash), losses (4 bytes), that head's proof
+	kindCertificate                 // a signing certificate that proofs name; no object
+	kindNodes                       // a pb.NodeList; no object
+	kindCursor                      // the cursor, losses (4 bytes); it follows the object's heads
+	kindHome                        // the address to dial first, if any; its key stands in the object's place
+	kindSender                      // ID, 2 bytes that are not read, the sender's number (8); it comes just before its intent
+	_                               // Release a6a137e1 wrote this kind, which is not read.
+	kindDisplaced                   // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
 )
 
 // kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.
@@ -83,7 +83,7 @@ func appendRecord(b []byte, k kind, object string, fields ...[]byte) []byte {
 // recovering passes on only this cluster's intents, and what has become of them. It is for a log whose header is damaged.
 // Its heads may be another cluster's, but each request names its own.
 func (d *Directory) recovering(k kind, object string, fields []byte) {
-	if k == kindOwner || k == kindSettled || k == kindLeft || k == kindIntent && bytes.Contains(fields[min(idSize, len(fields)):], d.cluster[:]) {
+	if k == kindSender || k == kindSettled || k == kindIntent && bytes.Contains(fields[min(idSize, len(fields)):], d.cluster[:]) {
 		d.apply(k, object, fields)
 	}
 }

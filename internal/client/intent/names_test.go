@@ -30,7 +30,7 @@ func TestMemoryStopsGrowingWithTheNamesAskedAbout(t *testing.T) {
 			for round := range 12 {
 				for i := range batch {
 					if h := d.Heads(fmt.Sprint(round, "/", i)); exist {
-						h.Reported(head(0), head(1))
+						h.Printed(Mark{}, head(1))
 					}
 				}
 				sizes = append(sizes, liveHeap())
@@ -48,9 +48,9 @@ func TestHeadsThatAreInUseStayTheObjects(t *testing.T) {
 	d := New(host.Real, pki.ClusterID{}, nil)
 	d.SetLimits(Limits{Blank: 2, Proven: 2})
 	blank, proven := d.Heads("blank"), d.Heads("proven")
-	proven.Reported(head(0), head(1))
+	proven.Printed(Mark{}, head(1))
 	for i := range 3000 {
-		d.Heads(fmt.Sprint(i)).Reported(head(0), head(1))
+		d.Heads(fmt.Sprint(i)).Printed(Mark{}, head(1))
 	}
 	if runtime.GC(); d.Heads("blank") != blank || d.Heads("proven") != proven {
 		t.Error("an object has two sets of heads")
@@ -67,8 +67,8 @@ func TestOnlyTheLongestUnusedHeadsAreForgotten(t *testing.T) {
 			_, cursor := d.Heads(object).Get()
 			return cursor.Version > 0
 		}
-		d.Heads("idle").Reported(head(0), head(1))
-		d.Heads("busy").Reported(head(0), head(1))
+		d.Heads("idle").Printed(Mark{}, head(1))
+		d.Heads("busy").Printed(Mark{}, head(1))
 		for i := range 1000 {
 			d.Heads(fmt.Sprint("absent/", i))
 		}
@@ -76,11 +76,11 @@ func TestOnlyTheLongestUnusedHeadsAreForgotten(t *testing.T) {
 			t.Error("absent names have pushed out a proven head")
 		}
 		for i := range 1000 {
-			d.Heads(fmt.Sprint(i)).Reported(head(0), head(1))
+			d.Heads(fmt.Sprint(i)).Printed(Mark{}, head(1))
 			d.Heads("busy")
 		}
 		host.Sleep(ctx, p, time.Second)
-		d.Heads("last").Reported(head(0), head(1))
+		d.Heads("last").Printed(Mark{}, head(1))
 		if runtime.GC(); !remembered("busy") || !remembered("last") || len(d.state.all) > 100 {
 			t.Errorf("%d heads are kept, with the busy one: %v, and the last: %v", len(d.state.all), remembered("busy"), remembered("last"))
 		}

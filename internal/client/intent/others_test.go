@@ -10,25 +10,6 @@ import (
 
 // These tests have another process in the way.
 
-// The second release copies an intent to a new log without its label.
-func TestALineIsKnownToBeUnderWayWithoutItsLabel(t *testing.T) {
-	path := t.TempDir()
-	line, other := openPath(path), openPath(path)
-	line.UseForCommand()
-	line.Hold()
-	check(t, saveOwn(line, 1, 1))
-	copied, n := appendHeader(nil, Format, cluster, 1), id(1)
-	check(t, host.WriteFile(host.DirAt(path), fileName, appendRecord(copied, kindIntent, object, n[:], request(1, 1))))
-	for _, underWay := range []bool{true, false} {
-		doubts, err := other.Doubts(ctx, object)
-		if check(t, err); len(doubts) != 1 || doubts[0].UnderWay != underWay || other.MayBeTold(object, n) != underWay {
-			t.Errorf("another process finds %v, and should find it under way: %v", doubts, underWay)
-		}
-		check(t, line.Close())
-	}
-	check(t, other.Close())
-}
-
 func TestHeadsThatCouldNotBeWrittenAreWrittenLater(t *testing.T) {
 	for _, obstacle := range []string{"lock", "full disk"} {
 		w := machine.NewWorld(t, 1)

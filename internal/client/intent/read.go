@@ -10,18 +10,20 @@ import (
 
 // read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
 func (d *Directory) read() error {
-	l, current, hadLog := &d.log, d.current, d.log.edition != 0
+	if d.current { // Nobody else has added to the log.
+		return nil
+	}
+	l, hadLog := &d.log, d.log.edition != 0
 	var tail []byte
 	var replaced bool
+	var side sideFiles
 	err := d.unlocked(func() (err error) {
-		if err = d.openDir(); host.IsReadOnly(err) || noSpace(err) {
+		if err = d.openDir(); host.IsReadOnly(err) || host.NoRoom(err) {
 			return nil // A directory that can't be made has nothing to read.
-		} else if err == nil {
-			l.aside, err = readAside(l.dir)
+		} else if err == nil && !d.loaded.Load() {
+			side, err = readSideFiles(l.dir)
 		}
-		if current { // Nobody else has added to the log.
-			return err
-		} else if err == nil {
+		if err == nil {
 			tail, replaced, err = d.readTail()
 		}
 		if l.lock == nil || err != nil {
@@ -41,29 +43,26 @@ func (d *Directory) read() error {
 	if l.edition == 0 {
 		apply = d.recovering
 	}
-	intact := d.scanPastDamage(tail, apply)
+	intact := scan(tail, apply)
 	d.trim()
-	d.addSpelled()
-	d.doubtAside()
-	if scan(l.aside.records, d.apply) > 0 || replaced || intact > 0 {
+	if replaced || intact > 0 {
 		d.sweep()
 		for _, c := range d.queue {
 			d.state.make(c)
 		}
 	}
-	if !current {
-		l.advance(tail[:intact])
-		l.torn = intact < len(tail)
-	}
+	d.adopt(side)
+	l.advance(tail[:intact])
+	l.torn = intact < len(tail)
 	d.current = l.lock != nil
 	d.loaded.Store(true)
 	return nil
 }
 
-// forgetOthers is for a log that is gone. That may have had the drop of any intent whose call is not under way here.
+// forgetOthers is for a log that is gone. That may have had the drop of any intent that another process has saved.
 func (d *Directory) forgetOthers() {
-	for k := range d.state.intents {
-		if d.calls.open[k] == 0 {
+	for k, v := range d.state.intents {
+		if v.sender == 0 || v.sender != d.state.sender.number {
 			d.state.settle(k)
 		}
 	}

@@ -38,7 +38,7 @@ func (c *crowd) work(w *machine.World, p *machine.Process, d *Directory) {
 				host.Sleep(ctx, p, w.Between(time.Millisecond, 5*time.Millisecond))
 				name := fmt.Sprint("site/", w.Rand.IntN(5*headsPerWrite))
 				c.versions[name]++
-				d.Heads(name).Reported(head(c.versions[name]-1), head(c.versions[name]))
+				d.Heads(name).Printed(Mark{}, head(c.versions[name]))
 				delete(c.owed, n)
 				d.Settle(object, id(n))
 			}
@@ -97,7 +97,7 @@ func TestSavesGoOnDuringARewriteAndNoHeadIsLeftBehind(t *testing.T) {
 		again := open(p, disk)
 		expectUnsettled(t, again, "[]")
 		for name, version := range c.versions {
-			if _, cursor := again.Heads(name).Get(); int(cursor.Version) != version-1 { // The stored cursor is one behind.
+			if _, cursor := again.Heads(name).Get(); int(cursor.Version) != version {
 				t.Fatalf("%s is stored at version %d, and has reached %d", name, cursor.Version, version)
 			}
 		}

@@ -1,22 +1,16 @@
 package intent
 
 import (
-	"errors"
-	"maps"
-	"slices"
-	"syscall"
-
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // A rewrite needs room for a second log, which only the rewrite would free. So the log is rewritten early on a disk
 // that is filling. If the disk is full all the same, the end of the log is cut off to make that room.
-// The rewrite may still fail, so the marks and the heads are first written at the cut, over what is to go.
+// The rewrite may still fail, so the heads are first written at the cut, over what is to go. On a copy-on-write
+// file system even that takes room, and they are written after the cut.
 
 // roomSlack is for the records that the state's size leaves out, and for the disk's blocks.
 const roomSlack = 32 << 10
-
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // rewriteRoom is enough for a new log.
 func (d *Directory) rewriteRoom() int64 { return int64(d.state.size())*3/2 + roomSlack }
@@ -57,13 +51,21 @@ func (d *Directory) makeRoom() (sound, rewrite bool) {
 		return false, false
 	}
 	rewrite = end < l.end
-	if kept := d.state.appendKept(nil, rewrite); len(kept) > 0 {
-		if _, err := l.file.WriteAt(kept, end); err != nil || l.file.Sync() != nil {
-			return false, false
-		}
-		end += int64(len(kept))
+	var heads []byte
+	if rewrite {
+		heads = d.state.appendAllHeads(nil)
 	}
-	if file.Truncate(end) != nil {
+	keep := func() error {
+		if _, err := l.file.WriteAt(heads, end); err != nil {
+			return err
+		}
+		return l.file.Sync()
+	}
+	if err = keep(); host.NoRoom(err) && file.Truncate(end) == nil {
+		l.end = end
+		err = keep()
+	}
+	if end += int64(len(heads)); err != nil || file.Truncate(end) != nil {
 		return false, false
 	}
 	// Another process may have read beyond the new end, so it must start again.
@@ -74,16 +76,8 @@ func (d *Directory) makeRoom() (sound, rewrite bool) {
 	return l.edition != 0, rewrite
 }
 
-// appendKept appends what a cut must not take. Even a torn end may be the reason for a mark.
-func (s *state) appendKept(b []byte, withHeads bool) []byte {
-	for _, k := range slices.SortedFunc(maps.Keys(s.intents), compareKeys) {
-		if l := s.intents[k].label; l.shown || l.listed {
-			b = change{key: k, saved: saved{label: label{shown: l.shown, listed: l.listed}}, left: true}.appendTo(b)
-		}
-	}
-	if !withHeads {
-		return b
-	}
+// appendAllHeads appends what a cut must not take.
+func (s *state) appendAllHeads(b []byte) []byte {
 	for _, h := range s.all {
 		if h.size > 0 {
 			b = s.appendHeads(b, h)
@@ -99,11 +93,11 @@ func (s *state) cutPoint(log []byte, limit int64) int64 {
 	cut, open, dropped := int64(headerSize), map[key]bool{}, 0
 	scan(log[headerSize:], func(k kind, object string, fields []byte) {
 		end := int64(cap(log) - cap(fields) + len(fields))
-		if (k == kindIntent || k == kindSettled) && len(fields) >= idSize {
+		if (k == kindSender || k == kindIntent || k == kindSettled) && len(fields) >= idSize {
 			intent := key{object, [idSize]byte(fields)}
 			if _, kept := s.intents[intent]; kept {
 				cut = 0
-			} else if k == kindIntent && !open[intent] {
+			} else if k != kindSettled && !open[intent] {
 				open[intent], dropped = true, dropped+1
 			} else if k == kindSettled && open[intent] {
 				open[intent], dropped = false, dropped-1

@@ -16,6 +16,8 @@ type smallDir struct {
 	room int64
 	// noInodes makes it refuse every new file.
 	noInodes bool
+	// copyOnWrite makes an overwrite need room too.
+	copyOnWrite bool
 }
 
 func (d *smallDir) used() (bytes int64) {
@@ -54,6 +56,9 @@ func (f smallFile) Truncate(size int64) error {
 
 func (f smallFile) WriteAt(b []byte, offset int64) (int, error) {
 	size, _ := f.Size()
+	if f.dir.copyOnWrite && offset < size && f.dir.used()+int64(len(b)) > f.dir.room {
+		return 0, syscall.ENOSPC
+	}
 	if fits := size + f.dir.room - f.dir.used() - offset; fits < int64(len(b)) {
 		_, _ = f.File.WriteAt(b[:max(fits, 0)], offset)
 		return 0, syscall.ENOSPC
@@ -114,7 +119,7 @@ func TestALogThatHasFilledItsDiskTakesIntentsAgain(t *testing.T) {
 	}
 }
 
-func TestACutKeepsMarksAndProofsIfNoNewLogFollows(t *testing.T) {
+func TestACutKeepsProofsIfNoNewLogFollows(t *testing.T) {
 	disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: 1 << 20}
 	d := disk.client()
 	check(t, d.Save(ctx, object, id(1), request(1, 100)))
@@ -122,7 +127,6 @@ func TestACutKeepsMarksAndProofsIfNoNewLogFollows(t *testing.T) {
 		check(t, d.Save(ctx, "other", id(n), request(n, 30_000)))
 		d.Settle("other", id(n))
 	}
-	check(t, d.NoteShown(ctx, object, id(1)))
 	prove(d, 7)
 	check(t, d.Close())
 
@@ -134,9 +138,28 @@ func TestACutKeepsMarksAndProofsIfNoNewLogFollows(t *testing.T) {
 	}
 	d = disk.client()
 	expectUnsettled(t, d, "[1]")
-	untold, err := d.SeemsUntold(ctx, object, id(1))
-	if proven, _ := d.Heads(object).Get(); untold || err != nil || proven != head(7) {
-		t.Errorf("seems untold: %t, %v; the proven head is %v", untold, err, proven)
+	if proven, _ := d.Heads(object).Get(); proven != head(7) {
+		t.Errorf("the proven head is %v", proven)
+	}
+}
+
+func TestGarbageIsFreedWhereAnOverwriteNeedsRoom(t *testing.T) {
+	disk := &smallDir{Dir: host.DirAt(t.TempDir()), room: 1 << 20, copyOnWrite: true}
+	d := disk.client()
+	for n := range 5 {
+		check(t, d.Save(ctx, object, id(n), request(n, 30_000)))
+		d.Settle(object, id(n))
+	}
+	prove(d, 7)
+	check(t, d.Close())
+
+	disk.room, d = disk.used(), disk.client()
+	check(t, d.Save(ctx, object, id(9), request(9, 1000)))
+	check(t, d.Close())
+	d = disk.client()
+	expectUnsettled(t, d, "[9]")
+	if proven, _ := d.Heads(object).Get(); proven != head(7) {
+		t.Errorf("the proven head is %v", proven)
 	}
 }
 

@@ -15,32 +15,19 @@ func openPath(path string) *Directory {
 	return New(host.Real, cluster, func() (host.Dir, error) { return host.OpenDir(path) })
 }
 
-// saveOwn saves an intent as a call does.
-func saveOwn(d *Directory, n, size int) error {
-	wake := host.Real.NewSignal()
-	d.Begin(object, id(n))
-	s, err := d.StartOwnSave(object, id(n), request(n, size), false, wake, nil)
-	for ended := err != nil; !ended; ended, err = s.Poll(ctx) {
-		wake.Wait(ctx, host.Forever)
-	}
-	return err
-}
-
 func TestADirectoryThatIsRemovedIsMadeAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	d := openPath(path)
-	check(t, saveOwn(d, 0, 1))
+	check(t, d.Save(ctx, object, id(0), request(0, 1)))
 	check(t, os.Rename(path, path+".removed"))
 	for n := 1; n <= 20; n++ { // The writer may keep its lock, and the removed log, until that is due to be rewritten.
-		check(t, saveOwn(d, n, 200<<10))
+		check(t, d.Save(ctx, object, id(n), request(n, 200<<10)))
 		d.Settle(object, id(n))
 	}
-	check(t, saveOwn(d, 21, 1))
+	check(t, d.Save(ctx, object, id(21), request(21, 1)))
 	other := openPath(path)
-	doubts, err := other.Doubts(ctx, object)
-	if check(t, err); len(doubts) != 2 || !doubts[1].UnderWay {
-		t.Errorf("another process finds %v", doubts)
-	}
+	expectUnsettled(t, other, "[0 21]")
+	expectAbandoned(t, other)
 	check(t, d.Close())
 	check(t, other.Close())
 }
@@ -52,7 +39,7 @@ func TestRootLeavesItsFilesToTheDirectorysOwner(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	d := openPath(path)
-	check(t, saveOwn(d, 1, 1))
+	check(t, d.Save(ctx, object, id(1), request(1, 1)))
 	check(t, d.Close())
 	entries, err := os.ReadDir(path)
 	check(t, err)

@@ -3,6 +3,7 @@ package intent
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ const idSize = len(proof.ID{})
 type state struct {
 	intents     map[key]saved
 	intentBytes int
-	announced   change       // This has the label of the last owner's record, until its intent has been read.
+	sender      sender
 	all         []*Heads     // These have something to store. Their order is fixed.
 	dirty       []dirtyHeads // These differ from the log. The oldest is first.
 	headBytes   int
@@ -34,8 +35,8 @@ type key struct {
 
 type saved struct {
 	request []byte
-	label
-	by *waiter // This is the call that saved the intent, unless another may rely on it too.
+	sender  uint64  // This is the number of the process that saved it, or 0.
+	by      *waiter // This is the call that saved the intent, unless another may rely on it too.
 }
 
 type dirtyHeads struct {
@@ -57,14 +58,28 @@ func (s *state) save(k key, v saved) {
 		v.by = nil
 	}
 	s.intentBytes += len(v.request) - len(old.request)
+	s.sender.count(old, -1)
+	s.sender.count(v, 1)
 	s.intents[k] = v
 }
 
 func (s *state) settle(k key) (found bool) {
 	old, found := s.intents[k]
 	s.intentBytes -= len(old.request)
+	s.sender.count(old, -1)
 	delete(s.intents, k)
 	return found
+}
+
+// idsOf returns the IDs of an object's intents, in order.
+func (s *state) idsOf(object string) (ids []proof.ID) {
+	for k := range s.intents {
+		if k.object == object {
+			ids = append(ids, k.id)
+		}
+	}
+	slices.SortFunc(ids, proof.ID.Compare)
+	return ids
 }
 
 // count notes the size of an object's latest record.
@@ -92,24 +107,25 @@ func (d *Directory) noteCertificate(id uint64, certificate []byte, logged bool) 
 func (d *Directory) apply(k kind, object string, fields []byte) {
 	switch s := &d.state; {
 	case k == kindIntent && len(fields) > idSize:
-		c := change{key: key{object, proof.ID(fields)}}
-		if c.label = s.intents[c.key].label; s.announced.key == c.key { // An older release resends it without a label.
-			c.label = s.announced.label
+		k := key{object, proof.ID(fields)}
+		s.save(k, saved{request: bytes.Clone(fields[idSize:]), sender: s.intents[k].sender})
+	case k == kindSender && len(fields) == idSize+senderSize:
+		// The ID stays unsettled even if damage has taken the next record. The cluster's ID then stands in for the request,
+		// which no release can parse, and so none will send.
+		k := key{object, proof.ID(fields)}
+		v := saved{request: s.intents[k].request, sender: binary.BigEndian.Uint64(fields[idSize+2:])}
+		if v.request == nil {
+			v.request = d.cluster[:]
 		}
-		s.save(c.key, saved{request: bytes.Clone(fields[idSize:]), label: c.label})
-		s.announced = change{}
-	case k == kindOwner && len(fields) == idSize+labelSize:
-		s.announced = change{key: key{object, proof.ID(fields)}, saved: saved{label: parseLabel(fields[idSize:])}}
-	case k == kindLeft && len(fields) == idSize+labelSize:
-		s.leave(key{object, proof.ID(fields)}, parseLabel(fields[idSize:]))
+		s.save(k, v)
 	case k == kindSettled && len(fields) == idSize:
 		s.settle(key{object, proof.ID(fields)})
 	case k == kindHeads && len(fields) >= headsSize:
 		h := d.Heads(object)
 		h.apply(fields)
 		s.count(h, recordOverhead+len(object)+len(fields))
-	case k == kindCommandCursor && len(fields) == headSize+4:
-		d.Heads(object).applyCommandCursor(fields)
+	case k == kindCursor && len(fields) == headSize+4:
+		d.Heads(object).applyCursor(fields)
 	case k == kindDisplaced && len(fields) >= headSize+4:
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindCertificate:
@@ -125,7 +141,7 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 
 // forgetLog prepares for reading a log that has replaced the one that was read.
 func (s *state) forgetLog() {
-	s.intents, s.intentBytes, s.announced = nil, 0, change{}
+	s.intents, s.intentBytes, s.sender.intents = nil, 0, 0
 	s.forgetShared()
 }
 

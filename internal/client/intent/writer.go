@@ -22,9 +22,6 @@ const (
 	headsAfter = 2 * time.Second
 	// retryAfter is how long the writer leaves what a failed write has not stored. After a wait for the lock it is headsAfter.
 	retryAfter = 10 * time.Second
-	lockPoll   = 8 * time.Millisecond
-	// hintLockTimeout is how long the writer waits for the lock before it sets its drops aside, and gives up unless an intent waits.
-	hintLockTimeout = 250 * time.Millisecond
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
@@ -32,23 +29,23 @@ const (
 
 // logFile is what the writer knows of the log.
 type logFile struct {
-	dir      host.Dir
-	lock     io.Closer         // This is nil unless the lock is held.
-	file     host.File         // This is open while the lock is held, if the log exists.
-	edition  uint64            // This is 0 if the log is missing or its header is damaged.
-	end      int64             // The intact records end here, and the state has them all.
-	last     []byte            // The log has these bytes just before that, unless an older copy of it has been put back.
-	torn     bool              // Something else follows the intact records.
-	failed   bool              // A write has failed, so the disk may not hold what reads return.
-	readOnly error             // This says why the file is open only for reading.
-	named    bool              // This edition's directory entry is known to be durable.
-	rewrite  *rewrite          // This is nil unless a rewrite is under way.
-	aside    aside             // The state has these records, and the log may lack them.
-	spelled  map[string][]byte // These are the records that the empty files among those stand for.
-	wroteAt  time.Duration
-	kept     int      // The last flush, if it failed, left so many changes in the queue.
-	spare    []change // This is the queue's other buffer.
-	records  []byte
+	dir       host.Dir
+	lock      io.Closer     // This is nil unless the lock is held.
+	file      host.File     // This is open while the lock is held, if the log exists.
+	edition   uint64        // This is 0 if the log is missing or its header is damaged.
+	end       int64         // The intact records end here, and the state has them all.
+	last      []byte        // The log has these bytes just before that, unless an older copy of it has been put back.
+	torn      bool          // Something else follows the intact records.
+	failed    bool          // A write has failed, so the disk may not hold what reads return.
+	readOnly  error         // This says why the file is open only for reading.
+	named     bool          // This edition's directory entry is known to be durable.
+	rewrite   *rewrite      // This is nil unless a rewrite is under way.
+	sideFiles []string      // The queue or the log has these files' changes.
+	turnEnds  time.Duration // The writer then looks whether another process wants the lock.
+	wroteAt   time.Duration
+	kept      int      // After a failed flush, so many changes of the queue are not worth another try.
+	spare     []change // This is the queue's other buffer.
+	records   []byte
 }
 
 func (d *Directory) startWriter() {
@@ -62,10 +59,8 @@ func (d *Directory) unwritten() bool {
 	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged || d.state.decisions.unlogged) && d.loaded.Load()
 }
 
-// owes reports whether the queue has a drop, or a mark as shown, that nothing on the disk has.
-func (d *Directory) owes() bool {
-	return slices.ContainsFunc(d.queue, func(c change) bool { return c.owed() && !c.isHint() })
-}
+// owes reports whether the queue has a drop or an acknowledgement.
+func (d *Directory) owes() bool { return slices.ContainsFunc(d.queue, change.owed) }
 
 // unlocked runs f, which may wait, without the mutex.
 func (d *Directory) unlocked(f func() error) error {
@@ -177,6 +172,7 @@ func (d *Directory) describe(err error) error {
 
 // flush writes the queue, and answers those who wait for it.
 func (d *Directory) flush(withHeads bool) error {
+	wasSound := !d.log.failed
 	savers, batch, err := d.writeQueue(withHeads)
 	if errors.Is(err, fs.ErrNotExist) && d.log.rewrite == nil {
 		d.savers, d.queue, d.stale = append(savers, d.savers...), slices.Concat(batch, d.queue), true
@@ -185,7 +181,9 @@ func (d *Directory) flush(withHeads bool) error {
 		savers, batch, err = d.writeQueue(withHeads)
 	}
 	if err != nil {
-		d.keepDrops(batch)
+		if d.keepDrops(batch); wasSound && d.log.failed {
+			d.log.kept = 0 // The next write makes a new log, which may well work.
+		}
 	}
 	clear(batch)
 	if err = d.describe(err); d.closed && len(savers) > 0 && errors.Is(err, host.ErrLocked) {
@@ -206,20 +204,15 @@ func (d *Directory) writeQueue(withHeads bool) (savers []*waiter, batch []change
 	savers, batch = take(&d.savers), d.queue
 	d.queue = d.log.spare[:0]
 	if d.log.spare = batch; err == nil {
-		err = d.write(batch, len(batch)+len(d.log.aside.names) > 0, withHeads)
+		err = d.write(batch, withHeads)
 	}
 	return savers, batch, err
 }
 
-// keepDrops puts the drops of a batch that has failed back in the queue, unless they can be set aside. Its saves have failed for good.
+// keepDrops puts the drops of a batch that has failed back in the queue. Its saves have failed for good.
 func (d *Directory) keepDrops(batch []change) {
 	d.queue = append(slices.DeleteFunc(slices.Clone(batch), func(c change) bool { return !c.owed() }), d.queue...)
-	if d.log.kept = len(d.queue); d.setAside() == nil {
-		d.log.kept = 0
-		for len(d.queue) > 0 && d.queue[0].request == nil && d.queue[0].aside {
-			d.queue = d.queue[1:]
-		}
-	}
+	d.log.kept = len(d.queue)
 }
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
@@ -247,57 +240,11 @@ func (d *Directory) openDir() error {
 // remake makes the directory again, after someone has removed it. The locks have gone with it.
 func (d *Directory) remake() error {
 	d.unlock()
-	d.calls.closeLocks()
+	d.state.sender.closeLock()
 	return d.unlocked(func() error {
 		_, err := d.open()
 		return err
 	})
-}
-
-// lock takes the directory, and reads what others have written meanwhile.
-func (d *Directory) lock() error {
-	l := &d.log
-	for start := d.rt.Elapsed(); l.lock == nil; {
-		err := d.unlocked(func() (err error) {
-			if err = d.openDir(); err == nil {
-				l.lock, err = l.dir.Lock()
-			}
-			return err
-		})
-		if d.blocked = nil; err == nil {
-			break
-		}
-		l.lock = nil
-		d.sweep()
-		late := d.rt.Elapsed()-start > hintLockTimeout
-		if !errors.Is(err, host.ErrLocked) || late && (len(d.savers) == 0 || d.closed) {
-			return err
-		}
-		if late {
-			_ = d.setAside() // The drops stay in the queue.
-			start = d.rt.Elapsed()
-		}
-		d.blocked = d.describe(err)
-		d.serveReaders()
-		d.pause(host.Jitter(lockPoll))
-	}
-	if !d.current {
-		if err := d.read(); err != nil {
-			return err
-		}
-	}
-	return l.readOnly
-}
-
-func (d *Directory) unlock() {
-	if l := &d.log; l.lock != nil {
-		d.current = false
-		_ = d.unlocked(func() error {
-			l.closeFile()
-			return l.lock.Close()
-		})
-		l.lock = nil
-	}
 }
 
 func (l *logFile) closeFile() {
@@ -308,7 +255,7 @@ func (l *logFile) closeFile() {
 }
 
 // write appends records that the state already has, or rewrites the log from the state.
-func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
+func (d *Directory) write(batch []change, withHeads bool) (err error) {
 	l := &d.log
 	broken := l.edition == 0 || l.torn || l.failed
 	if l.rewrite == nil && (broken || l.end > d.tolerated() || d.crowdsTheDisk()) {
@@ -316,8 +263,8 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 	}
 	d.writesBegun++
 	rewrites := l.rewrite != nil && (l.rewrite.waiting || broken || withHeads)
-	wroteNoIntent, err := d.writeOnce(rewrites, batch, durable, withHeads)
-	for tries := 2; noSpace(err) && l.rewrite == nil; tries-- {
+	wroteNoIntent, err := d.writeOnce(rewrites, batch, withHeads)
+	for tries := 2; host.NoRoom(err) && l.rewrite == nil; tries-- {
 		sound, hasRoom := d.makeRoom()
 		if tries == 0 || !hasRoom && (!sound || !rewrites) {
 			break
@@ -326,7 +273,7 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 			d.startRewrite(false)
 		}
 		var again bool
-		again, err = d.writeOnce(rewrites, batch, durable, withHeads)
+		again, err = d.writeOnce(rewrites, batch, withHeads)
 		wroteNoIntent = wroteNoIntent && again
 	}
 	if wroteNoIntent {
@@ -335,12 +282,12 @@ func (d *Directory) write(batch []change, durable, withHeads bool) (err error) {
 		d.writesEnded++
 	}
 	if l.failed = err != nil; !l.failed {
-		l.removeAside()
+		l.removeSideFiles()
 	}
 	return err
 }
 
-func (d *Directory) writeOnce(rewrites bool, batch []change, durable, withHeads bool) (wroteNoIntent bool, err error) {
+func (d *Directory) writeOnce(rewrites bool, batch []change, withHeads bool) (wroteNoIntent bool, err error) {
 	l, r, now := &d.log, d.log.rewrite, d.rt.Elapsed()
 	if rewrites {
 		err = d.finishRewrite()
@@ -349,11 +296,11 @@ func (d *Directory) writeOnce(rewrites bool, batch []change, durable, withHeads 
 	if !withHeads {
 		now -= headsAfter
 	}
-	if l.records = append(l.records[:0], l.aside.records...); r == nil { // Heads that move during a rewrite wait for the new log.
+	if l.records = l.records[:0]; r == nil { // Heads that move during a rewrite wait for the new log.
 		l.records = d.state.appendDirty(l.records, now)
 	}
 	err = d.unlocked(func() (err error) {
-		wroteNoIntent, err = l.append(batch, durable)
+		wroteNoIntent, err = l.append(batch)
 		return err
 	})
 	return wroteNoIntent, err
@@ -374,7 +321,7 @@ func (d *Directory) tolerated() int64 {
 }
 
 // append also reports whether it ran out of space before the end of its first intent.
-func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ error) {
+func (l *logFile) append(batch []change) (wroteNoIntent bool, _ error) {
 	firstEnds := 0
 	for _, c := range batch {
 		if l.records = c.appendTo(l.records); c.request != nil {
@@ -383,9 +330,9 @@ func (l *logFile) append(batch []change, durable bool) (wroteNoIntent bool, _ er
 	}
 	if _, err := l.file.WriteAt(l.records, l.end); err != nil {
 		size, unknown := l.file.Size() // An os.File counts no byte of a write that fails partway.
-		return noSpace(err) && unknown == nil && size < l.end+int64(firstEnds), err
+		return host.NoRoom(err) && unknown == nil && size < l.end+int64(firstEnds), err
 	}
-	if l.advance(l.records); !durable {
+	if l.advance(l.records); len(batch) == 0 {
 		return false, nil
 	}
 	if err := l.file.Sync(); err != nil || l.named {

@@ -70,6 +70,8 @@ type Dir interface {
 	// LockNumber is Lock for one of many locks that go with a file, which need not exist. Its numbers should be random.
 	// It also fails if this process has that lock already.
 	LockNumber(beside string, n uint64) (io.Closer, error)
+	// IsNumberLocked reports whether anybody has that lock. It needs no right to write, and two that ask never see each other.
+	IsNumberLocked(beside string, n uint64) (bool, error)
 	// String names the directory in messages.
 	String() string
 }

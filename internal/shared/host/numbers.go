@@ -19,8 +19,23 @@ func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.lockByte(int64(n >> 2)); err != nil {
+	if err := f.lockByte(int64(n>>2), true); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", d, err), f.Close())
 	}
 	return f, nil
+}
+
+// IsNumberLocked tries for a shared lock on that byte.
+func (d osDir) IsNumberLocked(beside string, n uint64) (bool, error) {
+	f, err := os.Open(d.path(beside + ".lock"))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	if err = (osFile{f}).lockByte(int64(n>>2), false); errors.Is(err, ErrLocked) {
+		return true, nil
+	}
+	return false, err
 }

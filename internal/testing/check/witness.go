@@ -204,11 +204,6 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 // Head is the library's.
 func (s *Session) Head() ledgerlock.Head { return s.library.Head() }
 
-// Missed records all that the library's yields.
-func (s *Session) Missed(ctx context.Context) error {
-	return s.client.learnAll(s.object, s.library.Missed(ctx), nil)
-}
-
 // MissedSince records all that the library's yields, and shows it to visit.
 func (s *Session) MissedSince(ctx context.Context, applied ledgerlock.Head, visit func(ledgerlock.Verdict, error)) error {
 	return s.client.learnAll(s.object, func(yield func(ledgerlock.Verdict, error) bool) {

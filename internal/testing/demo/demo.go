@@ -161,7 +161,7 @@ func (d *demo) restoreClient() error {
 	if err != nil {
 		return err
 	}
-	for v, err := range session.Missed(d.ctx) {
+	for v, err := range session.MissedSince(d.ctx, d.receipts[0].Receipt.Head()) {
 		if err := d.expect(ledgerlock.Committed, 2)(v, err); err != nil {
 			return err
 		}

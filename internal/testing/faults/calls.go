@@ -80,7 +80,9 @@ func (a *appliance) read(ctx context.Context) {
 func (a *appliance) reconcile(ctx context.Context) {
 	a.session = nil
 	if a.open(ctx) == nil {
-		_ = a.session.Missed(ctx)
+		const recent = 8
+		applied := ledgerlock.Head{Version: max(a.session.Head().Version, recent) - recent}
+		_ = a.session.MissedSince(ctx, applied, func(ledgerlock.Verdict, error) {})
 	}
 }
 

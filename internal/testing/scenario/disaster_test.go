@@ -227,7 +227,7 @@ func TestASessionFromBeforeALossReportsNothingAfterIt(t *testing.T) {
 		c.fill(1, 1)
 		d.backUp(false)
 		c.fill(2, 2)
-		session, told, acknowledged := k.open(), 0, false
+		session, applied, acknowledged := k.open(), ledgerlock.Head{}, false
 		missed := begin(k, func(ctx context.Context) (any, error) {
 			wait := func() {
 				for !acknowledged {
@@ -237,11 +237,11 @@ func TestASessionFromBeforeALossReportsNothingAfterIt(t *testing.T) {
 			if !underWay {
 				wait()
 			}
-			for _, err := range session.Missed(context.WithoutCancel(ctx)) {
+			for v, err := range session.MissedSince(context.WithoutCancel(ctx), ledgerlock.Head{}) {
 				if wait(); err != nil {
 					return nil, err
 				}
-				told++
+				applied = v.Receipt.Head()
 			}
 			return nil, nil
 		})
@@ -252,8 +252,17 @@ func TestASessionFromBeforeALossReportsNothingAfterIt(t *testing.T) {
 		k.acknowledge(k.loss())
 		acknowledged = true
 		_, err := missed.wait()
-		must.Equal(t, errors.Is(err, ledgerlock.ErrFenced), true)
-		must.Equal(t, told > 0, underWay)
+		must.Equal(t, applied.Version > 0, underWay)
+		if underWay { // It had read the lost version in time. The next start finds that the chain lacks it.
+			next := k.open()
+			_, err = begin(k, func(ctx context.Context) (any, error) {
+				for _, err := range next.MissedSince(ctx, applied) {
+					return nil, err
+				}
+				return nil, nil
+			}).wait()
+		}
+		must.Equal(t, errors.Is(err, map[bool]error{false: ledgerlock.ErrFenced, true: ledgerlock.ErrNotFound}[underWay]), true)
 		must.Equal(t, k.missed(), "v1v2v3")
 	}
 }
@@ -339,7 +348,7 @@ func TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped(t *testing.T)
 func (k *client) missed() string {
 	opened := k.open()
 	return get(k, func(ctx context.Context) (missed string, _ error) {
-		for v, err := range opened.Missed(ctx) {
+		for v, err := range opened.MissedSince(ctx, ledgerlock.Head{}) {
 			if err != nil {
 				return "", err
 			}

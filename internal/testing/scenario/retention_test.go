@@ -55,10 +55,10 @@ func TestASnapshotOlderThanTheRetention(t *testing.T) {
 
 	restored := c.newClientOn(applianceID, snapshot)
 	must.Equal(t, errors.Is(c.ends(restored.put("v2", ledgerlock.WithID(id)), "unknown").Cause, ledgerlock.ErrTooOld), true)
-	missed := func() string {
+	missed := func(applied ledgerlock.Version) string {
 		session := restored.open()
 		return get(restored, func(ctx context.Context) (told string, _ error) {
-			for v, err := range session.Missed(ctx) {
+			for v, err := range session.MissedSince(ctx, ledgerlock.Head{Version: applied}) {
 				if err != nil {
 					return err.Error(), nil
 				}
@@ -67,7 +67,7 @@ func TestASnapshotOlderThanTheRetention(t *testing.T) {
 			return told, nil
 		})
 	}
-	must.Equal(t, missed(), `the retention has dropped the history of "config" up to version 4`)
-	must.Equal(t, missed(), "v5")
+	must.Equal(t, missed(1), `the retention has dropped the history of "config" up to version 4`)
+	must.Equal(t, missed(4), "v5")
 	c.ends(restored.put("v6"), "v6")
 }

@@ -164,7 +164,7 @@ func (s *sim) open(ctx context.Context, c *caller) {
 	session, err := c.Open(ctx, object)
 	if err == nil {
 		if c.sessions[object] = session; s.Chance(0.3) {
-			err = errors.Join(session.Missed(ctx), s.catchUp(ctx, c, session, object))
+			err = s.catchUp(ctx, c, session, object)
 		}
 	}
 	s.judge(c, err)

@@ -14,7 +14,7 @@ type numberLock struct {
 
 func (d dir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	l := numberLock{beside, n}
-	if holder := d.disk.numbers[l]; holder != nil && !holder.dead {
+	if locked, _ := d.IsNumberLocked(beside, n); locked {
 		return nil, fmt.Errorf("%s: %w", d, host.ErrLocked)
 	}
 	if d.disk.numbers == nil {
@@ -22,6 +22,11 @@ func (d dir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	}
 	d.disk.numbers[l] = d.process
 	return heldNumber{d, l}, nil
+}
+
+func (d dir) IsNumberLocked(beside string, n uint64) (bool, error) {
+	holder := d.disk.numbers[numberLock{beside, n}]
+	return holder != nil && !holder.dead, nil
 }
 
 type heldNumber struct {
