@@ -50,6 +50,9 @@ func run(ctx context.Context) exitCode {
 			return err
 		}
 		parsed = true
+		if err := refuseURLs(cmd, args); err != nil {
+			return err
+		}
 		return resolvePaths(cmd, args)
 	}
 	results := &resultWriter{Writer: os.Stdout}
