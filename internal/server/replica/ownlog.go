@@ -13,6 +13,7 @@ import (
 // The last copy of some contents may be in a segment that the store does not point into: an old log may have been put back, or
 // the store may have copied a placeholder for an entry that the log has. So whenever a store that lacks contents is opened
 // or ends a copy, the whole log is held. Unless the peers have all that it lacks, a segment goes only once it has been searched.
+// A stray (wal/strays.go) is searched in any case, since it may have contents whose damage no scrub has found yet.
 
 // searchAgainAfter is the rest before a segment that has failed is read again, in election time-outs.
 const searchAgainAfter = 50
@@ -33,7 +34,7 @@ type logSearch struct {
 // beginLogSearch holds the log if a store lacks contents. Unsure says that it may lack some that are not listed.
 // The caller holds the scrubber's lock.
 func (r *Replica) beginLogSearch(s *store.Store, unsure bool) {
-	if r.logSearch == nil && len(r.unmended) == 0 && !unsure {
+	if r.logSearch == nil && len(r.unmended) == 0 && !unsure && !r.Log.wal.HasStrays() {
 		return
 	}
 	unsure = unsure || len(r.unmended) >= maxUnmended-mendStep || r.logSearch != nil && r.logSearch.toTheEnd
@@ -69,16 +70,19 @@ func (r *Replica) finishImport(rows *store.Import, at store.Point) error {
 func (r *Replica) MendFromLog() {
 	r.scrubbing.Lock()
 	search := r.logSearch
-	over := search != nil && (len(search.left) == 0 || len(r.unmended) == 0 && !search.toTheEnd && !search.unsynced)
+	due := search != nil && (search.toTheEnd || slices.ContainsFunc(r.unmended, func(u unmended) bool { return u.askedAt != 0 }))
+	if search != nil && len(r.unmended) == 0 && !search.toTheEnd && !search.unsynced {
+		due = search.narrowToStrays(r.Log.wal)
+	}
+	over := search != nil && len(search.left) == 0
 	if over {
 		r.logSearch = nil
 	}
-	asked := slices.ContainsFunc(r.unmended, func(u unmended) bool { return u.askedAt != 0 })
 	r.scrubbing.Unlock()
 	switch {
 	case over:
 		search.hold.ReleaseAll()
-	case search == nil, !asked && !search.toTheEnd, r.Runtime.Elapsed() < search.notBefore:
+	case !due, r.Runtime.Elapsed() < search.notBefore:
 		return
 	default:
 		r.searchNextSegment(search)
@@ -88,6 +92,23 @@ func (r *Replica) MendFromLog() {
 			r.Logger.Error("cannot delete a segment of the log", "error", err)
 		}
 	}
+}
+
+// narrowToStrays lets all other segments go. It reports whether nothing else keeps some stray, and puts that one first.
+func (s *logSearch) narrowToStrays(log *wal.Log) (due bool) {
+	var strays []wal.SegmentID
+	for _, segment := range s.left {
+		stray, pinned := log.Stray(segment)
+		if !stray {
+			s.hold.Release(segment)
+			continue
+		}
+		if strays = append(strays, segment); !pinned && !due {
+			due, strays[0], strays[len(strays)-1] = true, segment, strays[0]
+		}
+	}
+	s.left, s.untried = strays, min(s.untried, len(strays))
+	return due
 }
 
 // searchNextSegment lets a segment go once all of it has been read, and what it had is durable in the store.

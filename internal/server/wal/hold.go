@@ -50,7 +50,9 @@ func (h *Hold) Read(id SegmentID) (records []*Record, _ error) {
 func (h *Hold) Release(id SegmentID) {
 	h.log.mu.Lock()
 	defer h.log.mu.Unlock()
-	h.segments = slices.DeleteFunc(h.segments, func(other SegmentID) bool { return other == id })
+	if i, held := slices.BinarySearchFunc(h.segments, id, SegmentID.Compare); held {
+		h.segments = slices.Delete(h.segments, i, i+1)
+	}
 }
 
 // ReleaseAll ends the hold.

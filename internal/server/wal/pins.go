@@ -43,8 +43,13 @@ func (p *Pins) PinIfDense(id SegmentID) (pinned bool) {
 	return pinned
 }
 
-// Pin pins a segment, and reports whether it exists.
-func (p *Pins) Pin(id SegmentID) bool { return p.with(id, p.pin) }
+// Pin pins a segment that the store points into, and reports whether it exists.
+func (p *Pins) Pin(id SegmentID) bool {
+	return p.with(id, func(s *segment) {
+		p.pin(s)
+		s.stray = false
+	})
+}
 
 func (p *Pins) pin(s *segment) {
 	if !slices.Contains(s.pinnedBy, p.shard) {

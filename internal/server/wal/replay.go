@@ -28,7 +28,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 	l.current = map[uint32]bool{}
 	logs, found := map[uint32]*Record{}, newFragmentFinder()
 	for _, s := range l.segments {
-		if !slices.Contains(live, s.id) {
+		if s.stray = !slices.Contains(live, s.id); s.stray {
 			continue
 		}
 		damaged, first := false, true

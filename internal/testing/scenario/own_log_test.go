@@ -104,3 +104,24 @@ func TestACopyDuringReadErrorsKeepsTheLogThatItCouldNotSearch(t *testing.T) {
 		c.a.hasNoneOf(old)
 	}
 }
+
+// No scrub and no read has found the damage yet, so no store knows that it lacks anything.
+func TestSegmentsThatAreAddedToTheLogAreSearchedBeforeAnyDamageIsKnown(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.commitSealed(1, 200)
+	old := c.a.disk.Copy()
+	c.fill(2, 60)
+	c.RunFor(30 * time.Second)
+	each(c.nodes, (*server).restart)
+	c.RunFor(30 * time.Second)
+	c.a.hasNoneOf(segmentsOn(old))
+	each(c.nodes, (*server).kill)
+	each(c.nodes, func(s *server) { s.rotInStore(pieces[0]) })
+	for _, name := range segmentsOn(old) {
+		old.CopyFile(name, c.a.disk)
+	}
+	each(c.nodes, (*server).start)
+	c.RunFor(time.Minute)
+	c.a.hasNoneOf(segmentsOn(old))
+	must.Equal(t, c.unreadable(1), 0)
+}
