@@ -14,5 +14,5 @@ func (l *Ledger) startLevel(shard *pb.ShardState, level uint32) error {
 		return nil
 	}
 	shard.Level = level
-	return nil
+	return l.dropForgottenSplits(shard)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -35,7 +36,7 @@ func (l *Ledger) enter(loss *pb.Loss, shard uint32, first, last, index uint64, l
 	if next.Retention != nil {
 		next.Retention.Revision, next.Retention.Marks = 0, nil // The control group may have lost some revisions too.
 	}
-	return false, l.save(next)
+	return false, cmp.Or(l.dropForgottenSplits(next), l.save(next))
 }
 
 // cutBy says where a loss ends the shard's epoch. Epochs in between, which logged no request, have left no trace.

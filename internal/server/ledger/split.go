@@ -43,3 +43,12 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 func (s *state) disowns(request *pb.Request) bool {
 	return request.Object != "" && !s.owns(request.Object)
 }
+
+// dropForgottenSplits takes the first state of each child but the present one out of the store. A new epoch forgets its child,
+// so no report would ever end that split, and its keys would stay under the root key of that time.
+func (l *Ledger) dropForgottenSplits(shard *pb.ShardState) error {
+	if shard.Level < 2 {
+		return nil
+	}
+	return l.store.EmptySplitSnapshots(shard.Heir)
+}

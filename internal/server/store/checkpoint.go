@@ -57,7 +57,7 @@ func (s *Store) save(t *table) error {
 // writeTable puts a frozen table in a batch, but for its records and the requests that it returns.
 // Batch.Set fails only on an indexed batch.
 func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
-	_ = b.Set([]byte{appliedRow}, t.through.encode(), nil)
+	s.setApplied(b, t.through)
 	s.writeMark(b, t.through)
 	t.writeHeads(into(b))
 	t.writeTo(b)
@@ -71,7 +71,7 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.values)) {
 		v := t.values[name]
-		_ = b.Set(namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...), nil)
+		setNamed(b, namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...))
 	}
 	return c
 }

@@ -11,6 +11,7 @@
 //	full.go                              waiting for room on a full disk
 //	objects.go, cache.go, cached.go      the objects in memory
 //	store.go, table.go, records.go       changes in memory
+//	values.go                            the state machine's values, which are written twice
 //	author.go                            a record's author
 //	live.go                              the live bytes of each author
 //	index.go                             finding records by ID and by version

@@ -136,7 +136,11 @@ func (im *Import) Finish(at Point) error {
 			}
 		}
 		im.store.writeMark(b, at)
-		return setAll(b, append(im.pending, &pb.Transfer_Row{Key: []byte{appliedRow}, Value: at.encode()}))
+		for _, row := range im.pending {
+			setNamed(b, row.Key, row.Value)
+		}
+		im.store.setApplied(b, at)
+		return nil
 	})
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 
 // Format numbers the store's format. Numbers in keys are big-endian.
 //
-//	a                            format, then the index and term of the last entry that the store holds
+//	a                            format, then the index and term of the last entry that the store holds, then a flag (values.go)
 //	b                            the position up to which history has been collected
 //	c position                   the request that a receipt committed, with its sealed contents
 //	d                            the position up to which a retention has swept
@@ -20,6 +20,7 @@ import (
 //	                             or else its part of its author's live bytes, if it has one (live.go)
 //	i slot position              a list that finds records by their IDs (index.go)
 //	m position                   the age at which the store first held all before that position, then perhaps the term of the entry before it
+//	n name                       the same as the s row, in other files (values.go)
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
 //	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go), or a hole
 //	s name                       modified, then a value of the state machine's own
@@ -35,22 +36,23 @@ import (
 const Format = 1
 
 const (
-	appliedRow   = 'a'
-	collectedRow = 'b'
-	contentsRow  = 'c'
-	sweptRow     = 'd'
-	ageRow       = 'e'
-	seedRow      = 'f'
-	pinRow       = 'g'
-	markRow      = 'm'
-	pointersRow  = 'p'
-	objectRow    = 'h'
-	idRow        = 'i'
-	recordsRow   = 'r'
-	valueRow     = 's'
-	splitOffRow  = 't'
-	scrubRow     = 'u'
-	versionRow   = 'v'
+	appliedRow     = 'a'
+	collectedRow   = 'b'
+	contentsRow    = 'c'
+	sweptRow       = 'd'
+	ageRow         = 'e'
+	seedRow        = 'f'
+	pinRow         = 'g'
+	markRow        = 'm'
+	secondValueRow = 'n'
+	pointersRow    = 'p'
+	objectRow      = 'h'
+	idRow          = 'i'
+	recordsRow     = 'r'
+	valueRow       = 's'
+	splitOffRow    = 't'
+	scrubRow       = 'u'
+	versionRow     = 'v'
 )
 
 // MaxRecords is the most records that one entry can make.

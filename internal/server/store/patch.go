@@ -44,7 +44,7 @@ func (s *Snapshot) Patch(from []byte, index uint64, later Changes, size int) (Pa
 	f, until, end := frame{room: size}, from, []byte{from[0] + 1}
 	earlier := map[string][]byte{}
 	err := s.store.db.use(func(*pebble.DB) error {
-		return scan(s.snapshot, from, end, func(key, row []byte) error {
+		return scanNamed(s.snapshot, from, end, func(key, row []byte) error {
 			if f.room <= 0 {
 				end = until
 				return errStop

@@ -205,7 +205,7 @@ func (s *Snapshot) nextNamed(f *frame) error {
 	span := s.spans[0]
 	s.spans = s.spans[1:]
 	var last []byte
-	err := scan(s.snapshot, span.from, span.to, func(key, value []byte) error {
+	err := scanNamed(s.snapshot, span.from, span.to, func(key, value []byte) error {
 		switch {
 		case f.room <= 0:
 			span.from = bytes.Clone(key)

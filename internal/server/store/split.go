@@ -43,6 +43,24 @@ func (s *Store) ReleaseSplitSnapshot(child uint32) error {
 	return s.setSplitSnapshot(child, &pb.Bequest{First: b.First, Spent: true})
 }
 
+// EmptySplitSnapshots takes the first values out of every split snapshot but that of one child.
+func (s *Store) EmptySplitSnapshots(except uint32) error {
+	names, err := s.valueNames(splitSnapshotPrefix)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == splitSnapshotName(except) }) {
+		data, err := s.Value(name)
+		b := new(pb.Bequest)
+		if err = errors.Join(err, parseSplitSnapshot(data, b)); err != nil {
+			return err
+		}
+		if !b.Spent { // The row is written even if a copy has left the values out, so that every replica has the same.
+			b.Values = nil
+			data, _ = b.MarshalVT() // The message has no field that can fail to encode.
+			s.SetValue(name, data)
+		}
+	}
+	return err
+}
+
 func (s *Store) setSplitSnapshot(child uint32, b *pb.Bequest) error {
 	data, err := b.MarshalVT()
 	s.SetValue(splitSnapshotName(child), data)
@@ -58,7 +76,7 @@ func parseSplitSnapshot(data []byte, b *pb.Bequest) error {
 
 // eachSplitSnapshot passes on the stored split snapshots, with their names and the entries that last changed them.
 func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64, b *pb.Bequest)) error {
-	return scan(r, namedKey(valueRow, splitSnapshotPrefix), namedKey(valueRow, splitSnapshotPrefix+"\xff"), func(key, row []byte) error {
+	return scanNamed(r, namedKey(valueRow, splitSnapshotPrefix), namedKey(valueRow, splitSnapshotPrefix+"\xff"), func(key, row []byte) error {
 		b := new(pb.Bequest)
 		err := parseSplitSnapshot(namedValue(row), b)
 		if err == nil {

@@ -25,6 +25,8 @@ type Store struct {
 	elapsed    func() time.Duration
 	ageAtZero  time.Duration // This was the store's age when elapsed returned 0.
 
+	hasValuesTwice bool // This is set once Open has made sure that every value has its second row.
+
 	largestLive atomic.Int64 // This is live.largest, for those without the lock.
 
 	// These belong to whoever writes a checkpoint:
@@ -59,6 +61,9 @@ func Open(c Config) (*Store, error) {
 			s.ageAtZero = time.Duration(wal.NewCursor(age).Number()) - s.elapsed()
 			return errors.Join(err, s.loadPins(p))
 		})
+	}
+	if err == nil {
+		err = s.writeSecondValues()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.close())
@@ -145,7 +150,7 @@ func (s *Store) Value(name string) ([]byte, error) {
 		}
 	}
 	s.mu.Unlock() // Every commit needs the lock. The row is at least as new as the value was just now.
-	return s.db.getNamed(valueRow, name)
+	return s.storedValue(name)
 }
 
 // SetValue stores a small value of the state machine's own, which must not change afterwards.

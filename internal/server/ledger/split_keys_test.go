@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -32,15 +32,43 @@ func (s *shard) rowUnderOldRoot() (found error) {
 	return found
 }
 
-func TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot(t *testing.T) {
-	finished := newShard(t)
-	finished.splitOff(false)
-	finished.splitOff(true)
-	must.Do(finished.rowUnderOldRoot())
+func (s *shard) startLevel2() {
+	s.keyring = s.keyring.CloneVT()
+	s.keyring.Revision++
+	s.keyring.Level = pb.Level
+	must.Do(s.apply(install(s.keyring)))
+}
 
+func TestASplitThatALossEndedKeepsNoKeyUnderAnOldRoot(t *testing.T) {
+	for _, levelComesFirst := range []bool{true, false} {
+		script(t, func(s *shard) {
+			if levelComesFirst {
+				s.startLevel2()
+			}
+			s.splitOff(false)
+			s.succeed(s.index)
+			if s.releaseAt(1); !levelComesFirst {
+				s.startLevel2()
+			}
+			must.Do(s.rowUnderOldRoot())
+		})
+	}
+}
+
+func TestALevelLeavesASplitThatIsUnderWay(t *testing.T) {
+	s := newShard(t)
+	s.splitOff(false)
+	s.startLevel2()
+	must.Equal(t, s.child(s.emptyStore()).Generation(), s.Generation())
+	s.splitOff(true)
+	must.Do(s.rowUnderOldRoot())
+}
+
+// The previous release keeps the row, and may run beside this one.
+func TestBelowLevel2ALossLeavesASplitsRowAlone(t *testing.T) {
 	s := newShard(t)
 	s.splitOff(false)
 	s.succeed(s.index)
 	s.releaseAt(1)
-	known.Issue(t, "interrupted-split-keeps-old-wraps", s.rowUnderOldRoot())
+	must.Fail(t, s.rowUnderOldRoot(), "heir/")
 }
