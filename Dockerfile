@@ -1,11 +1,11 @@
 # One node or anchor, whose folder is mounted at /machine. See docs/deploying.md.
-FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG TARGETARCH RELEASE
-RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath \
+ARG RELEASE
+RUN CGO_ENABLED=0 go build -trimpath \
     -ldflags "-X github.com/ledgerlock/ledgerlock/internal/server/monitor.release=$RELEASE" -o /ledgerlock ./cmd/ledgerlock
 
 FROM scratch

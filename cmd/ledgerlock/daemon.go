@@ -28,6 +28,16 @@ func queueTo(f *os.File) *logqueue.Writer {
 	return logqueue.New(f, func(bytes int) { slog.Warn("dropped output that was not being read", "bytes", bytes) })
 }
 
+// logOptions has each error logged as its message. The text handler would use %+v, with which Pebble's errors print their stack traces.
+func logOptions(level slog.Level) *slog.HandlerOptions {
+	return &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if err, ok := a.Value.Any().(error); ok {
+			return slog.String(a.Key, err.Error())
+		}
+		return a
+	}}
+}
+
 // logThrough makes a handler that writes to the queue the default. It syncs the queue after each error,
 // since the process may be about to exit or panic because of that.
 func logThrough(queue *logqueue.Writer, handler slog.Handler) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/daemon"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
 
@@ -34,7 +35,7 @@ directory, and wiping is emptying it.`,
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "log at this `level` and above: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		stderr := queueOutput(cmd)
-		switch options := (&slog.HandlerOptions{Level: level}); *format {
+		switch options := logOptions(level); *format {
 		case "text":
 			logThrough(stderr, slog.NewTextHandler(stderr, options))
 		case "json":
@@ -53,6 +54,9 @@ directory, and wiping is emptying it.`,
 			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
 		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")), *salvage)
+		if host.Damaged(err) {
+			err = fmt.Errorf("%w: the disk or its file system is damaged: check it with fsck, or replace it", err)
+		}
 		if err != nil && *format == "json" { // This keeps every line of the log in JSON.
 			slog.Error("cannot go on", "error", err)
 			return exitError

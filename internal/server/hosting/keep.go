@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -57,7 +58,9 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 			h.undecided, unused = true, append(unused, stem)
 		case free[name]:
 			h.Logger.Info("deleting the store of a replica that has moved", "dir", path)
-			failure = errors.Join(failure, h.StoreFS.RemoveAll(path))
+			if err := h.StoreFS.RemoveAll(path); !host.Damaged(err) { // Only fsck can remove a file whose inode is damaged.
+				failure = errors.Join(failure, err)
+			}
 		default:
 			if m.Shard(shard) != nil && !damaged {
 				doubted[name] = shard

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // A damaged store moves to a directory beside its own, whose name has asideSuffix. If its replacement is
@@ -119,11 +120,13 @@ func KeepAside(aside Config) error {
 	return errors.Join(f.Close(), syncDir(aside.FS, aside.Dir))
 }
 
-// dropOrKeep deletes one of the Asides, or renames it if it is marked.
+// dropOrKeep deletes one of the Asides, or renames it if it is marked. A file with a damaged inode can't be deleted, so that is renamed too.
 func dropOrKeep(aside Config) error {
 	switch _, err := aside.FS.Stat(aside.FS.PathJoin(aside.Dir, wantedFile)); {
 	case errors.Is(err, fs.ErrNotExist):
-		return aside.FS.RemoveAll(aside.Dir)
+		if err := aside.FS.RemoveAll(aside.Dir); !host.Damaged(err) {
+			return err
+		}
 	case err != nil:
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// A read that fails twice in a row with an I/O error has met a bad sector. That is damage, like a wrong checksum, whoever
+// A read that fails twice in a row with an I/O error has met a bad sector or inode. That is damage, like a wrong checksum, whoever
 // was reading. A write's error says nothing of what the store holds, so this is decided here and not in classify.
 
 type sectorFS struct{ vfs.FS }
@@ -24,6 +24,22 @@ func (fs sectorFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 		})
 	}
 	return sectorFile{f}, nil
+}
+
+func (fs sectorFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := fs.FS.Stat(name)
+	return info, badSector(err, func() error {
+		_, err := fs.FS.Stat(name)
+		return err
+	})
+}
+
+func (fs sectorFS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	return names, badSector(err, func() error {
+		_, err := fs.FS.List(dir)
+		return err
+	})
 }
 
 type sectorFile struct{ vfs.File }

@@ -191,7 +191,9 @@ func (l *Log) Collect() (err error) {
 	}
 	l.mu.Unlock()
 	for _, id := range unused {
-		err = errors.Join(err, l.dir.Remove(id.String()))
+		if failure := l.dir.Remove(id.String()); !host.Damaged(failure) { // Only fsck can remove a file whose inode is damaged.
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }

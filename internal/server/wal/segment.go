@@ -46,7 +46,10 @@ func (p Place) Plus(n int) Place { return Place{p.Segment, p.Offset + int64(n)} 
 // It also makes them durable: the process that wrote the last one may have died before it did.
 func (l *Log) readSegment(id SegmentID, visit func(b batch, afterGap bool) bool) error {
 	f, err := l.dir.Open(id.String())
-	if err != nil {
+	if host.Damaged(err) { // The inode is damaged, so no batch is intact.
+		l.ioErrors.Add(1)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer f.Close()
