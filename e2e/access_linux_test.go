@@ -107,7 +107,7 @@ func TestNobodyGainsOrLosesAccessToAReplacedFile(t *testing.T) {
 			admin.run(ok, "enroll", "a1", "--read", "a1/", "--out", path)
 			prepare(t, path)
 			want, before := accessOf(path), textOf(path)
-			if admin.run(ok, "renew", path); textOf(path) == before {
+			if admin.run(ok, "renew", path, "--valid-for", "1d"); textOf(path) == before {
 				t.Fatal("the profile was not renewed")
 			}
 			keeps(t, path, want)

@@ -58,7 +58,7 @@ func TestStatusNamesANodeWhoseCertificateHasExpired(t *testing.T) {
 	c.admin().run(ok, "renew", c.Path("node-1"), "--valid-for", "3s")
 	problem := func() string { return must(connected.Admin().Status(patient(t))).Nodes[0].Problem }
 	eventually(t, "the status names the expiry", func() bool { return strings.Contains(problem(), "certificate expired") })
-	c.admin().run(ok, "renew", c.Path("node-1"))
+	c.admin().run(ok, "renew", c.Path("node-1"), "--valid-for", "1d")
 	eventually(t, "the status is clear again", func() bool { return problem() == "" })
 }
 

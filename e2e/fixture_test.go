@@ -148,7 +148,7 @@ func openFixture(t *testing.T, archive string) {
 	var known facts
 	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
 	// As the operator of a cluster that has stood still for years would.
-	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir)
+	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir, "--valid-for", "1d")
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
 	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness"))) {

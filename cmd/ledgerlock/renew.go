@@ -20,7 +20,10 @@ The key, the name and the prefixes stay, and so does a revocation. Put each file
 running machines and clients take it with no restart.`,
 		Args: func(cmd *cobra.Command, args []string) error { return arguments("PATH")(cmd, args[:min(len(args), 1)]) },
 	}
-	f, lifetime := addClientFlags(cmd), addLifetimeFlag(cmd)
+	f := addClientFlags(cmd)
+	var term lifetime
+	cmd.Flags().Var(&term, "valid-for", "how long the certificates last, such as 90d or 12h (default: as long as each one did)")
+	cmd.Flag("valid-for").DefValue = "0" // The help leaves out a default of 0.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		admin, err := f.loadProfile()
 		if err != nil {
@@ -34,13 +37,16 @@ running machines and clients take it with no restart.`,
 		if err != nil {
 			return err
 		}
-		expires := lifetime.end()
-		renewed, took, err := showProgress(cmd, func(p *enrolment.Progress) error { return registrar.Renew(cmd.Context(), files, expires, p) })
+		var expires time.Time
+		renewed, took, err := showProgress(cmd, func(p *enrolment.Progress) (err error) {
+			expires, err = registrar.Renew(cmd.Context(), files, time.Duration(term), p)
+			return err
+		})
 		if err != nil {
 			return err
 		}
 		return f.print(cmd, map[string]any{"renewed": renewed, "expires": expires, "seconds": took.Seconds()},
-			fmt.Sprintf("Certificates renewed: %d, in %s. They expire at %s.", renewed, took, expires.Format(time.RFC3339)))
+			fmt.Sprintf("Certificates renewed: %d, in %s. The first expires at %s.", renewed, took, expires.Format(time.RFC3339)))
 	}
 	return cmd
 }

@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,13 +69,14 @@ func machineCertificates(home string) []string {
 
 // Renew replaces the certificate in each file with one of the current CA that expires later. A file is a profile, or a machine's
 // certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
-func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time, progress *Progress) error {
+// If term is 0, each lasts as long as the one that it replaces. It returns when the first expires.
+func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duration, progress *Progress) (first time.Time, _ error) {
 	issuer, err := r.admin.Issuer()
 	if err != nil {
-		return err
+		return first, err
 	}
-	renewed := make([]pki.Identity, len(files))
-	return writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
+	now, renewed := time.Now().UTC().Truncate(time.Second), make([]pki.Identity, len(files))
+	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
 			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
 				if _, err := profile.Inspect(files[i]); err != nil {
@@ -87,8 +89,8 @@ func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time
 					return nil, err
 				}
 				renewed[i] = old.Identity
-				renewed[i].Expires = expires
-				return issuer.Renew(old, time.Now(), expires)
+				renewed[i].Expires = now.Add(cmp.Or(term, old.Term()))
+				return issuer.Renew(old, now, renewed[i].Expires)
 			})
 		})
 		if err != nil {
@@ -96,5 +98,9 @@ func (r *Registrar) Renew(ctx context.Context, files []string, expires time.Time
 		}
 		info, err := os.Stat(files[i])
 		return &newFile{files[i], data, info}, err
-	}, func() error { return r.renewed(ctx, renewed) })
+	}, func() error {
+		first = slices.MinFunc(renewed, func(a, b pki.Identity) int { return a.Expires.Compare(b.Expires) }).Expires
+		return r.renewed(ctx, renewed)
+	})
+	return first, err
 }

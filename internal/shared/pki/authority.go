@@ -182,6 +182,11 @@ func (i *Issuer) Certify(id Identity, public ed25519.PublicKey, now time.Time) (
 	return &Credentials{CA: i.CA, Certificate: cert, Identity: id}, nil
 }
 
+// Term is how long a certificate was made to last.
+func (c *Credentials) Term() time.Duration {
+	return max(c.Certificate.NotAfter.Sub(c.Certificate.NotBefore)-backdate, time.Second)
+}
+
 // Renew makes a certificate that differs from an old one only in its dates. So a revoked one stays revoked.
 // The old one may be the former CA's, if its holder can be revoked. The caller must know that no thief has made it.
 func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, error) {
