@@ -32,13 +32,20 @@ func TestAnOperatorIsShownNoOldListOfShards(t *testing.T) {
 	olga.run(ok, "shard", "list", "--timeout", patience.String()).says("node-1")
 }
 
+func TestTheStateOfTheCAIsNotJudgedByAnOldListOfMachines(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	stopped := c.leaveAnOldMap("node", "add", "--dir", c.Path(""))
+	c.admin().run(failed, "keys", "ca", "status", "--timeout", "3s").says("control group")
+	c.each(stopped, c.restart)
+	c.admin().run(ok, "keys", "ca", "status", "--timeout", patience.String()).says("node-4")
+}
+
 func TestTheCAIsNotReplacedByAnOldListOfMachines(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	c.resize(ok, "finish-upgrade")
-	stopped := c.leaveAnOldMap("node", "add", "--dir", c.Path(""))
 
-	// The command reads what it is to keep after its survey, so a pipe holds it there until the cluster is whole.
+	// The command reads what it is to keep after its survey, so a pipe holds it there while a node is added.
 	keep, before := filepath.Join(t.TempDir(), "pipe"), string(read(c.Path("ca.pem")))
 	check(t, syscall.Mkfifo(keep, 0o600))
 	rotate := c.admin().spawn("keys", "ca", "rotate", "--keep", keep, "--timeout", (3 * patience).String())
@@ -47,13 +54,13 @@ func TestTheCAIsNotReplacedByAnOldListOfMachines(t *testing.T) {
 		pipe, _ = os.OpenFile(keep, os.O_WRONLY|syscall.O_NONBLOCK, 0)
 		return pipe != nil
 	})
-	c.each(stopped, c.restart)
+	c.adminElsewhere().run(ok, "node", "add", "--dir", c.Path(""), "--timeout", patience.String())
 	check(t, c.Adopt())
 	c.balanced()
 	must(pipe.Write(read(filepath.Join(c.Path("node-1"), folder.CertificateFile))))
 	check(t, pipe.Close())
 
-	rotate.exits(failed).says("an old list of the cluster's machines")
+	rotate.exits(failed).says("were changed meanwhile")
 	if string(read(c.Path("ca.pem"))) != before {
 		t.Fatal("the CA was replaced without node-4")
 	}

@@ -106,7 +106,7 @@ func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool
 		return false, err
 	}
 	if !survey.isOf(m) {
-		return false, errors.New("nothing has changed, since the node that answered had an old list of the cluster's machines: run this again")
+		return false, errors.New("nothing has changed, since the cluster's machines were changed meanwhile: run this again")
 	}
 	return true, r.replace(holders, drop)
 }

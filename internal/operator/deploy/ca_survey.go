@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (s CASurvey) In(states ...CAState) (names []string) {
 	return names
 }
 
-// isOf reports whether the survey has exactly the machines of a map. It was made from one node's copy, which may be old.
+// isOf reports whether the survey has exactly the machines of a map. One may have been added since.
 func (s CASurvey) isOf(m *pb.ClusterMap) bool {
 	var names []string
 	for _, n := range m.Nodes {
@@ -76,23 +77,28 @@ func connect(admin *profile.Profile) *link.Pool {
 	return link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
 }
 
-// SurveyCA dials every machine of the cluster. It fails if no node serves the admin.
+// SurveyCA dials every machine of the cluster. It fails unless the control group confirms which those are,
+// since the map of the node that answers may lack some.
 func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 	pool := connect(admin)
 	defer pool.Close()
+	m, err := pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return nil, fmt.Errorf("cannot get the list of machines from the control group: %w", err)
+	}
 	status, err := pool.ClusterStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var survey CASurvey
-	for _, n := range status.Map.GetNodes() {
+	for _, n := range m.Nodes {
 		told := pb.ByID(status.Nodes, n.Id).GetIdentity()
 		survey = append(survey, CAMachine{
 			Name: n.Name, Role: pki.Node, FormerClients: int(told.GetFormerClients()), Examples: told.GetFormerClientNames(),
 			Uncounted: told == nil, address: n.Address, signer: told.GetSignerKey(),
 		})
 	}
-	for _, a := range status.Map.GetAnchors() {
+	for _, a := range m.Anchors {
 		survey = append(survey, CAMachine{Name: a.Name, Role: pki.Anchor, address: a.Address})
 	}
 	var dials errgroup.Group
