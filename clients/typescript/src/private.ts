@@ -3,13 +3,7 @@ import { chmod, realpath, stat } from "node:fs/promises";
 import { dirname } from "node:path";
 import { messageOf } from "./errors.js";
 
-/** The files that could not be made private. Each is reported once. */
-const unprotected = new Set<string>();
-
-/**
- * Takes a file away from all but its owner and its group, if every user can reach it.
- * One that can't be changed is still used, since containers and service managers mount secrets with modes of their own.
- */
+/** Takes a file away from all but its owner and its group, if every user can reach it. It throws if it can't. */
 export async function makePrivate(path: string): Promise<void> {
   const mode = await exposedMode(path).catch(() => undefined);
   if (mode === undefined) return;
@@ -17,9 +11,7 @@ export async function makePrivate(path: string): Promise<void> {
     await chmod(path, mode & 0o7770);
     process.emitWarning(`${path} was open to every user, and is now private: replace its key if anyone may have read it`);
   } catch (cause) {
-    if (unprotected.has(path)) return;
-    unprotected.add(path);
-    process.emitWarning(`${path} is open to every user: give it mode 0600, or 0640 to share it with a group (${messageOf(cause)})`);
+    throw new Error(`${path} is open to every user: give it mode 0400, or 0440 to share it with a group (${messageOf(cause)})`, { cause });
   }
 }
 

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { chmodSync, copyFileSync, mkdtempSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { makePrivate } from "../src/private.js";
 import { Cluster, openClient } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -22,4 +23,8 @@ test("a profile is made private if every user can reach it", async (t) => {
   chmodSync(directory, 0o755);
   await openClient(t, profile);
   assert.equal(statSync(profile).mode & 0o777, 0o640);
+});
+
+test("a key that can't be made private is refused", { skip: process.platform !== "linux" }, async () => {
+  await assert.rejects(makePrivate("/proc/self/status"), /open to every user/); // Not even root can change its mode.
 });

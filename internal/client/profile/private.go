@@ -1,12 +1,12 @@
 package profile
 
 import (
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -20,26 +20,22 @@ const (
 func ParseSecret[T any](path string, parse func([]byte) (T, error)) (T, error) {
 	value, err := ParseFile(path, parse)
 	if err == nil {
-		makePrivate(path)
+		err = makePrivate(path)
 	}
 	return value, err
 }
 
-// unprotected has the files that could not be made private. Each is reported once, though a machine rereads its keys every second.
-var unprotected sync.Map
-
-// makePrivate takes a file away from all but its owner and its group, if every user can reach it.
-// One that can't be changed is still used, since containers and service managers mount secrets with modes of their own.
-func makePrivate(path string) {
+// makePrivate takes a file away from all but its owner and its group, if every user can reach it. It fails if it can't.
+func makePrivate(path string) error {
 	path, mode, exposed := exposure(path)
 	if !exposed {
-		return
+		return nil
 	}
-	if err := os.Chmod(path, mode&^othersAccess); err == nil {
-		slog.Warn("a file with a key was open to every user, and is now private: replace the key if anyone may have read it", "file", path)
-	} else if _, told := unprotected.LoadOrStore(path, true); !told {
-		slog.Warn("a file with a key is open to every user: give it mode 0600, or 0640 to share it with a group", "file", path, "error", err)
+	if err := os.Chmod(path, mode&^othersAccess); err != nil {
+		return fmt.Errorf("a file with a key is open to every user, so it is refused: give it mode 0400, or 0440 to share it with a group: %w", err)
 	}
+	slog.Warn("a file with a key was open to every user, and is now private: replace the key if anyone may have read it", "file", path)
+	return nil
 }
 
 // exposure follows a path's links, and reports whether every user can read or write the file.

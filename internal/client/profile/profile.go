@@ -64,8 +64,7 @@ func Load(path string) (*Profile, error) {
 	loaded := p.Credentials
 	loaded.Renewed = func() *pki.Credentials {
 		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
-			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) {
-				renewed.makePrivate(path)
+			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) && renewed.makePrivate(path) == nil {
 				return renewed.Credentials
 			}
 		}
@@ -89,18 +88,21 @@ func read(path, keyDir string) (*Profile, []byte, error) {
 		return nil, nil, fmt.Errorf("profile: %w", err)
 	}
 	p, err := parse(data, keyDir)
+	if err == nil {
+		err = p.makePrivate(path)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("profile %s: %w", path, err)
 	}
-	p.makePrivate(path)
 	return p, data, nil
 }
 
 // makePrivate protects the profile's file, if that holds a key.
-func (p *Profile) makePrivate(path string) {
+func (p *Profile) makePrivate(path string) error {
 	if p.KeyFile == "" || p.CAKey != nil {
-		makePrivate(path)
+		return makePrivate(path)
 	}
+	return nil
 }
 
 // Parse reads a profile, and checks that its certificates and keys belong together.
