@@ -194,9 +194,6 @@ func (w *write) computed(r result) action {
 func (w *write) freshenKeys() action {
 	w.stale = w.stale || w.hasDisplaced() // Those are checked after a Prepare.
 	switch w.provisional.under = 0; {
-	case w.deletion && !w.takesDeletions.Load():
-		w.stale = false
-		return action{do: doTask, task: (*write).askToDelete, then: (*write).askedToDelete}
 	case !w.stale && w.hasFreshKeys():
 	case !w.stale && w.maySealProvisionally():
 		w.provisional.under = w.view.keys.Next
@@ -268,7 +265,7 @@ func (w *write) durable(r result) action {
 // answered takes the proven answer to the request that was sent.
 func (w *write) answered(r result) action {
 	if t := w.turnedBack(r); t != nil {
-		return w.rewrap(t, r)
+		return w.rewrap(t)
 	}
 	if errors.Is(r.err, ErrOverQuota) {
 		return w.overQuota(r.err)

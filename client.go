@@ -33,8 +33,6 @@ type Client struct {
 	state    *intent.Directory
 	intents  IntentStore
 	ids      idClock
-	// takesDeletions is set once the cluster has said so. That never changes back.
-	takesDeletions atomic.Bool
 
 	sharesState bool // The directory is another client's to close.
 	deletesOnce bool // A Delete follows only a version with contents.

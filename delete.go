@@ -64,24 +64,3 @@ func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Reques
 func deleting(opts []WriteOption) []WriteOption {
 	return append([]WriteOption{func(w *write) { w.deletion = true }}, opts...)
 }
-
-// askToDelete comes before a client's first deletion. A cluster that is being upgraded would refuse that,
-// and a refusal of a request that has been sent is no verdict.
-func (w *write) askToDelete(ctx context.Context) error {
-	reply, _, err := w.ask(ctx, &pb.Request{Call: &pb.Request_Prepare{Prepare: &pb.Prepare{Deletion: true}}})
-	if err != nil {
-		return err
-	}
-	if !reply.TakesDeletions {
-		return fmt.Errorf("%w: nothing can be deleted yet: upgrade every node first", ErrInvalid)
-	}
-	w.takesDeletions.Store(true)
-	return nil
-}
-
-func (w *write) askedToDelete(r result) action {
-	if r.err != nil {
-		return w.fail(r.err)
-	}
-	return w.freshenKeys()
-}

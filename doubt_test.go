@@ -174,8 +174,6 @@ func TestADeleteLineNeverFollowsAnotherDeletion(t *testing.T) {
 		play(t, func(s *stage) {
 			other := s.client()
 			c := s.clientWith(nil, func(c *setup.Client) { c.Dir, c.DeletesOnce = s.app.Dir(s.NewDisk("state")), true })
-			other.takesDeletions.Store(true)
-			c.takesDeletions.Store(true)
 			s.put(other, "a")
 			s.onCommit(func(_ *pb.Transaction, decide func() *pb.Reply) *pb.Reply {
 				if s.script = nil; rival == "" {

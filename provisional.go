@@ -1,8 +1,6 @@
 package ledgerlock
 
 import (
-	"errors"
-
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -36,9 +34,8 @@ func (w *write) sealingKeys() *seal.Keys {
 }
 
 // turnedBack returns the transaction that was sent, if it is provisional and this answer asks for new wraps.
-// A leader of the first release says only that the wrap does not open.
 func (w *write) turnedBack(r result) *pb.Transaction {
-	if len(r.facts) > 0 || r.err != nil && !errors.Is(r.err, ErrInvalid) {
+	if len(r.facts) > 0 || r.err != nil {
 		return nil
 	}
 	if t := w.sent.parse(); seal.IsProvisional(t) {
@@ -47,30 +44,16 @@ func (w *write) turnedBack(r result) *pb.Transaction {
 	return nil
 }
 
-// rewrap sends a transaction again, with wraps for the shard's keys. It fetches those if the answer has not brought them.
-// Without the key of the old wrap, which only a leader of the first release fails to send, it resolves the ID.
-func (w *write) rewrap(t *pb.Transaction, answer result) action {
-	generation := proof.KeyGeneration(t.Wraps[0].Generation)
-	key, ok := w.view.keys.Key(generation)
+// rewrap sends a transaction again, with wraps for the keys that the answer has brought. If it can't, it resolves the ID.
+func (w *write) rewrap(t *pb.Transaction) action {
+	key, ok := w.view.keys.Key(proof.KeyGeneration(t.Wraps[0].Generation))
 	if len(w.oldKey) == seal.KeySize {
 		key, ok = seal.ObjectKey(w.oldKey), true
 	}
-	send := func(w *write, r result) action {
-		if r.err != nil {
-			return w.fail(r.err)
-		}
-		if !ok {
-			key, ok = w.view.keys.Key(generation)
-		}
-		if !ok || w.view.keys.Rewrap(t, w.object, key) != nil {
-			w.mine = w.identify(w.view.keys.Secret)
-			return w.giveUp()
-		}
-		w.provisional.replaced = w.sent.binding()
-		return w.send(newRequest(nil, w.cluster, w.object, t))
+	if !ok || w.view.keys.Rewrap(t, w.object, key) != nil {
+		w.mine = w.identify(w.view.keys.Secret)
+		return w.giveUp()
 	}
-	if answer.err != nil {
-		return action{do: doPrepare, then: send}
-	}
-	return send(w, answer)
+	w.provisional.replaced = w.sent.binding()
+	return w.send(newRequest(nil, w.cluster, w.object, t))
 }

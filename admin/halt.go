@@ -56,9 +56,7 @@ func (c *Client) Halts(ctx context.Context) ([]Halt, error) {
 				if r.Shard != shard.Id || !r.Figures.GetHalted() || halt.Evidence != nil {
 					continue
 				}
-				if halt.Alarm = link.Printable(r.Store.GetAlarm()); halt.Alarm == "" {
-					halt.Alarm = link.Printable(shard.Problem) // The node runs the first release.
-				}
+				halt.Alarm = link.Printable(r.Store.GetAlarm())
 				halt.Evidence = c.evidenceIn(r.Store)
 			}
 		}

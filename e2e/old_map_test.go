@@ -6,7 +6,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -39,13 +41,16 @@ func TestTheStateOfTheCAIsNotJudgedByAnOldListOfMachines(t *testing.T) {
 	c.admin().run(failed, "keys", "ca", "status", "--timeout", "3s").says("control group")
 	c.each(stopped, c.restart)
 	c.admin().run(ok, "keys", "ca", "status", "--timeout", patience.String()).says("node-4")
+	check(t, c.Adopt())
+	c.balanced()
+	c.resize(ok, "keys", "ca", "rotate").says("node-4")
 }
 
 func TestTheCAIsNotReplacedByAnOldListOfMachines(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 
-	// The command reads what it is to keep after its survey, so a pipe holds it there while a node is added.
+	// The command reads what it is to keep after its survey, so a pipe holds it there while a machine is added.
 	keep, before := filepath.Join(t.TempDir(), "pipe"), string(read(c.Path("ca.pem")))
 	check(t, syscall.Mkfifo(keep, 0o600))
 	rotate := c.admin().spawn("keys", "ca", "rotate", "--keep", keep, "--timeout", (3 * patience).String())
@@ -54,15 +59,14 @@ func TestTheCAIsNotReplacedByAnOldListOfMachines(t *testing.T) {
 		pipe, _ = os.OpenFile(keep, os.O_WRONLY|syscall.O_NONBLOCK, 0)
 		return pipe != nil
 	})
-	c.adminElsewhere().run(ok, "node", "add", "--dir", c.Path(""), "--timeout", patience.String())
-	check(t, c.Adopt())
-	c.balanced()
+	resizer := must(deploy.NewResizer(c.admin().profile))
+	defer resizer.Close()
+	must(resizer.Change(patient(t), &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "anchor-9", Address: "127.0.0.1:1", Set: "other"}}}))
 	must(pipe.Write(read(filepath.Join(c.Path("node-1"), folder.CertificateFile))))
 	check(t, pipe.Close())
 
 	rotate.exits(failed).says("were changed meanwhile")
 	if string(read(c.Path("ca.pem"))) != before {
-		t.Fatal("the CA was replaced without node-4")
+		t.Fatal("the CA was replaced without anchor-9")
 	}
-	c.resize(ok, "keys", "ca", "rotate").says("node-4")
 }

@@ -2,7 +2,7 @@
 import { randomBytes } from "node:crypto";
 import { type Bytes, equal } from "./bytes.js";
 import type { RequestInit } from "./connection.js";
-import { LossError, StatusError, check } from "./errors.js";
+import { LossError, check } from "./errors.js";
 import { type Keys, type Reply, Reply_Status as Status, type Transaction } from "./gen/client_pb.js";
 import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
@@ -54,39 +54,31 @@ export class Calls {
   }
 
   /** Gets what a commit starts from. That costs a round trip only if the connection has not brought it already. */
-  async view(expect: bigint | undefined, deletion: boolean): Promise<HeldView> {
+  async view(expect: bigint | undefined): Promise<HeldView> {
     const held = this.cluster.nodes.views?.held(this.object);
     // There is no second attempt on an expected version, so a fence that went with another head won't do.
-    if (held && !deletion && (expect === undefined || expect === held.head?.version)) {
+    if (held && (expect === undefined || expect === held.head?.version)) {
       this.#keys = held.keys;
       return held;
     }
-    const { head, fence, takesDeletions } = await this.prepare(deletion);
-    if (deletion && !takesDeletions) throw new StatusError("INVALID", "nothing can be deleted yet: upgrade every node first");
+    const { head, fence } = await this.prepare();
     return { head, fence, keys: this.keys, provisional: false };
   }
 
-  prepare(deletion = false): Promise<Reply> {
-    return this.#call(() => ({ case: "prepare", value: { deletion } }), (reply) => {
+  prepare(): Promise<Reply> {
+    return this.#call(() => ({ case: "prepare", value: {} }), (reply) => {
       this.#keep(reply);
       return reply;
     });
   }
 
-  async commit(transaction: Transaction): Promise<Answer | TurnedBack> {
+  commit(transaction: Transaction): Promise<Answer | TurnedBack> {
     const provisional = isProvisional(transaction);
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
-    try {
-      return await this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
-        provisional && reply.proofs.length === 0
-          ? { oldKey: reply.contents[0]?.key ?? ownKey }
-          : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]));
-    } catch (error) {
-      if (!provisional || !(error instanceof StatusError) || error.status !== "INVALID") throw error;
-      // A leader of the first release says only that the wrap does not open.
-      await this.prepare();
-      return { oldKey: ownKey };
-    }
+    return this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
+      provisional && reply.proofs.length === 0
+        ? { oldKey: reply.contents[0]?.key ?? ownKey }
+        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]));
   }
 
   resolve(id: Bytes): Promise<Answer> {

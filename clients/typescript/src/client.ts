@@ -78,7 +78,7 @@ export class Client {
     const { expect } = options;
     checkVersion("expect", expect, 0n);
     const given = options.id === undefined ? undefined : parseId(options.id);
-    const view = given ? undefined : await calls.view(expect, contents === null);
+    const view = given ? undefined : await calls.view(expect);
     const id = given ?? mintId(this.#cluster.nodes.clock.now());
     return orUnknown(object, id, commit(calls, this.#intents, { id, contents, expect }, view));
   }

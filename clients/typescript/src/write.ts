@@ -41,7 +41,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
 
   let transaction = (await intents.find(subject))?.transaction;
   if (!transaction) {
-    view ??= await calls.view(expect, contents === null);
+    view ??= await calls.view(expect);
     let hints: Hints = view;
     if (expect !== undefined && (hints.head?.version ?? 0n) < expect) hints = (await calls.read()).statement;
     transaction = await intend(expect === undefined ? 1 : 0, hints, view.provisional);

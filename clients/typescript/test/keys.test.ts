@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { type TestContext, after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Reply_Status as Status } from "../src/gen/client_pb.js";
 import { type Client, type Verdict, stringify } from "../src/index.js";
 import { Cluster, newPath, openClient } from "./cluster.js";
 import { Relay } from "./relay.js";
@@ -86,25 +85,17 @@ test("another writer's commit costs an attempt, or a fetch before an expected ve
   assert.equal(a.calls(), "commit commit prepare commit");
 });
 
-for (const firstRelease of [false, true]) {
-  test(`a provisional commit outlasts one more rotation${firstRelease ? ", on a leader of the first release" : ""}`, async (t) => {
-    const a = await Appliance.start(t, `app/overtaken-${String(firstRelease)}`);
-    await a.hearRotation();
-    if (firstRelease) {
-      a.relay.onReply = (reply, request) => {
-        if (request.call.case !== "commit" || reply.proofs.length > 0) return;
-        Object.assign(reply, { status: Status.INVALID, contents: [], keys: undefined });
-      };
-    }
-    const held = a.relay.holdCommits();
-    const committing = a.client.commit(a.object, CONTENTS, { expect: 1n });
-    const release = await held;
-    await cluster.run(["keys", "rotate"]);
-    release();
-    assert.equal(committed(await committing).key_generation, a.generation + 2n);
-    await a.expectContents(2n);
-  });
-}
+test("a provisional commit outlasts one more rotation", async (t) => {
+  const a = await Appliance.start(t, "app/overtaken");
+  await a.hearRotation();
+  const held = a.relay.holdCommits();
+  const committing = a.client.commit(a.object, CONTENTS, { expect: 1n });
+  const release = await held;
+  await cluster.run(["keys", "rotate"]);
+  release();
+  assert.equal(committed(await committing).key_generation, a.generation + 2n);
+  await a.expectContents(2n);
+});
 
 test("a provisional intent outlasts its process and a rotation", async (t) => {
   const a = await Appliance.start(t, "app/resumed");

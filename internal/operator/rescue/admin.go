@@ -38,9 +38,8 @@ type Admin struct {
 	election time.Duration // This is known after the first status.
 	// unreached says, by node, why the last dial for an offer failed.
 	unreached map[uint32]error
-	newest    *pb.ClusterMap  // No look goes back behind this map.
-	removed   []*pb.NodeInfo  // A salvage asks these too, though they have left the cluster.
-	askedMap  map[uint32]bool // These nodes do not report their map's version, and have been asked for the map.
+	newest    *pb.ClusterMap // No look goes back behind this map.
+	removed   []*pb.NodeInfo // A salvage asks these too, though they have left the cluster.
 	// In a salvage, these are the unborn children that have logs but no store, and those whose logs it has given up.
 	onlyLogs, uselessLogs map[uint32]bool
 }
@@ -50,7 +49,7 @@ func New(c Config) *Admin {
 	dialer := transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	c.Network = dialer // The pool's first dial then tells the other dials how long to wait.
 	return &Admin{
-		Config: c, dialer: dialer, unreached: map[uint32]error{}, askedMap: map[uint32]bool{},
+		Config: c, dialer: dialer, unreached: map[uint32]error{},
 		pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA)),
 	}
 }

@@ -20,7 +20,7 @@ func (a *Admin) withNewestMap(ctx context.Context, v view) (view, error) {
 	var failure error
 	var failedAt uint64
 	for tried := map[uint32]bool{}; ; {
-		i := slices.IndexFunc(v.Nodes, func(n *pb.NodeStatus) bool { return !tried[n.Id] && a.mayBeAhead(v, n) })
+		i := slices.IndexFunc(v.Nodes, func(n *pb.NodeStatus) bool { return !tried[n.Id] && mapVersionOf(n) > v.Map.Version })
 		if i < 0 {
 			break
 		}
@@ -34,7 +34,6 @@ func (a *Admin) withNewestMap(ctx context.Context, v view) (view, error) {
 			theirs.Shards = slices.DeleteFunc(theirs.Shards, func(s *pb.ShardStatus) bool { return s.Id == control.Group }) // It has not confirmed this map.
 			v = theirs
 		}
-		a.askedMap[node.Id] = true
 	}
 	if a.newest.GetVersion() > v.Map.Version {
 		v.Map = a.newest
@@ -46,12 +45,6 @@ func (a *Admin) withNewestMap(ctx context.Context, v view) (view, error) {
 }
 
 func mapVersionOf(n *pb.NodeStatus) uint64 { return cmp.Or(n.GetKnownMap(), n.MapVersion) }
-
-// mayBeAhead reports whether a node is to be asked for its map. One of an earlier release does not say which it has until it has joined its anchors.
-func (a *Admin) mayBeAhead(v view, n *pb.NodeStatus) bool {
-	untold := n.ClockMs != 0 && n.KnownMap == nil && n.MapVersion == 0
-	return mapVersionOf(n) > v.Map.Version || untold && !a.askedMap[n.Id]
-}
 
 // unmapped names all that says that the view's map may be too old for a shard's part: the later shards that a disk has, and the later maps
 // that anchors know of. Without the control group, any silent node may have such a map. The part names the shard's own by itself.

@@ -86,9 +86,7 @@ func (a *Admin) offersFrom(ctx context.Context, node *pb.NodeInfo, shard, first,
 			}
 			break
 		}
-		if p.close(); log.Aside != aside { // A node of the first release answers for its own store.
-			break
-		}
+		p.close()
 		offers = append(offers, offer{node, log})
 	}
 	return offers

@@ -36,7 +36,7 @@ type Timekeeper struct {
 	// surveyedFor is what bootTime was when the last whole survey began, or nil before the first.
 	surveyedFor atomic.Pointer[time.Time]
 	// inTouch means that two nodes or most anchors greeted the last survey. If the node has heard
-	// too few clocks even so, it has none to go by but its own: anchors of the first release tell no time.
+	// too few clocks even so, it has none to go by but its own.
 	inTouch atomic.Bool
 }
 

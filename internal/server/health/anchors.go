@@ -86,7 +86,7 @@ func (a *Anchor) Among(set []*Anchor, now, election time.Duration) *pb.Slowness 
 	}
 	found := &pb.Slowness{Cause: pb.Slowness_NETWORK, DelayUs: delay.Microseconds(), PeerDelayUs: usual.Microseconds()}
 	switch s := a.slowest; {
-	case s.sync == 0 || !Slower(s.took, usual, election): // It is of the first release, or no slow write has been answered yet.
+	case s.sync == 0 || !Slower(s.took, usual, election): // No slow write has been answered yet.
 		found.Cause = pb.Slowness_UNKNOWN
 	case s.sync > s.took/4:
 		found.Cause = pb.Slowness_DISK

@@ -86,7 +86,7 @@ func (l *Ledger) addVersion(cluster pki.ClusterID, receipt *store.Found, read *p
 	}
 	if read.Contents {
 		sealed := new(pb.Sealed)
-		// A deletion comes without its empty contents, so a client of the first release can only report an error.
+		// A deletion comes without its empty contents, so that no client can take it for an empty file.
 		if logged != nil && !receipt.Deletes() {
 			key, err := l.objectKey(receipt.Object, receipt.KeyGeneration)
 			if err != nil {

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// HealthGroup stands in a Raft frame whose message carries only a health report, as its context. No group has this ID,
-// so the first release drops the frame. Reports travel with Raft's messages, since it is their delay that matters.
+// HealthGroup stands in a Raft frame whose message carries only a health report, as its context. No group has this ID.
+// Reports travel with Raft's messages, since it is their delay that matters.
 const HealthGroup = 1<<32 - 1
 
 // SendHealth tells the peer how quick this node is. It never waits.

@@ -43,7 +43,7 @@ const (
 	parallelReads = 32
 	// laggingHint, as the index in the answer to a heartbeat, says that the follower must not be made the leader:
 	// it is far behind in applying, its store is damaged, or its node is stopping.
-	// Raft ignores that field there, as the first release does.
+	// Raft ignores that field there.
 	laggingHint = 1
 )
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -96,8 +95,7 @@ func (s *searchRound) askKeeper(ctx context.Context, node uint32, shards []*pb.S
 			for _, u := range s.due {
 				source, err := s.ask(ctx, node, &pb.TransferRequest{Promise: promise, Chunk: uint64(u.chunk), Aside: number, Unhurried: true})
 				if err != nil {
-					// A node of an earlier release hangs up. It is asked again, but must not hold up its own upgrade.
-					s.unsure = s.unsure || !errors.Is(err, sourceError{errHungUp})
+					s.unsure = true
 					return false
 				}
 				if source.close(); !s.take(u.chunk, source.first) {

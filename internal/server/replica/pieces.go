@@ -150,7 +150,6 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 
 // fetchPieces adds all that a peer sends of its entries after an index, and returns where its store ends.
 func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64, answers bool) {
-	// A peer of the first release knows no pieces, and sends its offer alone.
 	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(r.shard), Applied: after, Pieces: true})
 	if err != nil {
 		return 0, false

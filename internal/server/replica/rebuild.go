@@ -107,7 +107,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 		return nil, failure
 	}
 	request := &pb.TransferRequest{
-		Promise: unkeepable(r.shard), Applied: math.MaxUint64, // A peer of an earlier release sends its offer alone.
+		Promise: unkeepable(r.shard), Applied: math.MaxUint64,
 		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.LastKept()}},
 	}
 	ask := func(take func(store.Patch) ([]*pb.Transfer_Row, bool)) bool {

@@ -87,7 +87,7 @@ type pastLog struct {
 // NewRemains starts after a committed entry.
 func NewRemains(after uint64) *Remains { return &Remains{after: after, pieces: pieces{}} }
 
-// Add takes a frame of a replica's answer to a request for pieces. A node of an earlier release tells only of its offer.
+// Add takes a frame of a replica's answer to a request for pieces.
 func (rs *Remains) Add(frame *pb.Transfer) {
 	rs.pieces.add(frame.Pieces)
 	log, left := frame.Offer, frame.Remains

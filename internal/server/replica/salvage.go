@@ -48,7 +48,6 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (
 }
 
 // FirstKept is the number, in a request for a store that is aside, of the first that a node has kept of a shard's former replicas.
-// An earlier release has no store with such a number, and so sends nothing.
 const FirstKept = 1000
 
 // Former is what a node's log has left of a replica that has been deleted.

@@ -299,7 +299,7 @@ func (r *Replica) Unmendable(err error) (asked, everywhere bool) {
 	return false, false
 }
 
-// answers counts the peers that have sent all that they have of a chunk. One of an earlier release never says so, but is sure.
+// answers counts the peers that have sent all that they have of a chunk. Others may be sure that they have none of it.
 type answers struct{ complete, sure int }
 
 // mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.

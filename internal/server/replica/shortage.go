@@ -14,7 +14,7 @@ import (
 
 // This file is what a replica does as its node's disk fills (space.go). None of it changes how an entry is applied.
 //
-// Heartbeats and their answers carry one more bit, in a field that Raft ignores in them, as the first release does.
+// Heartbeats and their answers carry one more bit, in a field that Raft ignores in them.
 // In an answer it says that the follower is short of space. In a heartbeat it says that the leader refuses new commits.
 // A short follower's acknowledgements carry it too, so that a new leader knows before it serves.
 // In a refusing leader's entries, that field holds the weight of all the committed entries that the follower lacks.
@@ -69,7 +69,7 @@ func (m *member) hearSpace(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		m.noteShort(message.GetFrom(), noRoom)
 	default:
-		if noRoom && acknowledges(message) { // The earlier releases never set it here, so its absence says nothing.
+		if noRoom && acknowledges(message) { // Only a heartbeat's answer says that there is room again.
 			m.noteShort(message.GetFrom(), true)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 // errCountingLive is for a client that may be over its limit only with the heads of another whose name has the same hash.
 var errCountingLive = errors.New("the shard is counting this client's live bytes")
 
-// hasQuota reports whether a call counts against one. A node of the first release doesn't say whose call it forwards.
+// hasQuota reports whether a call counts against one. A node's own calls have no caller.
 func hasQuota(c *frontend.Call) bool {
 	r := c.Request
 	logged := r.GetCommit() != nil || r.GetOpen() != nil || r.GetResolve() != nil || r.GetEvidence() != nil

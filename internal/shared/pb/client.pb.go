@@ -1255,7 +1255,7 @@ func (x *Split) GetDone() bool {
 // Prepare asks for keys, head and fence. The answer is a hint: unsigned, and possibly behind.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A deletion will follow. Unless the reply has takes_deletions, the cluster would refuse it.
+	// Clients of the previous release set this before a deletion, and require takes_deletions in the reply.
 	Deletion      bool `protobuf:"varint,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
