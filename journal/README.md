@@ -150,15 +150,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [copy-over-first-release-anchor](bugs/copy-over-first-release-anchor.md): A copy that undoes a run of the first release leaves no trace on an anchor.
-- [damaged-intent-commits-twice](bugs/damaged-intent-commits-twice.md): A flipped bit in an intent made a repeated line commit twice.
 - [deletion-passes-for-a-reverts](bugs/deletion-passes-for-a-reverts.md): A plain deletion under a rollout's ID can pass for a revert's.
 - [first-id-on-slow-disks-is-too-old](bugs/first-id-on-slow-disks-is-too-old.md): On slow disks, an ID from before a restored cluster's first write is too old.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
-- [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
-- [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
@@ -170,7 +167,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses reads for over a minute after its start.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
-- [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
@@ -190,6 +186,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [accept-loss-refused-by-newer-map](bugs/accept-loss-refused-by-newer-map.md): `accept-loss` failed if the map changed while it verified the backup.
 - [accept-loss-starved-by-map-changes](bugs/accept-loss-starved-by-map-changes.md): `accept-loss` never finished while a script enrolled appliances.
 - [accept-loss-waits-on-read-only-nodes](bugs/accept-loss-waits-on-read-only-nodes.md): `accept-loss` never ended while nodes on read-only disks ran.
+- [added-segment-deleted-unsearched](bugs/added-segment-deleted-unsearched.md): A segment that an operator puts into a current log is deleted unsearched.
 - [admin-stays-on-cut-off-node](bugs/admin-stays-on-cut-off-node.md): Admin commands stayed on a node that was cut off.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
 - [agent-forgets-record-after-link-change](bugs/agent-forgets-record-after-link-change.md): After a link on its path changed, the agent lost its record and its lock.
@@ -212,6 +209,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [audit-calls-unchecked-sound](bugs/audit-calls-unchecked-sound.md): An audit called sound what it had not checked.
 - [audit-never-names-unreadable-version](bugs/audit-never-names-unreadable-version.md): `audit` waited on an unreadable version, and never named it.
 - [backup-of-restored-cluster-refused](bugs/backup-of-restored-cluster-refused.md): `accept-loss` refused a restored cluster's own backup.
+- [backup-to-url-stays-local](bugs/backup-to-url-stays-local.md): A backup to a URL is written to a local directory.
 - [backup-with-fast-clock-cannot-be-restored](bugs/backup-with-fast-clock-cannot-be-restored.md): A backup taken on a fast clock could not be restored.
 - [bad-sector-on-leader-hangs-reads](bugs/bad-sector-on-leader-hangs-reads.md): A bad sector on the leader made an object unreadable until the next scrub.
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
@@ -244,6 +242,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
 - [damaged-drop-swallows-later-change](bugs/damaged-drop-swallows-later-change.md): A flipped bit in the state directory revived an intent that had been told.
 - [damaged-header-commits-twice](bugs/damaged-header-commits-twice.md): One bit in the state directory's header made a repeated line commit twice.
+- [damaged-intent-commits-twice](bugs/damaged-intent-commits-twice.md): A flipped bit in an intent made a repeated line commit twice.
 - [damaged-label-swallows-later-change](bugs/damaged-label-swallows-later-change.md): A flipped bit in a label, or in a drop that was set aside, revived an intent.
 - [damaged-record-salvages-nothing](bugs/damaged-record-salvages-nothing.md): A damaged record or key in a shard's last store made a salvage take nothing.
 - [damaged-store-not-deleted](bugs/damaged-store-not-deleted.md): Deleting a store that was aside could fail with "directory not empty".
@@ -292,12 +291,14 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [intent-limit-blocks-its-own-retries](bugs/intent-limit-blocks-its-own-retries.md): At the limit of intents, their own retries were refused.
 - [interrupted-restore-skips-survivor-check](bugs/interrupted-restore-skips-survivor-check.md): Ctrl-C made `restore` skip its check for old nodes, and go on.
 - [interrupted-root-use-leaves-no-note](bugs/interrupted-root-use-leaves-no-note.md): After an interrupted `keys root use`, a restore went back to the old root key.
+- [interrupted-split-keeps-old-wraps](bugs/interrupted-split-keeps-old-wraps.md): A split that a restore has ended keeps keys under an old root key.
 - [kept-ciphertext-blocks-its-retry](bugs/kept-ciphertext-blocks-its-retry.md): A kept ciphertext took the credit that its own retry needed.
 - [kept-store-deleted-too-soon](bugs/kept-store-deleted-too-soon.md): A former replica's store was deleted while it could be the last copy.
 - [kept-store-never-mends](bugs/kept-store-never-mends.md): Damaged contents were never mended from a store that was kept after a move.
 - [killed-node-add-leaves-keys](bugs/killed-node-add-leaves-keys.md): A killed `node add` left a hidden copy of the keys.
 - [large-commit-stops-shard-on-slow-links](bugs/large-commit-stops-shard-on-slow-links.md): A large commit kept its shard in elections on slow links.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
+- [late-claim-loses-commit](bugs/late-claim-loses-commit.md): A late claim loses an anchored promise.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [later-wave-overwrites-hotfix](bugs/later-wave-overwrites-hotfix.md): A later wave overwrote a hotfix in another directory.
 - [lengthened-retention-still-drops](bugs/lengthened-retention-still-drops.md): A paused node dropped contents under a retention that had been turned off.
@@ -312,6 +313,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that was cut between two records, or deleted, ignored its copy.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [marker-lost-with-shard](bugs/marker-lost-with-shard.md): After one shard's loss, a rollout overwrote agents' reports.
+- [missed-skips-unapplied-version](bugs/missed-skips-unapplied-version.md): Missed does not show a version that the program failed to apply.
 - [missedsince-denies-own-submit](bugs/missedsince-denies-own-submit.md): MissedSince denied a head that was in the chain.
 - [missing-marker-deletes-tables](bugs/missing-marker-deletes-tables.md): A store that lacked one empty file was wiped at the next start.
 - [missing-mount-taken-for-wiped-disk](bugs/missing-mount-taken-for-wiped-disk.md): A data directory that was not mounted was taken for a wiped disk.
@@ -390,6 +392,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
+- [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
