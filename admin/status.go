@@ -23,6 +23,8 @@ type Status struct {
 	// Level is the feature level in use. UpgradeUnfinished is set while that is below this release's, which is no problem.
 	Level             uint32 `json:"level"`
 	UpgradeUnfinished bool   `json:"upgrade_unfinished,omitempty"`
+
+	BrokenLinks []BrokenLink `json:"broken_links,omitempty"`
 }
 
 // NodeStatus is one node.
@@ -123,6 +125,9 @@ func (s *Status) Problems() (problems []string) {
 	for _, a := range s.Anchors {
 		add(a.Problem != "", a.Name, a.Problem)
 	}
+	for _, l := range s.BrokenLinks {
+		add(true, "the link from "+l.From+" to "+l.To, l.Problem)
+	}
 	for _, shard := range s.Shards {
 		name := shard.Name()
 		add(!shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
@@ -145,7 +150,7 @@ func (s ShardStatus) Name() string {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	m, err := c.pool.ClusterStatus(ctx)
+	m, err := c.pool.TestedStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +169,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name), anchorSlowness(m, info.Name)})
 	}
+	s.BrokenLinks = brokenLinks(m)
 	for _, info := range m.GetMap().GetShards() {
 		s.Shards = append(s.Shards, shardStatus(m, info))
 	}

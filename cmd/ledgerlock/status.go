@@ -23,7 +23,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	}
 	f := addClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
-	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor included: use it before stopping a machine")
+	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor or a broken link included: use it before stopping a machine")
 	good := func(s *admin.Status) bool { return s.Healthy() && (!*strict || len(s.Problems()) == 0) }
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {

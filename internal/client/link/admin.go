@@ -22,9 +22,18 @@ func (p *Pool) Ask(ctx context.Context, request *pb.Request) (*pb.Reply, error) 
 // A node that is cut off would blame the others. So if it may be, the pool moves on, and returns the fullest view that it gets.
 // The map in it is that node's copy, which may be old. CurrentStatus has the current one.
 func (p *Pool) ClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	best, err := p.askStatus(ctx)
+	return p.fullestStatus(ctx, new(pb.ClusterStatusCall))
+}
+
+// TestedStatus is ClusterStatus, for which every node first tests its links.
+func (p *Pool) TestedStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	return p.fullestStatus(ctx, &pb.ClusterStatusCall{TestLinks: true})
+}
+
+func (p *Pool) fullestStatus(ctx context.Context, call *pb.ClusterStatusCall) (*pb.ClusterStatus, error) {
+	best, err := p.askStatus(ctx, call)
 	for asked := []string(nil); err == nil && mayBeCutOff(best) && p.moveOn(ctx, &asked); {
-		other, err := p.askStatus(ctx)
+		other, err := p.askStatus(ctx, call)
 		if err != nil {
 			break
 		}
@@ -72,8 +81,8 @@ func (p *Pool) moveOn(ctx context.Context, asked *[]string) bool {
 	return p.main != nil && !slices.Contains(*asked, p.main.node)
 }
 
-func (p *Pool) askStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}})
+func (p *Pool) askStatus(ctx context.Context, call *pb.ClusterStatusCall) (*pb.ClusterStatus, error) {
+	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: call}})
 	return reply.GetClusterStatus(), err
 }
 

@@ -78,6 +78,7 @@ func checkSize(request *pb.Request, frame int) error {
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
 	case request.GetFollow() != nil: // Only nodes send it.
+	case len(request.GetPing().GetPadding()) == pb.PingPadding && frame <= pb.PingPadding+maxEnvelope:
 	case frame-contents > maxEnvelope:
 		return fmt.Errorf("the request has %d bytes beside any contents, which is over the limit of %d", frame-contents, maxEnvelope)
 	}

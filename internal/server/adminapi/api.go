@@ -18,7 +18,7 @@ import (
 type Cluster interface {
 	AskControl(call *pb.ControlCall, done func(*pb.Reply))
 	ChangeMap(change *pb.MapChange, done func(*pb.Reply))
-	Status() *pb.ClusterStatus
+	Status(*pb.ClusterStatusCall) *pb.ClusterStatus
 	StatusOf(node uint32, timeout time.Duration) *pb.NodeStatus
 }
 
@@ -55,7 +55,9 @@ func (a *API) Serve(from *access.Client, c *frontend.Call) {
 func (a *API) carryOut(c *frontend.Call) {
 	switch request := c.Request.Call.(type) {
 	case *pb.Request_ClusterStatus:
-		a.Runtime.Go(func() { c.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(c, a.cluster.Status())}) })
+		a.Runtime.Go(func() {
+			c.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(c, a.cluster.Status(request.ClusterStatus))})
+		})
 	case *pb.Request_RotateKeys:
 		a.rotateKeys(c, request.RotateKeys)
 	case *pb.Request_UseRoot:

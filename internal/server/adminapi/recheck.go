@@ -37,7 +37,7 @@ func (a *API) MayCopy(c *access.Client) bool {
 // answerStatus works without the control group, since that is when a status is needed most.
 // The caller is then checked against the newest map that any node in reach has.
 func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
-	status := a.cluster.Status()
+	status := a.cluster.Status(call.Request.GetClusterStatus())
 	m := a.Map()
 	switch {
 	case c.Revoked(m):

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -33,6 +34,7 @@ type Router interface {
 // Local is what a node knows of itself.
 type Local interface {
 	Status() *pb.NodeStatus
+	Links() *reach.Links
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
 	// AnchoredMap is the version of the newest map that the node has acted on, even before a restart.

@@ -2,14 +2,21 @@ package cluster
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-const maxStatus = 1 << 20
+const (
+	maxStatus = 1 << 20
+	// statusRelays is how many other nodes are asked for the status of one that does not answer this node.
+	statusRelays = 3
+)
 
 // inquiry keeps the connection on which a node was last asked for its status. Without it each status
 // would cost the asking node a handshake with every other, and admins' commands ask many times a second.
@@ -28,15 +35,34 @@ func (i *inquiry) keep(l *statusLink) {
 	}
 }
 
-// askStatus asks a node about itself, on a connection that no request holds up.
-func (p *member) askStatus(timeout time.Duration) *pb.Reply {
+// AnswerStatus answers a node's call for this node's status, or for that of a node which the caller can't reach.
+func (c *Cluster) AnswerStatus(call *pb.NodeStatusCall) *pb.Reply {
+	switch p := c.member(call.GetOfNode()); {
+	case p != nil && p.Id != c.ID:
+		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks}, c.statusTimeout(call))
+	case call.GetTestLinks():
+		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Links: c.local.Links().TestAll()}}
+	}
+	return &pb.Reply{NodeStatus: c.local.Status()}
+}
+
+// statusTimeout is how long a node may take over a call.
+func (c *Cluster) statusTimeout(call *pb.NodeStatusCall) time.Duration {
+	if call.GetTestLinks() {
+		return 2 * (reach.TestTimeouts + 1) * c.Timeout() // A connection that was kept gets half of it.
+	}
+	return 3 * c.Timeout()
+}
+
+// ask sends a call to a node, on a connection that no request holds up.
+func (p *member) ask(call *pb.NodeStatusCall, timeout time.Duration) *pb.Reply {
 	c := p.cluster
 	if p.Id == c.ID {
-		return &pb.Reply{NodeStatus: c.local.Status()}
+		return c.AnswerStatus(call)
 	}
 	if l := p.inquiry.idle.Swap(nil); l != nil {
 		// It may have died since, which says nothing about the node.
-		if reply := p.askOn(l, timeout/2); reply.NodeStatus != nil {
+		if reply := p.askOn(l, call, timeout/2); reply.Tag != 0 {
 			return reply
 		}
 	}
@@ -44,20 +70,23 @@ func (p *member) askStatus(timeout time.Duration) *pb.Reply {
 	if err != nil {
 		return &pb.Reply{Detail: err.Error()}
 	}
-	return p.askOn(&statusLink{conn: conn, release: release}, timeout)
+	return p.askOn(&statusLink{conn: conn, release: release}, call, timeout)
 }
 
-// askOn keeps the connection if it brings an answer.
-func (p *member) askOn(l *statusLink, timeout time.Duration) *pb.Reply {
+// askOn keeps the connection if it brings an answer. Otherwise the reply has no tag.
+func (p *member) askOn(l *statusLink, call *pb.NodeStatusCall, timeout time.Duration) *pb.Reply {
 	_, stop := transport.Watch(p.cluster.Ctx, p.cluster.Runtime, l.conn, timeout)
 	defer stop()
-	l.conn.Send(&pb.Request{Tag: 1, Call: &pb.Request_NodeStatus{NodeStatus: new(pb.NodeStatusCall)}})
+	l.conn.Send(&pb.Request{Tag: 1, Call: &pb.Request_NodeStatus{NodeStatus: call}})
 	var err error
 	if !l.greeted {
 		_, err = l.conn.ReceiveHello()
 	}
-	reply := new(pb.Reply)
-	if err != nil || l.conn.Receive(reply, maxStatus) != nil {
+	var reply *pb.Reply
+	if err == nil {
+		reply, err = l.conn.ReceiveReply(maxStatus)
+	}
+	if err != nil {
 		l.release()
 		if errors.Is(err, transport.ErrCertificate) {
 			return &pb.Reply{Detail: err.Error()}
@@ -69,10 +98,65 @@ func (p *member) askOn(l *statusLink, timeout time.Duration) *pb.Reply {
 	return reply
 }
 
+// answer is a reply to a call for a node's status, with the node that has given it. That may be a relay.
+type answer struct {
+	*pb.Reply
+	from *member
+}
+
+// askAnyWay asks a node for its status, and also asks through others once that has failed or is late.
+// It returns the first status that comes by a deadline. Without one, it returns why the node itself has given none.
+func (p *member) askAnyWay(deadline time.Duration) answer {
+	c := p.cluster
+	answers, owed := host.NewMailbox[answer](c.Runtime), 0
+	askThrough := func(from *member) {
+		call := &pb.NodeStatusCall{OfNode: p.Id}
+		owed++
+		c.Runtime.Go(func() { answers.Put(answer{from.ask(call, c.statusTimeout(call)), from}) })
+	}
+	askThrough(p)
+	failure, relayAt := answer{new(pb.Reply), p}, c.Runtime.Elapsed()+2*c.Timeout()
+	if p.Id != c.ID && c.local.Links().ToNode(p.Name).Broken() {
+		relayAt = 0
+	}
+	for c.Ctx.Err() == nil {
+		if relayAt < deadline && (owed == 0 || c.Runtime.Elapsed() >= relayAt) {
+			relayAt = deadline
+			for _, relay := range p.relays() {
+				askThrough(relay)
+			}
+		}
+		if owed == 0 || c.Runtime.Elapsed() >= deadline {
+			break
+		}
+		answers.Wait(c.Ctx, max(min(relayAt, deadline)-c.Runtime.Elapsed(), 0))
+		for _, a := range answers.Take() {
+			if owed--; a.NodeStatus.GetId() == p.Id { // A relay of level 1 describes itself instead.
+				return a
+			} else if a.from == p {
+				failure = answer{&pb.Reply{Detail: a.Detail}, p}
+			}
+		}
+	}
+	return failure
+}
+
+// relays lists a few other nodes that this one can reach, from those that follow p in the map.
+func (p *member) relays() (relays []*member) {
+	c := p.cluster
+	members := c.members()
+	for i, at := 1, slices.Index(members, p); p.Id != c.ID && i < len(members) && len(relays) < statusRelays; i++ {
+		if other := members[(at+i)%len(members)]; other.Id != c.ID && !c.local.Links().ToNode(other.Name).Broken() {
+			relays = append(relays, other)
+		}
+	}
+	return relays
+}
+
 // StatusOf asks a node about itself. It returns nil if the map lacks that node, or it does not answer in time.
 func (c *Cluster) StatusOf(id uint32, timeout time.Duration) *pb.NodeStatus {
 	if p := c.member(id); p != nil {
-		return p.askStatus(timeout).NodeStatus
+		return p.ask(new(pb.NodeStatusCall), timeout).NodeStatus
 	}
 	return nil
 }

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Status asks every node about itself, and has every group commit an entry. The answer is fit for admins only.
-func (c *Cluster) Status() *pb.ClusterStatus {
+func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	timeout, roster := 3*c.Timeout(), c.roster.Load()
 	// Where every node is slow, a shard that serves may take several writes over its entry.
 	const writesPerEntry, maxWrites = 4, 6 * time.Second
@@ -20,7 +21,7 @@ func (c *Cluster) Status() *pb.ClusterStatus {
 	}
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
 	var mu sync.Mutex
-	missing, arrived := len(nodes)+len(groups), c.Runtime.NewSignal()
+	missing, arrived := len(groups), c.Runtime.NewSignal()
 	into := func(slot **pb.Reply) func(*pb.Reply) {
 		return func(reply *pb.Reply) {
 			mu.Lock()
@@ -42,12 +43,14 @@ func (c *Cluster) Status() *pb.ClusterStatus {
 		pace(i)
 		c.router.AskWithin(timeout+writes, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
 	}
+	const maxAllowance = 5 * time.Second // After a slower dial, the connection is there for the next status.
+	limit, asking := timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance), host.NewGroup(c.Runtime)
 	for i, p := range roster.members {
 		pace(i)
-		c.Runtime.Go(func() { into(&nodes[i])(p.askStatus(timeout)) })
+		asking.Go(func() { nodes[i] = p.describe(c.Runtime.Elapsed()+limit, call.GetTestLinks()) })
 	}
-	const maxAllowance = 5 * time.Second // After a slower dial, the connection is there for the next status.
-	arrived.Wait(c.Ctx, timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance))
+	arrived.Wait(c.Ctx, limit)
+	asking.Wait()
 
 	mu.Lock()
 	defer mu.Unlock()
@@ -70,6 +73,20 @@ func (c *Cluster) Status() *pb.ClusterStatus {
 		status.Shards = append(status.Shards, shard)
 	}
 	return status
+}
+
+// describe gets a node's status by a deadline. It may then have the node test its links, which takes longer.
+func (p *member) describe(deadline time.Duration, testLinks bool) *pb.Reply {
+	a := p.askAnyWay(deadline)
+	if testLinks && a.NodeStatus.GetLinks() != nil {
+		call := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true}
+		tested := a.from.ask(call, p.cluster.statusTimeout(call))
+		if tested.NodeStatus.GetId() != p.Id {
+			return &pb.Reply{Detail: tested.Detail}
+		}
+		a.NodeStatus.Links = tested.NodeStatus.Links
+	}
+	return a.Reply
 }
 
 func describeKeyring(state *pb.ControlState) *pb.KeyringStatus {

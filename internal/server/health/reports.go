@@ -92,6 +92,16 @@ func (j *Judge) Of(node uint32, now time.Duration) (_ Condition, reported bool) 
 	return Condition{}, false
 }
 
+// Unreached lists the nodes to which a peer has lately said that its link is broken. The caller must not change the list.
+func (j *Judge) Unreached(node uint32, now time.Duration) []uint32 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if p := j.lately(node, now); p != nil {
+		return p.report.Unreached
+	}
+	return nil
+}
+
 // lately returns a peer if its report still counts, and otherwise nil.
 func (j *Judge) lately(node uint32, now time.Duration) *peer {
 	if p := j.peers[node]; p != nil && now-p.heardAt < reportLife*j.election {

@@ -4,13 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// trouble is something that can be wrong with a node: its writes, an anchor or a replica.
+// trouble is something that can be wrong with a node: its writes, a link, an anchor or a replica.
 type trouble struct {
 	begins, ends string
 	key          string // This is the key of the attribute that says which one it is. It is empty for the node itself.
@@ -31,6 +32,10 @@ func troubles(status *pb.NodeStatus) map[trouble]string {
 	for _, a := range status.Anchors {
 		add(a.Slowness != nil, a.Slowness.Describe(), trouble{"anchor is slow", "anchor is no longer slow", "anchor", a.Name})
 		add(a.Problem != "", a.Problem, trouble{"anchor is lost", "anchor is no longer lost", "anchor", a.Name})
+	}
+	for _, l := range status.Links.GetBroken() {
+		lost := slices.ContainsFunc(status.Anchors, func(a *pb.AnchorStatus) bool { return a.Name == l.To && a.Problem != "" })
+		add(!lost, l.Problem, trouble{"link is broken", "link is no longer broken", "to", l.To})
 	}
 	for _, r := range status.Replicas {
 		add(!r.Joined && !r.Figures.GetNew(), r.Problem, trouble{"replica is out of its group", "replica is no longer out of its group", "shard", r.Shard})

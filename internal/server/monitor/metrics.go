@@ -65,6 +65,7 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	}
 	s.slowness("slow", "Whether the node is much slower than its peers, or has yet to prove healthy.", status.Slowness,
 		pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_PROCESSOR, pb.Slowness_ANCHORS)
+	s.gauge("broken_links", "The nodes and anchors that it cannot reach, whether they are down or the way to them is.", float64(len(status.Links.GetBroken())))
 	for _, a := range status.Anchors {
 		s.with("anchor", a.Name).slowness("anchor_slow", "Whether the anchor is much slower than the node's others.", a.Slowness,
 			pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_UNKNOWN)

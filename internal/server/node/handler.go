@@ -28,7 +28,7 @@ func (h *handler) Handle(c *frontend.Call) {
 	case *pb.Request_Ping:
 		h.pong(from, c)
 	case *pb.Request_NodeStatus:
-		h.Runtime.Go(func() { c.Answer(&pb.Reply{NodeStatus: h.Status()}) })
+		h.Runtime.Go(func() { c.Answer(h.cluster.AnswerStatus(c.Request.GetNodeStatus())) })
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap:
 		h.admin.Serve(from, c)
 	case *pb.Request_Watch:
@@ -75,6 +75,9 @@ func (n *node) pong(from *access.Client, c *frontend.Call) {
 		return
 	}
 	reply := &pb.Reply{Detail: n.router.HoldingUp(from), EarliestMs: n.clients.LossFloor()}
+	if c.Request.GetPing().GetWantsPadding() && from.Who.Role == pki.Node {
+		reply.Padding = make([]byte, pb.PingPadding)
+	}
 	if from.Untimed {
 		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
 			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)

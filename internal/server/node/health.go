@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -14,6 +13,7 @@ import (
 // watchHealth brings this node's measurements to its judge, and its reports to its peers, until the node stops.
 func (n *node) watchHealth() {
 	n.Goroutines.Go(n.clients.SendAwayWhileSlow)
+	n.Goroutines.Go(n.router.Links.Run)
 	var known *pb.ClusterMap
 	var peers []health.Peer
 	var groups [][]uint32
@@ -34,9 +34,15 @@ func (n *node) watchHealth() {
 		}
 		n.Health.Observe(now, sample, peers, groups)
 		n.anchors.Sample(n.Election)
+		var unreached []uint32
+		for _, mate := range peers {
+			if p := n.router.Peer(mate.ID); p != nil && p.Link.Broken() {
+				unreached = append(unreached, mate.ID)
+			}
+		}
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
-				p.SendHealth()
+				p.SendHealth(unreached)
 			}
 		}
 	}
@@ -44,15 +50,10 @@ func (n *node) watchHealth() {
 
 // groupMates lists the nodes that share a group with one.
 func groupMates(m *pb.ClusterMap, id uint32) (mates []health.Peer) {
-	for _, shard := range m.Shards {
-		for _, member := range shard.Members {
-			if member.Node != id && shard.MemberOn(id) != nil {
-				mates = append(mates, health.Peer{ID: member.Node, SameAnchors: slices.Equal(m.Node(id).GetAnchors(), m.Node(member.Node).GetAnchors())})
-			}
-		}
+	for _, mate := range m.GroupMates(id) {
+		mates = append(mates, health.Peer{ID: mate, SameAnchors: slices.Equal(m.Node(id).GetAnchors(), m.Node(mate).GetAnchors())})
 	}
-	slices.SortFunc(mates, func(a, b health.Peer) int { return cmp.Compare(a.ID, b.ID) })
-	return slices.Compact(mates)
+	return mates
 }
 
 // otherMembers lists the other nodes of each group that one is in. The map does not say whether a member that is joining

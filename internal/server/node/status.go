@@ -8,12 +8,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Status describes this node. With the next four methods it implements cluster.Local.
+// Status describes this node. With the next five methods it implements cluster.Local.
 func (n *node) Status() *pb.NodeStatus {
 	status := n.health()
 	status.Connections, status.Figures = uint32(n.clients.Served()), n.describeMetrics()
@@ -31,6 +32,7 @@ func (n *node) Status() *pb.NodeStatus {
 	return status
 }
 
+func (n *node) Links() *reach.Links              { return n.router.Links }
 func (n *node) Usable() bool                     { return n.hosting.Usable() }
 func (n *node) AnchoredMap() uint64              { return n.log.MapVersion() }
 func (n *node) LeadsControl() bool               { return n.router.Group(control.Group).Leads() }
@@ -39,6 +41,7 @@ func (n *node) LeadingControl() *pb.ControlState { return n.shards.LeadingContro
 // health is the part of the status that says what is wrong. It is cheap however many clients there are.
 func (n *node) health() *pb.NodeStatus {
 	status := &pb.NodeStatus{Id: n.ID, Level: pb.Level, ClockSkewMs: n.Clock.Skew().Milliseconds(), Slowness: n.Health.Slowness()}
+	status.Links = n.router.Links.Report()
 	n.anchors.Describe(status)
 	if !n.Health.DelaysClients() { // Otherwise its own delays would pass for theirs.
 		n.anchors.DescribeSpeed(status, n.Election)

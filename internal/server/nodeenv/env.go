@@ -77,7 +77,8 @@ func (e *Env) RouteTimeout() time.Duration { return 7 * e.Election }
 
 // Dial connects to another machine. Release closes the connection, and so does the node's stop.
 func (e *Env) Dial(who pki.Identity, address string, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {
-	conn, err = transport.DialMachine(e.Ctx, e.Runtime, e.Dialer, e.locate(who.Name, address), who, purpose, 3*e.Timeout())
+	hello := &pb.Hello{Purpose: purpose, ReportsProgress: purpose == pb.Hello_REQUESTS} // The notices tell a slow link from a dead one.
+	conn, err = transport.DialWithHello(e.Ctx, e.Runtime, e.Dialer, e.locate(who.Name, address), who, hello, 3*e.Timeout())
 	if err != nil {
 		return nil, nil, err
 	}

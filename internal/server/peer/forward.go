@@ -10,8 +10,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Forward sends a call to the peer, unless the link is down or silent.
-func (p *Peer) Forward(c *frontend.Call, forAdmin bool) bool {
+// Forward sends a call to the peer, unless the link is down or silent. With relay, the peer may forward it once more.
+func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
 	e, r := p.env, c.Request
 	now := e.Runtime.Elapsed()
 	p.mu.Lock()
@@ -25,7 +25,7 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin bool) bool {
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
 		ForAdmin: forAdmin, WouldMove: r.WouldMove, Caller: r.Caller, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
-		Abandoned: r.Abandoned, Persists: r.Persists,
+		Abandoned: r.Abandoned, Persists: r.Persists, Relay: relay,
 	}
 	if r.PatienceMs != 0 {
 		forwarded.PatienceMs = uint32(max(int64(r.PatienceMs)-max(now-c.Arrived, 0).Milliseconds(), 1))
@@ -54,7 +54,7 @@ func (p *Peer) silent(now time.Duration) bool {
 	return p.requests.pinged && now-p.requests.heard > p.env.Timeout()/2
 }
 
-// recall takes back the calls that wait for a silent peer, if abandon says so. The others stay, since the peer or its link
+// recall takes back the calls that wait for a silent peer, if the link is broken or abandon says so. The others stay, since the peer or its link
 // may only be slow, and a call that is sent again would meet the same. It names each of their shards once in a silence,
 // so that the router can find out whether that has another leader. The caller holds the lock.
 func (p *Peer) recall(now time.Duration, abandon func(*frontend.Call) bool) (recalled []*frontend.Call, doubted []uint32) {
@@ -63,7 +63,7 @@ func (p *Peer) recall(now time.Duration, abandon func(*frontend.Call) bool) (rec
 		return nil, nil
 	}
 	recalled = p.takeForwarded(func(c *frontend.Call) bool {
-		if abandon(c) {
+		if p.Link.Broken() || abandon(c) {
 			return true
 		}
 		if !p.doubted[c.Shard] {
@@ -112,6 +112,11 @@ func (p *Peer) receiveReplies(conn *transport.Conn) error {
 	if _, err := conn.ReceiveHello(); err != nil {
 		return err
 	}
+	conn.OnPart(func() { // A long reply on a slow link is not silence.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.requests.heard = e.Runtime.Elapsed()
+	})
 	for {
 		reply := new(pb.Reply)
 		if err := conn.Receive(reply, transport.MaxFrame); err != nil {

@@ -6,12 +6,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
-		p := New(r.Env, r.Map().Node(2), nil, nil)
+		p := New(r.Env, r.Map().Node(2), reach.New(r.Env).ToNode("gone"), nil, nil)
 		for tag, shard := range []uint32{1, 1, 2, 2, 2} {
 			p.forwarded[uint64(tag)] = &frontend.Call{Shard: shard}
 		}

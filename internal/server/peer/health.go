@@ -13,10 +13,12 @@ import (
 // Reports travel with Raft's messages, since it is their delay that matters.
 const HealthGroup = 1<<32 - 1
 
-// SendHealth tells the peer how quick this node is. It never waits.
-func (p *Peer) SendHealth() {
-	if report, err := p.env.Health.ReportFor(p.Id, p.env.Runtime.Elapsed()).MarshalVT(); err == nil {
-		p.SendRaft(HealthGroup, &raftpb.Message{Context: report})
+// SendHealth tells the peer how quick this node is, and which nodes it can't reach. It never waits.
+func (p *Peer) SendHealth(unreached []uint32) {
+	report := p.env.Health.ReportFor(p.Id, p.env.Runtime.Elapsed())
+	report.Unreached = unreached
+	if encoded, err := report.MarshalVT(); err == nil {
+		p.SendRaft(HealthGroup, &raftpb.Message{Context: encoded})
 	}
 }
 

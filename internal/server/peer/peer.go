@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -29,6 +30,9 @@ type Handler interface {
 // messages, and once for requests, so that neither waits behind the other.
 type Peer struct {
 	*pb.NodeInfo
+	// Link is the path that both connections take. It is tested whenever one of them fails.
+	Link *reach.Link
+
 	env      *nodeenv.Env
 	handler  Handler
 	verifier *proof.Verifier // This learns the certificates that come with replies.
@@ -45,8 +49,8 @@ type Peer struct {
 }
 
 // New returns a peer that has not been dialed yet.
-func New(env *nodeenv.Env, info *pb.NodeInfo, handler Handler, verifier *proof.Verifier) *Peer {
-	return &Peer{NodeInfo: info, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, doubted: map[uint32]bool{}}
+func New(env *nodeenv.Env, info *pb.NodeInfo, link *reach.Link, handler Handler, verifier *proof.Verifier) *Peer {
+	return &Peer{NodeInfo: info, Link: link, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, doubted: map[uint32]bool{}}
 }
 
 // link is one connection to a peer.
@@ -91,6 +95,7 @@ func (p *Peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*transpor
 			e.Logger.Debug("link closed", "peer", p.Name, "purpose", purpose, "error", receive(conn))
 			release()
 		}
+		p.Link.Doubt()
 		p.mu.Lock()
 		*l = link{notYet: e.Runtime.Elapsed() + redialPause}
 		var orphans []*frontend.Call
@@ -137,6 +142,9 @@ func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*fron
 	now := e.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.silent(now) {
+		p.Link.Doubt()
+	}
 	for _, l := range []*link{&p.raft, &p.requests} {
 		switch silence := now - l.heard; {
 		case l.conn == nil || !l.owed:

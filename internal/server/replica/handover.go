@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 const (
@@ -66,13 +70,22 @@ func (m *member) fitSuccessor() (successor uint64) {
 		return 0
 	}
 	for _, id := range m.members.Voters {
-		wanted := id == preferred && m.provedHealthy(id) && (m.hasRoom(id) || m.mustGo()) ||
+		wanted := id == preferred && m.provedHealthy(id) && m.reachesGroup(id) && (m.hasRoom(id) || m.mustGo()) ||
 			(successor == 0 || m.isSlow(successor)) && m.relieves(id, short)
 		if id != m.id && wanted && m.keepsUp(id) {
 			successor = id
 		}
 	}
 	return successor
+}
+
+// reachesGroup reports whether a follower has a working link to every voter that is alive. One whose large packets
+// are lost keeps up as a follower, but would lose the lead again with its first large entry.
+func (m *member) reachesGroup(follower uint64) bool {
+	unreached := m.Health.Unreached(pb.NodeOf(follower), m.Runtime.Elapsed())
+	return !slices.ContainsFunc(m.members.Voters, func(id uint64) bool {
+		return slices.Contains(unreached, pb.NodeOf(id)) && (id == m.id || m.heardLately(id))
+	})
 }
 
 // relieves reports whether a follower will do in place of a leader that must go, or that is short of disk space.

@@ -10,17 +10,17 @@ import (
 )
 
 // forward passes a call to a peer, unless its link is down or silent.
-func (r *Router) forward(p *peer.Peer, c *frontend.Call) bool {
+func (r *Router) forward(p *peer.Peer, c *frontend.Call, relay bool) bool {
 	weight := int64(c.Weight())
 	r.routed.Add(weight) // This comes first, since the answer may be back before Forward is.
-	sent := p.Forward(c, access.ForAdmin(c))
+	sent := p.Forward(c, access.ForAdmin(c), relay)
 	if !sent {
 		r.routed.Add(-weight)
 	}
 	return sent
 }
 
-// recall parks the calls that wait for a silent peer, once their group has another leader. They stay counted as routed.
+// recall parks the calls that wait for a silent peer, once its link is found broken, or their group has another leader. They stay counted as routed.
 // A probe goes round the group's other members, and finds out.
 func (r *Router) recall() {
 	cutOff := r.CutOff()
@@ -41,7 +41,9 @@ func (r *Router) recall() {
 // reroute parks a forwarded call that the peer did not serve.
 func (r *Router) reroute(p *peer.Peer, c *frontend.Call, named uint32) {
 	r.routed.Add(-int64(c.Weight()))
-	r.groupOf(c).missed(p.Id, named)
+	g := r.groupOf(c)
+	g.missedRelay(p.Id, named)
+	g.missed(p.Id, named)
 	r.Park(c)
 }
 
@@ -69,10 +71,11 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 	}
 	r.routed.Add(-int64(c.Weight()))
 	g.noteServed()
-	g.guess.Store(p.Id)
-	g.served.Store(p.Id)
+	leader := cmp.Or(reply.Route.GetNode(), p.Id) // Only a relay names one.
+	g.guess.Store(leader)
+	g.served.Store(leader)
 	info := g.Info()
-	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: p.Id, Address: byID(r.layout.Load().nodeByID, p.Id).GetAddress()}, nil
+	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: leader, Address: byID(r.layout.Load().nodeByID, leader).GetAddress()}, nil
 	access.HideAlarm(c, reply)
 	c.Answer(reply)
 }

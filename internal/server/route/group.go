@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,10 @@ type Group struct {
 	served atomic.Uint32 // This node last answered a forwarded call.
 	named  atomic.Uint32 // The last node that said it wasn't the leader named this one, or 0 if it knew none.
 
+	// These are hints at the way round a broken link.
+	relay       atomic.Uint32 // This node was last sent a call as a relay. It is 0 once that has failed.
+	relayMisses atomic.Uint32 // This counts those failures, and so picks the next relay.
+
 	// parkedSince is when a call first found no leader, or 0 if one has been served since.
 	parkedSince atomic.Int64
 }
@@ -59,14 +64,15 @@ func (r *Router) CutOff() bool {
 		!slices.ContainsFunc(r.Groups(), func(g *Group) bool { return g.local.Leader() != 0 || g.leaderless(2*r.Timeout()) })
 }
 
-// leaderless reports whether most of the group has answered this node lately, and names no leader out of its reach.
-// Another node could then do no better. Sending clients there would only cost a handshake each,
+// leaderless reports whether most of the group has answered this node lately, and neither they nor its own replica name
+// a leader out of its reach. Another node could then do no better.
+// Sending clients there would only cost a handshake each,
 // and a fleet's handshakes can keep a busy cluster from ever electing anyone.
 func (g *Group) leaderless(within time.Duration) bool {
 	r := g.router
 	answers := func(id uint32) bool {
 		p := r.Peer(id)
-		return id == r.ID || p != nil && p.AnsweredWithin(within)
+		return id == r.ID || p != nil && p.AnsweredWithin(within) && !p.Link.Broken()
 	}
 	inReach, members := 0, g.Info().Members
 	for _, m := range members {
@@ -74,7 +80,7 @@ func (g *Group) leaderless(within time.Duration) bool {
 			inReach++
 		}
 	}
-	named := g.named.Load()
+	named := cmp.Or(g.local.Leader(), g.named.Load())
 	return inReach > len(members)/2 && (named == 0 || answers(named))
 }
 

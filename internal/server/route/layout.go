@@ -113,7 +113,7 @@ func (r *Router) layOut(m *pb.ClusterMap, old *layout) *layout {
 	for _, info := range m.Nodes {
 		p := byID(old.peerByID, info.Id)
 		if p == nil {
-			p = peer.New(r.Env, info, forwarding{r}, r.verifier)
+			p = peer.New(r.Env, info, r.Links.ToNode(info.Name), forwarding{r}, r.verifier)
 		}
 		l.nodeByID = withID(l.nodeByID, info.Id, info)
 		l.peers, l.peerByID = append(l.peers, p), withID(l.peerByID, info.Id, p)

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -38,6 +39,9 @@ type Batch interface {
 // callers no round trip and no reconnect. Sending a request twice is always safe.
 type Router struct {
 	*nodeenv.Env
+	// Links says which machines this node can reach.
+	Links *reach.Links
+
 	verifier *proof.Verifier
 	budget   int
 	replicas Replicas
@@ -58,7 +62,7 @@ type Router struct {
 // NewCall makes the calls of the node's own.
 func New(env *nodeenv.Env, budget int, verifier *proof.Verifier, newCall func(*pb.Request, func(*pb.Reply)) *frontend.Call) *Router {
 	return &Router{
-		Env: env, verifier: verifier, budget: budget, newCall: newCall,
+		Env: env, Links: reach.New(env), verifier: verifier, budget: budget, newCall: newCall,
 		parked: host.NewMailbox[*frontend.Call](env.Runtime), moved: env.Runtime.NewSignal(), oldMap: env.Runtime.NewSignal(),
 	}
 }
@@ -126,21 +130,31 @@ func (r *Router) route(c *frontend.Call, b Batch) {
 	case g.Leads():
 		g.noteServed()
 		b.Submit(g, c)
-	case c.Deadline == 0:
+	case c.Deadline == 0 && !c.Request.Relay:
 		r.Park(c)
 	case !c.Fits(int(r.routed.Load()), r.maxRouted()):
 		c.Busy("this node has too many requests waiting for other nodes")
-	default:
-		leader := g.likelyLeader()
-		if leader == 0 {
-			r.Park(c)
-		} else if p := r.Peer(leader); p == nil || !r.forward(p, c) {
-			if p == nil || !p.Opening() {
-				g.missed(leader, 0)
-			}
-			r.Park(c)
-		}
+	case !r.sendToLeader(g, c):
+		r.Park(c)
 	}
+}
+
+// sendToLeader forwards a call towards its group's likely leader, and reports whether it has.
+func (r *Router) sendToLeader(g *Group, c *frontend.Call) bool {
+	leader := g.likelyLeader()
+	c.Request.Relay = false // If the call comes back, the node that has sent it does the looking.
+	switch p := r.Peer(leader); {
+	case leader == 0:
+	case p == nil:
+		g.missed(leader, 0)
+	case p.Link.Broken() && c.Deadline != 0:
+		return r.relay(g, p, c)
+	case !p.Link.Broken() && r.forward(p, c, false):
+		return true
+	case !p.Opening():
+		g.missed(leader, 0)
+	}
+	return false
 }
 
 // Park takes a call that found no leader.

@@ -83,14 +83,15 @@ func (Slowness_Cause) EnumDescriptor() ([]byte, []int) {
 type HealthReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each of these is exceeded in about a sixth of the recent intervals.
-	WriteUs     int64   `protobuf:"varint,1,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`               // a write to the log, until it is synced and anchored
-	SyncUs      int64   `protobuf:"varint,2,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`                  // the part of that which is the disk's
-	RoundTripUs int64   `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"` // to its nearest peer
-	LatenessUs  int64   `protobuf:"varint,4,opt,name=lateness_us,json=latenessUs,proto3" json:"lateness_us,omitempty"`      // a task's wait for a processor
-	Cores       float64 `protobuf:"fixed64,5,opt,name=cores,proto3" json:"cores,omitempty"`                                 // that the process has lately kept busy
-	WaitingUs   int64   `protobuf:"varint,6,opt,name=waiting_us,json=waitingUs,proto3" json:"waiting_us,omitempty"`         // how long its oldest write has waited by now
-	LastWriteUs int64   `protobuf:"varint,7,opt,name=last_write_us,json=lastWriteUs,proto3" json:"last_write_us,omitempty"` // how long its latest finished write took
-	Slow        bool    `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`                                    // it has found itself much slower than its peers, and has yet to prove healthy
+	WriteUs     int64    `protobuf:"varint,1,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`               // a write to the log, until it is synced and anchored
+	SyncUs      int64    `protobuf:"varint,2,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`                  // the part of that which is the disk's
+	RoundTripUs int64    `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"` // to its nearest peer
+	LatenessUs  int64    `protobuf:"varint,4,opt,name=lateness_us,json=latenessUs,proto3" json:"lateness_us,omitempty"`      // a task's wait for a processor
+	Cores       float64  `protobuf:"fixed64,5,opt,name=cores,proto3" json:"cores,omitempty"`                                 // that the process has lately kept busy
+	WaitingUs   int64    `protobuf:"varint,6,opt,name=waiting_us,json=waitingUs,proto3" json:"waiting_us,omitempty"`         // how long its oldest write has waited by now
+	LastWriteUs int64    `protobuf:"varint,7,opt,name=last_write_us,json=lastWriteUs,proto3" json:"last_write_us,omitempty"` // how long its latest finished write took
+	Slow        bool     `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`                                    // it has found itself much slower than its peers, and has yet to prove healthy
+	Unreached   []uint32 `protobuf:"varint,410,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                 // the nodes of its groups to which its link is broken
 	// These time a round trip.
 	SentUs        int64 `protobuf:"varint,9,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`  // by the sender's clock
 	EchoUs        int64 `protobuf:"varint,10,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"` // sent_us of the receiver's oldest report that has not been echoed yet, or 0
@@ -183,6 +184,13 @@ func (x *HealthReport) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *HealthReport) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 func (x *HealthReport) GetSentUs() int64 {
@@ -280,7 +288,7 @@ var File_health_proto protoreflect.FileDescriptor
 const file_health_proto_rawDesc = "" +
 	"\n" +
 	"\fhealth.proto\x12\n" +
-	"ledgerlock\"\xbf\x02\n" +
+	"ledgerlock\"\xde\x02\n" +
 	"\fHealthReport\x12\x19\n" +
 	"\bwrite_us\x18\x01 \x01(\x03R\awriteUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x03R\x06syncUs\x12\"\n" +
@@ -291,7 +299,8 @@ const file_health_proto_rawDesc = "" +
 	"\n" +
 	"waiting_us\x18\x06 \x01(\x03R\twaitingUs\x12\"\n" +
 	"\rlast_write_us\x18\a \x01(\x03R\vlastWriteUs\x12\x12\n" +
-	"\x04slow\x18\b \x01(\bR\x04slow\x12\x17\n" +
+	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1d\n" +
+	"\tunreached\x18\x9a\x03 \x03(\rR\tunreached\x12\x17\n" +
 	"\asent_us\x18\t \x01(\x03R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\n" +
 	" \x01(\x03R\x06echoUs\x12\x17\n" +

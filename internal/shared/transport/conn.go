@@ -229,6 +229,19 @@ func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	return hello, nil
 }
 
+// ReceiveReply reads the next reply on a connection for requests, and skips the notices before it.
+func (c *Conn) ReceiveReply(limit int) (*pb.Reply, error) {
+	for {
+		reply := new(pb.Reply)
+		if err := c.Receive(reply, limit); err != nil {
+			return nil, err
+		}
+		if reply.Tag != 0 {
+			return reply, nil
+		}
+	}
+}
+
 // cause prefers the reason why this end closed the connection to the error that follows from it.
 func (c *Conn) cause(err error) error {
 	if closed := c.Err(); closed != nil {

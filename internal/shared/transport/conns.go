@@ -66,6 +66,13 @@ func (s *Conns) Close() {
 func DialMachine(ctx context.Context, rt host.Runtime, network Network, address string, want pki.Identity,
 	purpose pb.Hello_Purpose, timeout time.Duration,
 ) (*Conn, error) {
+	return DialWithHello(ctx, rt, network, address, want, &pb.Hello{Purpose: purpose}, timeout)
+}
+
+// DialWithHello is DialMachine for a Hello that says more than its purpose.
+func DialWithHello(ctx context.Context, rt host.Runtime, network Network, address string, want pki.Identity,
+	hello *pb.Hello, timeout time.Duration,
+) (*Conn, error) {
 	stream, err := network.Dial(ctx, address, want.Role, timeout)
 	if err != nil {
 		return nil, err
@@ -74,7 +81,7 @@ func DialMachine(ctx context.Context, rt host.Runtime, network Network, address 
 		_ = stream.Close()
 		return nil, fmt.Errorf("%w at %s: it is %s, not %s", ErrCertificate, address, found, want)
 	}
-	return NewConn(rt, stream, &pb.Hello{Purpose: purpose}), nil
+	return NewConn(rt, stream, hello), nil
 }
 
 // Refuse tells a peer why it is not served, and closes the stream.

@@ -9,7 +9,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-var errStuck = errors.New("it makes no progress")
+// ErrStuck is why Watch has closed a connection.
+var ErrStuck = errors.New("it makes no progress")
 
 // Watch closes a connection once ctx ends, or unless progress is called again within the time-out that it last gave.
 // Each part of a long frame that is read or written starts that time-out again.
@@ -28,7 +29,7 @@ func Watch(ctx context.Context, rt host.Runtime, conn *Conn, period time.Duratio
 				return
 			}
 		}
-		conn.CloseWith(errStuck)
+		conn.CloseWith(ErrStuck)
 	})
 	return progress, stopped.Notify
 }

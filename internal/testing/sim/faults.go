@@ -36,6 +36,7 @@ func allFaults() (all []fault) {
 	add("partition", (*sim).partition, node, node, anchor, client)
 	add("cut from the other nodes", (*sim).cutFromNodes, node, node)
 	add("one link cut", (*sim).cutLink, node, node, anchor)
+	add("one link filtered", (*sim).filterLink, node, node, anchor, client)
 	add("slow dials", (*sim).slowDials, node, client)
 	add("reset", (*sim).reset, node, anchor, client)
 	add("black hole", (*sim).blackHole, node, anchor, client)

@@ -20,7 +20,7 @@ var (
 	shared = under("shared", [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "transport"}, {"seal"}})
 	server = under("server", [][]string{
 		{"anchoradmin", "health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
-		{"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
+		{"reach"}, {"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "setup"}}), []string{adminLibrary}, []string{library})
 )

@@ -26,7 +26,13 @@ const progressBound = 30 * time.Second
 // startOperator runs all that follows the storm.
 func (s *sim) startOperator() *machine.Process {
 	return s.startAsAdmin("operator", func(c *caller) {
-		if s.recover(c) && s.liftQuotas(c) && s.settle(c) && s.giveUpRoots(c) && s.Chance(0.05) {
+		if !s.recover(c) || !s.liftQuotas(c) {
+			return
+		}
+		if s.Chance(0.25) {
+			s.outliveBrokenLink(c)
+		}
+		if s.settle(c) && s.giveUpRoots(c) && s.Chance(0.05) {
 			s.rollBackEverything(c)
 		}
 	})

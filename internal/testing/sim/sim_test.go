@@ -76,7 +76,7 @@ func TestSeeds(t *testing.T) {
 		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
 		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down", "reshape: replacement refused for the budget",
-		"invitations to move", "provisional requests overtaken", "reads that wrote nothing",
+		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
 	} {
 		if count >= 250 && total[rare] == 0 {
 			t.Errorf("%d seeds never reached %q", count, rare)

@@ -60,7 +60,7 @@ func (s *sim) tap(out *machine.Pipe) {
 		if group, _ := binary.Uvarint(frame); group == peer.HealthGroup {
 			return // It carries no promise, and so many would crowd out the frames that are worth repeating.
 		}
-		if l.purpose != pb.Hello_TRANSFER && len(frame) > 0 && !s.calm {
+		if l.purpose != pb.Hello_TRANSFER && len(frame) > 0 && !s.calm && !testsLink(dialer, l, frame) {
 			s.recorded = append(s.recorded, recording{dialer.member, listener.member, l.purpose, frame})
 		}
 		switch at := (scene{dialer, listener, out}); l.purpose {
@@ -91,6 +91,12 @@ func (s *sim) tap(out *machine.Pipe) {
 		case pb.Hello_RAFT, pb.Hello_RAFT_LEVEL_1: // only the answers to pings
 		}
 	})
+}
+
+// testsLink reports whether a frame is a node's ping. Like its health reports, those are not worth repeating.
+func testsLink(dialer *program, l *link, frame []byte) bool {
+	request := new(pb.Request)
+	return dialer.Role == pki.Node && l.purpose == pb.Hello_REQUESTS && request.UnmarshalVTUnsafe(frame) == nil && request.GetPing() != nil
 }
 
 // frames passes on each frame that is written to a pipe.

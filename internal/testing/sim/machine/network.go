@@ -110,7 +110,7 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 			return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 		}
 		l := holders[w.Rand.IntN(len(holders))]
-		if peer := l.process; peer.paused > 0 || w.isCut(p.Machine, peer.Machine) || w.isCut(peer.Machine, p.Machine) {
+		if peer := l.process; peer.paused > 0 || w.isCut(p.Machine, peer.Machine) || w.isCut(peer.Machine, p.Machine) || w.dropsDial(p.Machine, peer.Machine) {
 			continue
 		}
 		if peer := l.process.Identity; peer.Role != role {

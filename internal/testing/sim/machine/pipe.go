@@ -24,7 +24,9 @@ const (
 // Pipe is one direction of a connection.
 type Pipe struct {
 	From, To *Process
-	Back     *Pipe
+	// Dialed says that From has made the connection.
+	Dialed bool
+	Back   *Pipe
 	// OnWrite, if set, sees the bytes as they leave. It may keep them.
 	OnWrite func([]byte)
 	// Rate, if set, is how many bytes it carries in a second.
@@ -50,7 +52,7 @@ type chunk struct {
 }
 
 func (w *World) connect(dialer, listener *Process) *Pipe {
-	out := &Pipe{From: dialer, To: listener, world: w}
+	out := &Pipe{From: dialer, To: listener, Dialed: true, world: w}
 	back := &Pipe{From: listener, To: dialer, world: w, Back: out}
 	out.Back, out.timer.fire, back.timer.fire = back, out.advance, back.advance
 	w.pipes = append(w.pipes, out, back)
@@ -109,6 +111,9 @@ func (p *Pipe) advance() {
 		c := p.flying[0]
 		if c.due > w.now {
 			w.schedule(&p.timer, c.due-w.now)
+			return
+		}
+		if w.dropsBytes(p, len(c.data)) {
 			return
 		}
 		p.flying = p.flying[1:]

@@ -57,6 +57,7 @@ type World struct {
 	listeners []*listener
 	pipes     []*Pipe
 	cuts      map[[2]*Machine]int
+	filters   []*filter
 	trace     uint64
 	steps     int
 	err       error
