@@ -202,6 +202,14 @@ func TestMonitoringShowsTrouble(t *testing.T) {
 	c.reaches(6, "ready")
 	c.admin().run(ok, "status", "--wait", "1m", "--strict")
 
+	c.each([]string{"node-3"}, c.Kill)
+	c.reaches(2, "link_broken", `to="node-3"`)
+	c.logs("node-1", "link is broken")
+	c.each([]string{"node-3"}, c.restart)
+	c.reaches(0, "link_broken")
+	c.logs("node-1", "link is no longer broken")
+	c.admin().run(ok, "status", "--wait", "1m", "--strict")
+
 	// A node that could not start again must hold up a rolling restart.
 	rootKeys := filepath.Join(c.Path("node-3"), "root-keys")
 	kept := read(rootKeys)

@@ -65,6 +65,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.anchor }} does not store the promises of {{ $value }} of its nodes."
+      - alert: LedgerlockLinkBroken
+        expr: ledgerlock_link_broken == 1 and on (cluster_id, to) label_replace(ledgerlock_info, "to", "$1", "machine", "(.*)")
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} cannot reach {{ $labels.to }}, although that runs."
       - alert: LedgerlockRotationLate
         expr: |
           time() - max by (cluster_id) (ledgerlock_key_rotation_time_seconds) > max by (cluster_id) (ledgerlock_key_rotation_period_seconds) + 60

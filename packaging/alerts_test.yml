@@ -89,6 +89,18 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockAnchorLost", anchor="anchor-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockMachineNotReady", machine="node-2"}'}
 
+  - name: a broken link, beside one to a machine that is down
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_info{machine="node-2"}', values: 1x10}
+      - {series: 'ledgerlock_link_broken{machine="node-1", to="node-2"}', values: 1x10}
+      - {series: 'ledgerlock_link_broken{machine="node-2", to="node-3"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockLinkBroken", machine="node-1"}'}
+
   - name: a slow node and a slow anchor, beside a hiccup and one slow link
     interval: 1m
     input_series:

@@ -65,7 +65,7 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	}
 	s.slowness("slow", "Whether the node is much slower than its peers, or has yet to prove healthy.", status.Slowness,
 		pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_PROCESSOR, pb.Slowness_ANCHORS)
-	s.gauge("broken_links", "The nodes and anchors that it cannot reach, whether they are down or the way to them is.", float64(len(status.Links.GetBroken())))
+	s.links(status, m)
 	for _, a := range status.Anchors {
 		s.with("anchor", a.Name).slowness("anchor_slow", "Whether the anchor is much slower than the node's others.", a.Slowness,
 			pb.Slowness_DISK, pb.Slowness_NETWORK, pb.Slowness_UNKNOWN)
@@ -76,6 +76,23 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 		if r.Shard == control.Group && r.Joined {
 			s.control(r.Figures, m)
 		}
+	}
+}
+
+// links has a series for each node that shares a group with this one, for each of its anchors, and for any other broken link.
+func (s scrape) links(status *pb.NodeStatus, m *pb.ClusterMap) {
+	broken := map[string]bool{}
+	for _, id := range m.GroupMates(status.Id) {
+		broken[m.Node(id).GetName()] = false
+	}
+	for _, a := range status.Anchors {
+		broken[a.Name] = false
+	}
+	for _, l := range status.Links.GetBroken() {
+		broken[l.To] = true
+	}
+	for to, isBroken := range broken {
+		s.with("to", to).flag("link_broken", "Whether the latest test of its link to that machine has failed.", isBroken)
 	}
 }
 

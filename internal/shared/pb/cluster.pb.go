@@ -1409,6 +1409,7 @@ func (x *RotateKeys) GetEmergency() bool {
 
 type ClusterStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	TestLinks     bool                   `protobuf:"varint,410,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // every node first tests its links; otherwise it reports its latest tests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,8 +1444,17 @@ func (*ClusterStatusCall) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *ClusterStatusCall) GetTestLinks() bool {
+	if x != nil {
+		return x.TestLinks
+	}
+	return false
+}
+
 type NodeStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	OfNode        uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`          // if this is another node, the call is passed on to it
+	TestLinks     bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // the answer has only the ID and the links, once they have been tested
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1487,20 @@ func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeStatusCall.ProtoReflect.Descriptor instead.
 func (*NodeStatusCall) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NodeStatusCall) GetOfNode() uint32 {
+	if x != nil {
+		return x.OfNode
+	}
+	return 0
+}
+
+func (x *NodeStatusCall) GetTestLinks() bool {
+	if x != nil {
+		return x.TestLinks
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -1673,6 +1697,7 @@ type NodeStatus struct {
 	ClockSkewMs   int64                  `protobuf:"varint,170,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"` // how far that clock is ahead of the cluster's time; 0 while they agree
 	Identity      *NodeIdentity          `protobuf:"bytes,70,opt,name=identity,proto3" json:"identity,omitempty"`
 	Figures       *NodeFigures           `protobuf:"bytes,80,opt,name=figures,proto3" json:"figures,omitempty"`
+	Links         *LinkReport            `protobuf:"bytes,410,opt,name=links,proto3" json:"links,omitempty"`     // absent below level 2
 	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`    // the feature level of its build
 	Slowness      *Slowness              `protobuf:"bytes,9,opt,name=slowness,proto3" json:"slowness,omitempty"` // absent unless it is much slower than its peers, or has lately been
 	unknownFields protoimpl.UnknownFields
@@ -1810,6 +1835,13 @@ func (x *NodeStatus) GetIdentity() *NodeIdentity {
 func (x *NodeStatus) GetFigures() *NodeFigures {
 	if x != nil {
 		return x.Figures
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLinks() *LinkReport {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -2198,7 +2230,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\"\xe8\x02\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\vlinks.proto\"\xe8\x02\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -2331,9 +2363,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
-	"\temergency\x18\x02 \x01(\bR\temergency\"\x13\n" +
-	"\x11ClusterStatusCall\"\x10\n" +
-	"\x0eNodeStatusCall\"\xe7\x02\n" +
+	"\temergency\x18\x02 \x01(\bR\temergency\"3\n" +
+	"\x11ClusterStatusCall\x12\x1e\n" +
+	"\n" +
+	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\"J\n" +
+	"\x0eNodeStatusCall\x12\x18\n" +
+	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
+	"\n" +
+	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.ledgerlock.NodeStatusR\x05nodes\x12/\n" +
@@ -2349,7 +2386,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x8b\x05\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xba\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2367,7 +2404,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18< \x01(\x03R\aclockMs\x12#\n" +
 	"\rclock_skew_ms\x18\xaa\x01 \x01(\x03R\vclockSkewMs\x124\n" +
 	"\bidentity\x18F \x01(\v2\x18.ledgerlock.NodeIdentityR\bidentity\x121\n" +
-	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12\x15\n" +
+	"\afigures\x18P \x01(\v2\x17.ledgerlock.NodeFiguresR\afigures\x12-\n" +
+	"\x05links\x18\x9a\x03 \x01(\v2\x16.ledgerlock.LinkReportR\x05links\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
@@ -2449,9 +2487,10 @@ var file_cluster_proto_goTypes = []any{
 	(*KeyringStatus)(nil),      // 28: ledgerlock.KeyringStatus
 	(*NodeIdentity)(nil),       // 29: ledgerlock.NodeIdentity
 	(*NodeFigures)(nil),        // 30: ledgerlock.NodeFigures
-	(*Slowness)(nil),           // 31: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 32: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 33: ledgerlock.ReplicaFigures
+	(*LinkReport)(nil),         // 31: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 32: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 33: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 34: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2489,18 +2528,19 @@ var file_cluster_proto_depIdxs = []int32{
 	23, // 32: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
 	29, // 33: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
 	30, // 34: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	31, // 35: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	22, // 36: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	31, // 37: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 38: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	32, // 39: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	33, // 40: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	12, // 41: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 35: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	32, // 36: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	22, // 37: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	32, // 38: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 39: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	33, // 40: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	34, // 41: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	12, // 42: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2512,6 +2552,7 @@ func file_cluster_proto_init() {
 	file_figures_proto_init()
 	file_health_proto_init()
 	file_identity_proto_init()
+	file_links_proto_init()
 	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}

@@ -496,6 +496,7 @@ func (m *ClusterStatusCall) CloneVT() *ClusterStatusCall {
 		return (*ClusterStatusCall)(nil)
 	}
 	r := new(ClusterStatusCall)
+	r.TestLinks = m.TestLinks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -512,6 +513,8 @@ func (m *NodeStatusCall) CloneVT() *NodeStatusCall {
 		return (*NodeStatusCall)(nil)
 	}
 	r := new(NodeStatusCall)
+	r.OfNode = m.OfNode
+	r.TestLinks = m.TestLinks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -603,6 +606,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ClockSkewMs = m.ClockSkewMs
 	r.Identity = m.Identity.CloneVT()
 	r.Figures = m.Figures.CloneVT()
+	r.Links = m.Links.CloneVT()
 	r.Level = m.Level
 	r.Slowness = m.Slowness.CloneVT()
 	if rhs := m.Anchors; rhs != nil {
@@ -1468,6 +1472,9 @@ func (this *ClusterStatusCall) EqualVT(that *ClusterStatusCall) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.TestLinks != that.TestLinks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1482,6 +1489,12 @@ func (this *NodeStatusCall) EqualVT(that *NodeStatusCall) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.OfNode != that.OfNode {
+		return false
+	}
+	if this.TestLinks != that.TestLinks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1690,6 +1703,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.UnmappedShard != that.UnmappedShard {
+		return false
+	}
+	if !this.Links.EqualVT(that.Links) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3242,6 +3258,18 @@ func (m *ClusterStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TestLinks {
+		i--
+		if m.TestLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3274,6 +3302,25 @@ func (m *NodeStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TestLinks {
+		i--
+		if m.TestLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.OfNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfNode))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	return len(dAtA) - i, nil
 }
@@ -3480,6 +3527,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Links != nil {
+		size, err := m.Links.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.UnmappedShard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmappedShard))
@@ -4424,6 +4483,9 @@ func (m *ClusterStatusCall) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.TestLinks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4434,6 +4496,12 @@ func (m *NodeStatusCall) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.OfNode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfNode))
+	}
+	if m.TestLinks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4575,6 +4643,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UnmappedShard != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmappedShard))
+	}
+	if m.Links != nil {
+		l = m.Links.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8204,6 +8276,26 @@ func (m *ClusterStatusCall) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ClusterStatusCall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TestLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8255,6 +8347,45 @@ func (m *NodeStatusCall) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: NodeStatusCall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfNode", wireType)
+			}
+			m.OfNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TestLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9166,6 +9297,42 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Links == nil {
+				m.Links = &LinkReport{}
+			}
+			if err := m.Links.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13404,6 +13571,26 @@ func (m *ClusterStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: ClusterStatusCall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TestLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13455,6 +13642,45 @@ func (m *NodeStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: NodeStatusCall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfNode", wireType)
+			}
+			m.OfNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TestLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14374,6 +14600,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Links == nil {
+				m.Links = &LinkReport{}
+			}
+			if err := m.Links.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
