@@ -1,8 +1,10 @@
 package reach
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -25,7 +27,9 @@ func (l *Link) try() error {
 		return nil
 	}
 	conn, release, err := e.Dial(l.who, address, purpose)
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return errors.New("no new connection can be made: the dial or its handshake times out")
+	} else if err != nil {
 		return fmt.Errorf("no new connection can be made: %w", err)
 	}
 	defer release()

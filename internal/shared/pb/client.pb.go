@@ -503,6 +503,8 @@ type Request struct {
 	Persists bool `protobuf:"varint,27,opt,name=persists,proto3" json:"persists,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	// Set by a node whose link to the leader is broken: the node that gets the request forwards it once more.
+	Relay bool `protobuf:"varint,410,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Ping
@@ -702,6 +704,13 @@ func (x *Request) GetPersists() bool {
 func (x *Request) GetUnhurried() bool {
 	if x != nil {
 		return x.Unhurried
+	}
+	return false
+}
+
+func (x *Request) GetRelay() bool {
+	if x != nil {
+		return x.Relay
 	}
 	return false
 }
@@ -1111,7 +1120,10 @@ func (*Request_Release) isRequest_Call() {}
 
 // Ping is answered by the node that receives it.
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These test whether large packets get through. Only a node gets padding.
+	Padding       []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
+	WantsPadding  bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1156,20 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ping) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *Ping) GetWantsPadding() bool {
+	if x != nil {
+		return x.WantsPadding
+	}
+	return false
 }
 
 // Probe is answered once the group has committed a new entry.
@@ -1745,6 +1771,7 @@ type Reply struct {
 	CiphertextKept bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
 	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
 	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, and with TOO_OLD
+	Padding        []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
@@ -1915,6 +1942,13 @@ func (x *Reply) GetEarliestMs() int64 {
 		return x.EarliestMs
 	}
 	return 0
+}
+
+func (x *Reply) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 func (x *Reply) GetListing() *Listing {
@@ -2388,7 +2422,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x93\x0f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xaa\x0f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2414,7 +2448,8 @@ const file_client_proto_rawDesc = "" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
 	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\x1d\n" +
-	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12&\n" +
+	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12\x15\n" +
+	"\x05relay\x18\x9a\x03 \x01(\bR\x05relay\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
 	"\aprepare\x18\a \x01(\v2\x13.ledgerlock.PrepareH\x00R\aprepare\x121\n" +
 	"\x06commit\x18\b \x01(\v2\x17.ledgerlock.TransactionH\x00R\x06commit\x12&\n" +
@@ -2446,8 +2481,10 @@ const file_client_proto_rawDesc = "" +
 	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05split\x12/\n" +
 	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retain\x12/\n" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\areleaseB\x06\n" +
-	"\x04call\"\x06\n" +
-	"\x04Ping\"\a\n" +
+	"\x04call\"G\n" +
+	"\x04Ping\x12\x19\n" +
+	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
+	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\"\a\n" +
 	"\x05Probe\"]\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
@@ -2491,8 +2528,7 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\xe9\n" +
-	"\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\x84\v\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2513,7 +2549,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0fciphertext_kept\x18\xdf\x01 \x01(\bR\x0eciphertextKept\x12\x1d\n" +
 	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
-	"earliestMs\x12-\n" +
+	"earliestMs\x12\x19\n" +
+	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
