@@ -42,3 +42,25 @@ Raise `pb.Level`. Admit a request whose entry applies differently only if the ma
 The entry itself must say that it is of the new kind. A build of level 1 accepts the Raft purpose of point 3, so level 2 needs one of its own.
 
 A node that was put back after its last report used to keep the connections that it had opened meanwhile. [They are now closed](bugs/downgraded-node-applies-differently.md) when the level rises.
+
+## Level 2
+
+Level 2 changes how anchors vouch, where revocations live and what a shard stores, and a rolling upgrade has to start only from the third release. Four choices followed.
+
+**Only `finish-upgrade` raises the level.** At level 1 the first use of a feature did that too, even a client's `delete`. Level 2 also changes what a power cut costs, and needs anchors to dial each other, so it should be an admin's decision.
+The price is the step to forget that the table above rejects. `status` therefore prints a line while the upgrade is unfinished. We considered failing `--strict`, but that is the gate between two machines of the same upgrade.
+
+**Level 0 is gone.** `LevelInUse` never returns less than 1, so a stored map of level 0 opens with no migration. The branches for it went, with the tests that built the first two releases.
+The simulated scenarios had all run at level 0 without anyone meaning them to. At level 1 a read takes no log entry, and nine of them failed: they had relied on a read's entry to write the commit index to the disks, or to be proposed at all. They now ask for an entry.
+
+**A shard starts the level at one entry of its log.**
+
+| Option | Outcome |
+|---|---|
+| Each entry says that it is of the new kind, as at level 1 | A flag in every commit, and no place for a migration that must happen once. |
+| A new call from the control group to each shard | It needs its own retries, window and report, which the key scheduler has already. |
+| **A field of the keyring** | Chosen. A new level revises the keyring, as a revocation does, so the scheduler delivers it and reports when every shard has it. |
+
+A leader takes such a keyring only once its own map has the level, since its Raft links may lead to an older release until then. A child inherits the level with its parent's state, and a shard that goes on from an old backup gets it with its first keys.
+
+**Raft has a purpose for each level.** The third release accepts `RAFT_LEVEL_1` and refuses `RAFT`.
