@@ -1,6 +1,6 @@
 # A copy that undoes a run of the first release leaves no trace on an anchor
 
-Status: open
+Status: fixed
 
 **Found by** independent testing of the operator's tools.
 
@@ -27,6 +27,9 @@ That leaves two ways out: to notice only some tools, or to leave the directory i
 
 We built none of these.
 
-**Test.** `anchor.TestACopyFromBeforeARunOfTheFirstReleaseIsNoticed` is expected to fail.
+**Test.** `anchor.TestACopyFromBeforeARunOfTheFirstReleaseIsNoticed` was expected to fail.
 
-Known issue: If anchors go back to the first release, and copies from their last stop before that are written over their files in place, this release does not notice. If that is done to the nodes and more anchors than the budget, the cluster can sign `closed` for a commit that it had confirmed. Put a copy into an empty directory, never over the old files.
+## How it was closed
+
+At feature level 2 an anchor does not judge by its directory: [only anchors that remember may vouch](../anchors-fill-themselves.md). One that starts on any copy is cold, and no earlier release can open its records.
+Before that, this release does not run beside the first. `anchor.TestANodeOfLevel2TrustsNoAnchorOfLevel1` replaces the test, with a copy that leaves no trace at all.

@@ -1,6 +1,6 @@
 # Read errors that pass leave two anchors marked as copies
 
-Status: open
+Status: fixed
 
 **Found by** independent testing of the anchors.
 
@@ -20,6 +20,9 @@ That took a restore beyond the budget, but a wrong answer is worse than a stall,
 | Answer nobody until the file can be read | After a power cut the nodes need all three anchors, so one lasting bad sector would stop the cluster. |
 | Save the marks, and take them back later | That needs a new format, and a merge of two states. An earlier release could mark a real copy in between. |
 
-**Test.** `anchor.TestReadErrorsThatPassLeaveNoMark` is expected to fail.
+**Test.** `anchor.TestReadErrorsThatPassLeaveNoMark` was expected to fail.
 
-Known issue: An anchor that can't read its witness as it starts, or for 10 s a file of records, counts as a copy even if the errors pass. If that happens to more anchors than the budget at once, their nodes wait until an admin acts. No answer is wrong. Restart anchors one at a time, and wait until `ledgerlock status` exits 0.
+## How it was closed
+
+At feature level 2 [the witness decides nothing](../anchors-fill-themselves.md). A restarted anchor goes on from its memory, or fills itself from its peers, whatever it can read.
+The witness is only evidence for `resume`. It is not replaced until a life is warm, and a failed read is not kept as evidence, so the next start judges the same files again. The test now asserts both.

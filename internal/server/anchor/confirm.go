@@ -8,7 +8,7 @@ import (
 
 // A confirmation shows that no other copy of this node has started, as an anchored record does, but writes nothing.
 // It has the rules of a record: it goes only to boots that answered a sufficient round, and counts once a majority has
-// accepted its incarnation. An anchor of the first release takes it for a claim of no round, which does as well.
+// accepted its incarnation.
 
 const (
 	// A confirmation's tag has these bits, and its number.
@@ -61,12 +61,12 @@ func (s *Set) sendConfirmation(l *link) {
 // countConfirmation takes an anchor's acceptance, which holds for every earlier number too.
 func (s *Set) countConfirmation(l *link, reply *pb.AnchorReply) {
 	l.confirmAccepted, l.confirming = reply.Tag&^confirmTag, false
-	accepted := make([]uint64, 0, 8)
-	for _, l := range s.links {
-		accepted = append(accepted, l.confirmAccepted)
-	}
-	slices.Sort(accepted)
-	s.confirmed = max(s.confirmed, accepted[len(accepted)-s.majority()])
+	s.confirm()
+}
+
+// confirm calls back for the numbers that a majority has accepted.
+func (s *Set) confirm() {
+	s.confirmed = max(s.confirmed, s.reached(func(l *link) uint64 { return l.confirmAccepted }))
 	due := max(len(s.callbacks)-int(s.asked-s.confirmed), 0)
 	for _, done := range s.callbacks[:due] {
 		done()

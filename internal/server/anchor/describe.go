@@ -13,10 +13,12 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 	defer s.mu.Unlock()
 	usable := 0
 	for _, l := range s.links {
-		if l.conn != nil && l.listed() {
+		if l.conn != nil && l.listed() && s.counts(l) {
 			usable++
 		}
-		status.Anchors = append(status.Anchors, &pb.AnchorStatus{Name: l.Name, Problem: l.describe(), Moves: new(l.Moves), Holdings: l.holdings})
+		status.Anchors = append(status.Anchors, &pb.AnchorStatus{
+			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Holdings: l.holdings, Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
+		})
 	}
 	status.Incarnation = s.incarnation
 	if s.unknown {
@@ -27,10 +29,18 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 }
 
 // describe says why the anchor does not store this node's writes, if it doesn't.
-func (l *link) describe() string {
+func (s *Set) describe(l *link) string {
 	switch {
 	case l.conn == nil:
 		return l.problem
+	case l.refusal == pb.AnchorReply_RETIRED:
+		return "its cluster has been retired"
+	case l.refusal != 0 && l.life.GetState() != pb.AnchorLifeState_LIFE_OUTRANKED:
+		return "it has restarted without its memory, and has yet to copy enough of the other anchors"
+	case !s.counts(l) && l.life != nil:
+		return "another copy of it has taken its place: if both run, stop one for good"
+	case !s.counts(l) && l.claim != nil:
+		return "it runs an earlier release: upgrade it"
 	case !l.listed() && l.claim.GetCopied():
 		return "it runs on a copy of its data, and is not trusted until enough other anchors answer from their own"
 	case !l.listed():
@@ -43,6 +53,46 @@ func (l *link) describe() string {
 
 // explainWait says why the node waits, and what an admin can do about it.
 func (s *Set) explainWait(usable int) string {
+	if !s.level2 {
+		return s.explainWaitAtLevel1(usable)
+	}
+	var down, cold []string
+	for _, l := range s.links {
+		switch {
+		case l.refusal == pb.AnchorReply_RETIRED:
+			return "this cluster has been retired, since it was restored elsewhere. Stop this node for good"
+		case l.conn == nil:
+			down = append(down, l.Name)
+		case l.refusal != 0:
+			cold = append(cold, l.Name)
+		}
+	}
+	text := fmt.Sprintf("%d of %d are usable", usable, len(s.links))
+	if len(down) > 0 {
+		text += ". Start " + strings.Join(down, ", ")
+	}
+	if len(cold) > 0 {
+		text += fmt.Sprintf(". Not warm: %s. If that lasts, run: ledgerlock resume", strings.Join(cold, ", "))
+	}
+	return text
+}
+
+// Cold reports whether some of the node's anchors answer that they are not warm, and too few others are.
+func (s *Set) Cold() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	warm, cold := 0, 0
+	for _, l := range s.links {
+		if l.current {
+			warm++
+		} else if l.refusal == pb.AnchorReply_NOT_WARM {
+			cold++
+		}
+	}
+	return cold > 0 && warm < s.majority()
+}
+
+func (s *Set) explainWaitAtLevel1(usable int) string {
 	var down, copies, lost []string
 	for _, l := range s.links {
 		switch {

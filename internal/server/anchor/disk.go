@@ -16,7 +16,9 @@ import (
 // so a torn write leaves the one before. A file holds a CRC-32C of what follows, a length, the
 // format, 4 bytes each, and then a pb.AnchorState. A damaged file makes the disk an older one,
 // which the protocol allows for.
-const format = 1
+//
+// A state of level 1 is written as format 1. Format 2 differs only in that earlier releases refuse it.
+const format = 2
 
 const slotHeader = 12
 
@@ -27,11 +29,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type disk struct {
 	slots [2]host.File
-	state *pb.AnchorState
+	// inPlace is set for a file once it has been made ready for writes that need no new space.
+	inPlace [2]bool
+	state   *pb.AnchorState
 	// durable is the sequence number of the newest state that this process has synced. Any goroutine may read it.
 	durable atomic.Uint64
-	// counter follows each save, once it is set.
-	counter *counter
 }
 
 func slotName(i int) string { return fmt.Sprintf("promises-%d", i) }
@@ -44,7 +46,12 @@ func openDisk(dir host.Dir) (*disk, error) {
 			return nil, err
 		}
 	}
-	return d, dir.SyncDir()
+	d.durable.Store(d.state.Sequence)
+	if err := dir.SyncDir(); err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
 }
 
 func (d *disk) openSlot(dir host.Dir, i int) error {
@@ -62,19 +69,11 @@ func (d *disk) openSlot(dir host.Dir, i int) error {
 	}
 	d.slots[i] = f
 	host.SetAside(f, slotReserve)
-	if len(data) < slotHeader {
+	state, err := decodeState(data)
+	if err != nil {
+		return fmt.Errorf("%s %w", dir, err)
+	} else if state == nil {
 		return nil
-	}
-	end := slotHeader + int(binary.BigEndian.Uint32(data[4:]))
-	if end > len(data) || crc32.Checksum(data[4:end], castagnoli) != binary.BigEndian.Uint32(data) {
-		return nil
-	}
-	if found := binary.BigEndian.Uint32(data[8:]); found != format {
-		return fmt.Errorf("%s has anchor format %d, and this release reads format %d", dir, found, format)
-	}
-	state := new(pb.AnchorState)
-	if err := state.UnmarshalVT(data[slotHeader:end]); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
 	}
 	if state.Sequence > d.state.Sequence {
 		d.state = state
@@ -82,29 +81,51 @@ func (d *disk) openSlot(dir host.Dir, i int) error {
 	return f.Sync() // The last process may have died before it synced the file.
 }
 
-// save makes the state durable.
-func (d *disk) save() error {
-	d.state.Sequence++
-	size := d.state.SizeVT()
+// decodeState returns nil for a file that is empty, torn or damaged.
+func decodeState(data []byte) (*pb.AnchorState, error) {
+	if len(data) < slotHeader {
+		return nil, nil
+	}
+	end := slotHeader + int(binary.BigEndian.Uint32(data[4:]))
+	if end > len(data) || crc32.Checksum(data[4:end], castagnoli) != binary.BigEndian.Uint32(data) {
+		return nil, nil
+	}
+	if found := binary.BigEndian.Uint32(data[8:]); found < 1 || found > format {
+		return nil, fmt.Errorf("has anchor format %d, and this release reads formats up to %d", found, format)
+	}
+	state := new(pb.AnchorState)
+	if err := state.UnmarshalVT(data[slotHeader:end]); err != nil {
+		return nil, fmt.Errorf("has malformed records: %w", err)
+	}
+	return state, nil
+}
+
+func encodeState(state *pb.AnchorState) []byte {
+	size := state.SizeVT()
 	data := make([]byte, slotHeader+size)
-	if _, err := d.state.MarshalToSizedBufferVT(data[slotHeader:]); err != nil {
-		return err
-	}
+	_, _ = state.MarshalToSizedBufferVT(data[slotHeader:]) // No field of it can fail.
 	binary.BigEndian.PutUint32(data[4:], uint32(size))
-	binary.BigEndian.PutUint32(data[8:], format)
+	binary.BigEndian.PutUint32(data[8:], min(max(state.Level, 1), format))
 	binary.BigEndian.PutUint32(data, crc32.Checksum(data[4:], castagnoli))
-	slot := d.slots[d.state.Sequence%2]
-	if _, err := slot.WriteAt(data, 0); err != nil {
+	return data
+}
+
+// save makes the state durable. After a failure, the next call writes to the same file.
+func (d *disk) save() error {
+	d.state.Sequence = d.durable.Load() + 1
+	i := d.state.Sequence % 2
+	if !d.inPlace[i] {
+		host.KeepInPlace(d.slots[i], slotReserve)
+		d.inPlace[i] = true
+	}
+	if _, err := d.slots[i].WriteAt(encodeState(d.state), 0); err != nil {
 		return err
 	}
-	if err := slot.Sync(); err != nil {
+	if err := d.slots[i].Sync(); err != nil {
 		return err
 	}
 	d.durable.Store(d.state.Sequence)
-	if d.counter == nil {
-		return nil
-	}
-	return d.counter.advance(d.state.Sequence)
+	return nil
 }
 
 func (d *disk) close() {

@@ -1,11 +1,13 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -18,12 +20,12 @@ var ErrKnown = errors.New("knows a node of that name already")
 // It fails if any anchor knows the node, and unless so many answer that one of them would. Repeating it
 // changes nothing. It speaks as incarnation 0, so it fences nobody, and its record is below all others.
 func Introduce(ctx context.Context, c SetConfig) error {
-	first := &pb.Record{Version: &pb.Stamp{Counter: 1}}
-	var asked []func(*pb.Record) (*pb.AnchorReply, error)
+	first, set := &pb.Record{Version: &pb.Stamp{Counter: 1}}, pb.NewAnchorSet(c.Anchors, uint32(c.Budget))
+	asks, replies := make([]func(*pb.Record) (*pb.AnchorReply, error), len(set.Anchors)), make([]*pb.AnchorReply, len(set.Anchors))
 	var failures error
-	var round tally
-	for _, a := range c.Anchors {
-		ask, release := visit(ctx, c, a)
+	answers := 0
+	for place, a := range set.Anchors {
+		ask, release := visit(ctx, c, set, a)
 		defer release()
 		switch reply, err := ask(nil); {
 		case err != nil:
@@ -31,23 +33,49 @@ func Introduce(ctx context.Context, c SetConfig) error {
 		case reply.Status == pb.AnchorReply_SUPERSEDED || reply.Record != nil && !reply.Record.EqualVT(first):
 			return fmt.Errorf("%s %w", a.Name, ErrKnown)
 		default:
-			asked = append(asked, ask)
-			round.add(reply)
+			asks[place], replies[place], answers = ask, reply, answers+1
 		}
 	}
-	if !round.sufficient(len(c.Anchors), c.Budget) {
-		return fmt.Errorf("only %d of the node's %d anchors answer, which can't prove that it is new: %w", len(asked), len(c.Anchors), failures)
+	if !c.suffice(replies) {
+		return errors.Join(fmt.Errorf("only %d of the node's %d anchors answer, which can't prove that it is new", answers, len(c.Anchors)), failures)
 	}
-	for _, ask := range asked {
-		if _, err := ask(first); err != nil {
+	for place, ask := range asks {
+		if ask == nil {
+			continue
+		}
+		reply, err := ask(first)
+		if err != nil {
 			return err
 		}
+		replies[place].Life = cmp.Or(reply.Life, replies[place].Life)
+	}
+	if !c.suffice(replies) {
+		return errors.New("an anchor has restarted meanwhile: try again")
 	}
 	return nil
 }
 
+// suffice reports whether the replies of a set's anchors make a sufficient round. They are by place, and nil for one that did not answer.
+func (c SetConfig) suffice(replies []*pb.AnchorReply) bool {
+	var round tally
+	var lives quorum.Tally
+	level2 := c.Level >= pb.LivesLevel
+	for place, reply := range replies {
+		if reply.GetLife() != nil {
+			level2 = true
+			lives.Add(place, new(standingOf(reply.Life)))
+		}
+	}
+	for place, reply := range replies {
+		if reply != nil && (!level2 || lives.Counts(place)) {
+			round.add(reply)
+		}
+	}
+	return round.sufficient(len(c.Anchors), c.Budget)
+}
+
 // visit connects to an anchor, and returns the way to claim or write on that boot.
-func visit(ctx context.Context, c SetConfig, a *pb.AnchorInfo) (ask func(*pb.Record) (*pb.AnchorReply, error), release func()) {
+func visit(ctx context.Context, c SetConfig, set *pb.AnchorSet, a *pb.AnchorInfo) (ask func(*pb.Record) (*pb.AnchorReply, error), release func()) {
 	failed := func(err error) (*pb.AnchorReply, error) {
 		return nil, fmt.Errorf("%s at %s: %w", a.Name, a.Address, err)
 	}
@@ -63,12 +91,16 @@ func visit(ctx context.Context, c SetConfig, a *pb.AnchorInfo) (ask func(*pb.Rec
 		}
 		progress(c.Timeout)
 		defer progress(c.Timeout * 2 * time.Duration(len(c.Anchors)))
-		conn.Send(&pb.AnchorRequest{Tag: 1, Boot: hello.Boot, Record: record, Moves: a.Moves, Moved: latest(nil, c.Anchors)})
+		request := &pb.AnchorRequest{Tag: 1, Boot: hello.Boot, Record: record, Moves: a.Moves, Moved: latest(nil, c.Anchors)}
+		if c.Level >= pb.LivesLevel {
+			request.Set = set
+		}
+		conn.Send(request)
 		reply := new(pb.AnchorReply)
 		if err := conn.Receive(reply, transport.MaxFrame); err != nil {
 			return failed(err)
 		}
-		if reply.Status == pb.AnchorReply_OTHER_BOOT || record != nil && reply.Status != pb.AnchorReply_OK {
+		if reply.Status != pb.AnchorReply_OK && (record != nil || reply.Status != pb.AnchorReply_SUPERSEDED) {
 			return failed(fmt.Errorf("it answers %s", reply.Status))
 		}
 		return reply, nil

@@ -33,14 +33,18 @@ type link struct {
 	// Each doubles the time that it is given, since it may only be slow.
 	timeouts int
 
-	claim     *pb.AnchorReply // This is the anchor's answer in the current round.
-	claimBoot uint64          // This is the boot that gave that answer.
-	roster    uint64          // This is the last boot that answered a sufficient round.
-	sent      uint64          // This is the highest counter sent on conn.
-	stored    uint64          // This is the highest counter that the anchor has acknowledged.
+	// The answers that a link holds all came on conn, and so from one life.
+	claim  *pb.AnchorReply // This is the anchor's answer in the current round.
+	fenced uint64          // This boot answered the last sufficient round, while the node had no record.
+	roster uint64          // This is the last boot that answered a sufficient round.
+	sent   uint64          // This is the highest counter sent on conn.
+	stored uint64          // This is the highest counter that the anchor has acknowledged.
 
-	written  bool               // The anchor has acknowledged a record on conn.
-	holdings *pb.AnchorHoldings // This is the latest report that came on conn.
+	written  bool                  // The anchor has acknowledged a record on conn.
+	holdings *pb.AnchorHoldings    // This is the latest report that came on conn.
+	life     *pb.AnchorLife        // This is the same at level 2.
+	refusal  pb.AnchorReply_Status // If this is set, the anchor serves no node for as long as conn lasts.
+	current  bool                  // The life is warm, and no other link has heard of a later one in its place.
 
 	spare  bool          // It is not of the majority that gets every record.
 	sentAt time.Duration // This is when it was last sent one.
@@ -57,6 +61,7 @@ func (l *link) disconnect(problem string) {
 		l.conn.Close()
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
+	l.claim, l.stored, l.life, l.refusal, l.current = nil, 0, nil, 0, false
 	l.written, l.holdings, l.delay, l.linkConfirmations = false, nil, delay{}, linkConfirmations{}
 }
 
@@ -66,6 +71,7 @@ func (s *Set) keepConnected(ctx context.Context, l *link) {
 		s.mu.Lock()
 		l.greeting = nil
 		l.disconnect(err.Error())
+		s.compareRanks()
 		s.mu.Unlock()
 		if !host.Sleep(ctx, s.Runtime, host.Jitter(redialAfter)) {
 			return

@@ -1,7 +1,6 @@
 package anchor
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,12 +22,12 @@ const (
 	readSize  = 16 << 10
 )
 
-// loop is the server's connections. All but arrivals belongs to the goroutine that runs it.
+// loop is the server's connections. All but chores belongs to the goroutine that runs it.
 type loop struct {
 	poller   transport.Poller
-	arrivals *host.Mailbox[*caller] // The poller notifies its signal too.
-	callers  []*caller              // A caller's token is its place here. A free place is nil.
-	requests []request              // These have been read in this turn.
+	chores   *host.Mailbox[*chore] // The poller notifies its signal too.
+	callers  []*caller             // A caller's token is its place here. A free place is nil.
+	requests []request             // These have been read in this turn.
 	in, out  []byte
 	pace     pace
 }
@@ -40,26 +39,50 @@ type caller struct {
 	socket  transport.Socket // It is nil once the connection is closed.
 	token   int
 	input   []byte // This is the start of a frame.
-	told    int    // This is the edition of the holdings that it was last sent, or 0.
+	told    int    // This is the server's edition as of the last reply, or 0.
+	level   uint32 // This is the feature level of the node's release.
 }
 
 type request struct {
 	from *caller
 	*pb.AnchorRequest
+	reply *pb.AnchorReply
 }
 
-// accept exchanges the Hellos, in the stream's own goroutine, and hands the stream to the loop.
-func (s *server) accept(ctx context.Context, conns *transport.Conns, stream transport.Stream) {
-	if peer := stream.Peer(); peer.Role != pki.Node {
-		transport.Refuse(ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes, and you are %s", peer))
+// chore is work that another goroutine hands to the loop.
+type chore struct {
+	run  func()
+	done host.Signal // This is notified once the effects of run are durable.
+}
+
+// do runs a function in the loop, and waits until what it has changed is durable.
+// It reports false if the anchor stops first. The function may then still be running.
+func (s *server) do(run func()) bool {
+	c := &chore{run, s.Runtime.NewSignal()}
+	s.chores.Put(c)
+	return c.done.Wait(s.ctx, host.Forever)
+}
+
+// accept exchanges the Hellos, in the stream's own goroutine. It hands a node's stream to the loop, and serves any other itself.
+// An anchor knows of no revocations, so of the admins it serves only the first, who can't be revoked.
+func (s *server) accept(stream transport.Stream) {
+	peer := stream.Peer()
+	if peer.Role != pki.Node && peer.Role != pki.Anchor && (peer.Role != pki.Admin || peer.Named) {
+		transport.Refuse(s.ctx, s.Runtime, stream, fmt.Sprintf("this is an anchor, which serves only nodes and anchors, and the first admin, and you are %s", peer))
 		return
 	}
-	conn := transport.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot, TimeMs: s.Runtime.Now().UnixMilli()})
-	release := conns.Add(conn, nil)
+	conn := transport.NewConn(s.Runtime, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: s.boot.Load(), TimeMs: s.Runtime.Now().UnixMilli()})
+	release := s.conns.Add(conn, nil)
 	hello, err := conn.ReceiveHello()
-	if err == nil && hello.Purpose == pb.Hello_ANCHOR && conn.Drain(ctx, 0) == nil {
-		s.arrivals.Put(&caller{stream: stream, release: release})
+	switch {
+	case err != nil:
+	case hello.Purpose == pb.Hello_ANCHOR && peer.Role == pki.Node && conn.Drain(s.ctx, 0) == nil:
+		s.do(func() { s.adopt(&caller{stream: stream, release: release, level: hello.Level}) })
 		return
+	case hello.Purpose == pb.Hello_ANCHOR_PEER && peer.Role == pki.Anchor:
+		err = s.answerGreetings(conn)
+	case hello.Purpose == pb.Hello_ANCHOR_ADMIN && peer.Role != pki.Anchor:
+		err = s.answerCall(conn)
 	}
 	s.warnOfProtocol(stream, err)
 	release()
@@ -71,15 +94,16 @@ func (s *server) warnOfProtocol(stream transport.Stream, err error) {
 	}
 }
 
-// run takes turns until ctx ends, or a write to the disk fails.
-func (s *server) run(ctx context.Context) error {
-	defer s.closeAll()
+// run takes turns until the context ends, or a write to the disk fails.
+func (s *server) run() error {
+	defer s.poller.Close()
+	defer s.closeCallers()
 	s.in = make([]byte, readSize+transport.ReadSlack)
 	events := make([]transport.Event, 0, maxEvents)
-	for ctx.Err() == nil {
+	for s.ctx.Err() == nil {
 		if events = s.poller.Await(events[:0], busyWait); len(events) == 0 {
 			s.poller.Arm()
-			s.arrivals.Wait(ctx, host.Forever)
+			s.chores.Wait(s.ctx, host.Forever)
 			events = s.poller.Poll(events)
 		}
 		for _, e := range events {
@@ -88,22 +112,54 @@ func (s *server) run(ctx context.Context) error {
 				s.write(c, nil)
 			}
 		}
-		for _, c := range s.arrivals.Take() {
-			s.adopt(c)
-		}
 		began := s.Runtime.Elapsed()
-		if err := s.answer(s.requests); err != nil {
+		if err := s.turn(s.chores.Take()); err != nil {
 			return err
 		}
 		if round := s.pace.round(began, len(s.requests), len(s.callers)); round > 0 {
-			host.Sleep(ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
+			host.Sleep(s.ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
 		}
 		s.requests = slices.Delete(s.requests, 0, len(s.requests))
 	}
 	return nil
 }
 
+// turn does the chores and handles the requests with one fsync, and only then replies.
+// If the mode has changed meanwhile, the nodes' connections are closed, and no reply reaches them.
+func (s *server) turn(chores []*chore) error {
+	for _, c := range chores {
+		c.run()
+	}
+	for i, r := range s.requests {
+		s.requests[i].reply = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
+	}
+	if err := s.settle(); err != nil || s.unsaved {
+		return err
+	}
+	for _, r := range s.requests {
+		r.reply.SyncUs = max(s.saves[0].Microseconds(), s.saves[1].Microseconds(), 1)
+		switch {
+		case r.from.told == s.edition:
+		case s.mode.level2:
+			r.reply.Life = s.describeLife()
+		default:
+			r.reply.Holdings = s.holdings(r.Moves)
+		}
+		r.from.told = s.edition
+		s.reply(r.from, r.reply)
+	}
+	for _, c := range chores {
+		c.done.Notify()
+	}
+	return nil
+}
+
+// adopt refuses an earlier release's node at level 2, since that would take any reply for a warm anchor's.
 func (s *server) adopt(c *caller) {
+	if s.level() >= pb.LivesLevel && c.level < pb.LivesLevel {
+		c.release()
+		return
+	}
 	if c.token = slices.Index(s.callers, nil); c.token < 0 {
 		c.token, s.callers = len(s.callers), append(s.callers, nil)
 	}
@@ -132,7 +188,7 @@ func (s *server) parse(c *caller) error {
 		if err != nil || size == 0 || size > len(c.input) {
 			return err
 		}
-		r := request{c, new(pb.AnchorRequest)}
+		r := request{from: c, AnchorRequest: new(pb.AnchorRequest)}
 		if err := r.UnmarshalVT(c.input[transport.FrameHeader:size]); err != nil {
 			return fmt.Errorf("%w: malformed frame: %w", transport.ErrProtocol, err)
 		}
@@ -161,11 +217,10 @@ func (s *server) close(c *caller) {
 	c.release()
 }
 
-func (s *server) closeAll() {
+func (s *server) closeCallers() {
 	for _, c := range s.callers {
 		if c != nil {
 			s.close(c)
 		}
 	}
-	s.poller.Close()
 }

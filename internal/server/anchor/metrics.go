@@ -10,14 +10,30 @@ import (
 type Metrics struct {
 	// Syncs times the writes of its records, each with its fsync.
 	Syncs meter.Histogram
-	// Serving is set while the anchor has its records, and answers nodes.
+	// Serving is set while the anchor answers nodes. At level 2 it is then warm.
 	Serving atomic.Bool
+	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE at level 1.
+	Level, Life atomic.Int32
+	// Outranked counts the lives that have ended because another copy of the anchor took their place.
+	Outranked atomic.Uint64
+	// PeersDown is the number of its peers that did not answer its latest greeting.
+	PeersDown atomic.Int32
+	// Remembers is set if its life will outlast the process.
+	Remembers         atomic.Bool
+	Retired, DiskFull atomic.Bool
 }
 
-// timedSave is disk.save, counted.
-func (s *server) timedSave() error {
-	started := s.Runtime.Elapsed()
-	err := s.disk.save()
-	s.Metrics.Syncs.Observe(s.Runtime.Elapsed() - started)
-	return err
+func (m *Metrics) publish(s *server) {
+	down := 0
+	for _, p := range s.peers {
+		if p != nil && p.problem != "" {
+			down++
+		}
+	}
+	m.PeersDown.Store(int32(down))
+	m.Level.Store(int32(s.level()))
+	m.Life.Store(int32(s.mode.state))
+	m.Retired.Store(s.mode.retired)
+	m.Remembers.Store(s.memory.works())
+	m.Serving.Store(s.mode.serves())
 }

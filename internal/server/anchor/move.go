@@ -37,12 +37,13 @@ func (s *Set) PeersAsked() {
 func (s *Set) move(anchors []*pb.AnchorInfo) (news bool) {
 	for _, l := range s.links {
 		if i := slices.IndexFunc(anchors, func(a *pb.AnchorInfo) bool { return a.Name == l.Name && a.Moves > l.Moves }); i >= 0 {
-			l.AnchorInfo, l.roster, l.stored, news = anchors[i], 0, 0, true
+			l.AnchorInfo, l.roster, l.fenced, news = anchors[i], 0, 0, true
 			l.disconnect("it has moved to " + l.Address)
 			s.moved = latest(s.moved, anchors[i:i+1])
 		}
 	}
 	if news {
+		s.listAnchors()
 		s.startRound()
 	}
 	return news

@@ -58,7 +58,7 @@ func TestAnchorThatGetsItsOldAddressBackIsSuspect(t *testing.T) {
 
 func (r *rig) introduce(name string) (err error) {
 	r.NewMachine("admin").Do(pki.Identity{Role: pki.Node, Name: name}, patience, func(p *machine.Process) {
-		err = anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second})
+		err = anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Level: r.level, Timeout: time.Second})
 	})
 	return err
 }

@@ -1,16 +1,13 @@
 package anchor_test
 
 import (
-	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -42,16 +39,4 @@ func TestReplacedAnchorsThatAreWipedOrCopiedMisleadNoNode(t *testing.T) {
 	copied := func(_ *rig, earlier *machine.Disk, _ *server) *machine.Disk { return earlier }
 	must.Equal(t, amongReplacedAnchors(t, wiped).joins(), false)
 	must.Equal(t, amongReplacedAnchors(t, copied).joins(), false)
-}
-
-func TestReplacedAnchorsOnSnapshotsMisleadNoNode(t *testing.T) {
-	n := amongReplacedAnchors(t, func(r *rig, earlier *machine.Disk, s *server) *machine.Disk {
-		r.witnessed[slices.Index(r.witnessed, s.disk)] = earlier // A snapshot keeps the files' identities.
-		return earlier
-	})
-	var broken error
-	if n.joins() && n.record.Promises[0].Term < 2 {
-		broken = fmt.Errorf("the node has anchored term 2, and starts from term %d", n.record.Promises[0].Term)
-	}
-	known.Issue(t, "replaced-anchors-on-snapshots", broken)
 }

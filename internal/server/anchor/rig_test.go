@@ -1,6 +1,7 @@
 package anchor_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -16,6 +17,8 @@ import (
 
 const patience = 5 * time.Second
 
+var seed = flag.Uint64("seed", 1, "draws the latencies and the order of tasks")
+
 var nodeID = pki.Identity{Role: pki.Node, Name: "node-1"}
 
 // rig is a set of anchors with one registered node. Tests know its records by the term in their one promise.
@@ -25,6 +28,7 @@ type rig struct {
 	cluster *pb.ClusterMap
 	anchors []*server
 	budget  int
+	level   uint32 // The nodes' map has this in use.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
 }
@@ -34,22 +38,35 @@ type server struct {
 	disk    *machine.Disk
 	process *machine.Process
 	err     error
+	metrics *anchor.Metrics
+	name    string        // This is the anchor's, while the machine's name is its address.
+	set     *pb.AnchorSet // This is in its folder.
 	// badReads is how many more times each file can't be read.
 	badReads map[string]int
 }
 
+// newRig has anchors of level 1.
 func newRig(t *testing.T, anchors int) *rig {
-	r := &rig{World: machine.NewWorld(t, 1), t: t, budget: 1, cluster: &pb.ClusterMap{
-		Nodes:  []*pb.NodeInfo{{Id: 1, Name: nodeID.Name}},
-		Shards: []*pb.ShardInfo{{Members: []*pb.Member{{Replica: 1, Node: 1}}}},
+	r := newEmptyRig(t, anchors)
+	for _, s := range r.anchors {
+		must.Do(r.register(s))
+		r.restart(s, s.disk)
+	}
+	return r
+}
+
+// newEmptyRig has anchors that have yet to start, on empty disks.
+func newEmptyRig(t *testing.T, anchors int) *rig {
+	r := &rig{World: machine.NewWorld(t, *seed), t: t, budget: 1, cluster: &pb.ClusterMap{
+		Settings: &pb.Settings{AnchorBudget: 1},
+		Nodes:    []*pb.NodeInfo{{Id: 1, Name: nodeID.Name}},
+		Shards:   []*pb.ShardInfo{{Members: []*pb.Member{{Replica: 1, Node: 1}}}},
 	}}
 	for i := range anchors {
 		name := fmt.Sprint("anchor-", i)
-		s := &server{Machine: r.NewMachine(name), disk: r.NewDisk(name)}
+		s := &server{Machine: r.NewMachine(name), disk: r.NewDisk(name), name: name}
 		r.cluster.Anchors = append(r.cluster.Anchors, &pb.AnchorInfo{Name: name, Address: name})
 		r.cluster.Nodes[0].Anchors, r.anchors = append(r.cluster.Nodes[0].Anchors, name), append(r.anchors, s)
-		must.Do(r.register(s))
-		r.restart(s, s.disk)
 	}
 	return r
 }
@@ -59,15 +76,17 @@ func (r *rig) register(s *server) (err error) {
 	return err
 }
 
-// restart starts an anchor on a disk.
+// restart starts an anchor on a disk. Its machine keeps its memory.
 func (r *rig) restart(s *server, disk *machine.Disk) {
 	if s.process != nil {
 		s.process.Kill()
 	}
-	s.disk, s.err = disk, nil
-	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.Name}, func(p *machine.Process) {
+	s.disk, s.err, s.metrics = disk, nil, new(anchor.Metrics)
+	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
+			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
+			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
 		})
 	})
 	r.RunFor(10 * time.Millisecond)
@@ -92,7 +111,7 @@ func (r *rig) start(without ...int) *node {
 	n.process = n.machine.Start(nodeID, func(p *machine.Process) {
 		tasks := host.NewGroup(p)
 		n.set = anchor.NewSet(p.Context(), tasks, anchor.SetConfig{
-			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second,
+			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Level: r.level, Timeout: time.Second,
 			Anchored: func(counter uint64) { n.anchored = counter }, Superseded: func(err error) { n.stopped = err },
 		})
 		n.record = must.Get(n.set.Join(p.Context()))

@@ -2,7 +2,7 @@ package anchor
 
 import "github.com/ledgerlock/ledgerlock/internal/shared/pb"
 
-// tally counts the replies to a round of claims.
+// tally counts the replies to a round of claims. At level 2 none is suspect, so any majority is sufficient.
 type tally struct {
 	replies  int
 	suspects int // These anchors have started since the node last wrote to them.
@@ -28,5 +28,5 @@ func (t tally) sufficient(anchors, budget int) bool {
 		forgetful = t.suspects // The budget has been exceeded, so it says nothing about the other suspects.
 	}
 	spare := anchors - (anchors/2 + 1)
-	return t.replies-spare > forgetful
+	return t.replies > anchors/2 && t.replies-spare > forgetful
 }

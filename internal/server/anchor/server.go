@@ -1,9 +1,9 @@
 // Package anchor keeps each node's promises where the node's own disk can't take them back.
 // It has both sides: Serve is the anchor process, and Set is a node's view of its anchors.
 //
-// Anchors never talk to each other. An anchor's disk can be restored too, so after every start
-// it is suspect for a node until that node has written its record to it again. A restore that copies files
-// leaves traces, by which the anchor knows that it was one: see witness.go.
+// An anchor's disk can be put back too, so an anchor vouches only for what it has remembered without a break.
+// After any other start it fills itself from its peers. Package quorum has those rules, and life.go applies them.
+// Until an upgrade to feature level 2 is finished, anchors follow the weaker rule of level1.go.
 package anchor
 
 import (
@@ -11,9 +11,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -21,51 +22,63 @@ import (
 
 // Config is what an anchor runs on.
 type Config struct {
+	Name     string
 	Runtime  host.Runtime
 	Listener transport.Listener
+	Network  transport.Network // This dials the anchor's peers.
+	Timeout  time.Duration     // This limits the wait for a peer's answer. If it is 0, it is defaultTimeout.
 	Dir      host.Dir
-	Logger   *slog.Logger
-	Metrics  *Metrics // This may be nil.
-	Identify Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.
+	Memory   *Memory // If this is nil, a life ends with its process.
+	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
+	Set        *pb.AnchorSet
+	AutoResume bool // The anchor only reports this.
+	Logger     *slog.Logger
+	Metrics    *Metrics // This may be nil.
+	Identify   Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.
 	// NewPoller drives the connections. If it is nil, it is transport.NewGoroutinePoller.
 	NewPoller transport.NewPoller
 }
 
-// Register writes, into a new anchor's directory, the first record of each node that uses it.
-func Register(dir host.Dir, m *pb.ClusterMap, anchorName string) error {
-	d, err := openDisk(dir)
-	if err != nil {
-		return err
-	}
-	defer d.close()
-	if len(d.state.Nodes) > 0 {
-		return fmt.Errorf("%s already knows node %q", dir, d.state.Nodes[0].Name)
-	}
-	for _, node := range m.Nodes {
-		if slices.Contains(node.Anchors, anchorName) {
-			first := &pb.Record{Version: &pb.Stamp{Counter: 1}, Promises: m.FirstPromises(node.Id), MapVersion: m.Version}
-			d.state.Nodes = append(d.state.Nodes, &pb.AnchorState_Node{Name: node.Name, Record: first})
-		}
-	}
-	return d.save()
-}
+const (
+	defaultTimeout = 2 * time.Second
+	// noRoomPause is how long an anchor waits before it tries a full disk again.
+	noRoomPause = 100 * time.Millisecond
+)
 
+// server is a running anchor. All but its atomics belong to the goroutine of its loop.
 type server struct {
 	Config
+	ctx        context.Context // This ends when Serve returns.
+	goroutines *host.Group
+	conns      transport.Conns
+
 	disk    *disk
-	boot    uint64
-	vouched map[voucher]bool
-	unsaved bool             // A request of this batch may have changed the state.
+	state   *pb.AnchorState // This is the disk's.
+	memory  *memory
+	witness *witness
+	unsaved bool             // The state may have changed in this turn.
 	saves   [2]time.Duration // This is how long the last two took. A request may have waited for both.
+
+	// boot is named by every request of a node. It changes with each process, and with the mode.
+	boot atomic.Uint64
+	mode mode
+	// edition rises whenever the life or the holdings change, which each node must hear with its next reply.
+	edition int
+
+	lives
+	peers   []*peer // These are by place. The anchor's own is nil.
+	vouched map[voucher]bool
 	loop
 }
 
-// voucher is a node that has written since this boot, and the place that it wrote to. A process that is
-// given its old address back has missed what was written to the other.
-type voucher struct {
-	node  string
-	moves uint32
+// mode decides how the anchor answers nodes. The zero value is level 1.
+type mode struct {
+	level2, retired bool
+	rank            quorum.Rank
+	state           quorum.State
 }
+
+func (m mode) serves() bool { return !m.level2 || m.state == quorum.Warm && !m.retired }
 
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
 func Serve(ctx context.Context, c Config) error {
@@ -75,104 +88,113 @@ func Serve(ctx context.Context, c Config) error {
 		return err
 	}
 	defer d.close()
-	if c.Identify != nil {
-		stop, err := witness{c.Dir, c.Identify, d}.start(ctx, c.Runtime, c.Logger)
-		if err != nil {
-			return fmt.Errorf("cannot check whether %s is a copy: %w", c.Dir, err)
-		}
-		defer stop()
-	}
-	c.Metrics = cmp.Or(c.Metrics, new(Metrics))
-	s := &server{Config: c, disk: d, boot: host.Random() | 1, vouched: map[voucher]bool{}}
-	s.arrivals = host.NewMailbox[*caller](c.Runtime)
+	c.Metrics, c.Timeout = cmp.Or(c.Metrics, new(Metrics)), cmp.Or(c.Timeout, defaultTimeout)
+	c.Network = transport.NewAdaptiveDialer(c.Runtime, c.Network)
 	if c.NewPoller == nil {
 		c.NewPoller = transport.NewGoroutinePoller
 	}
-	if s.poller, err = c.NewPoller(c.Runtime, s.arrivals.Signal); err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &server{Config: c, ctx: ctx, goroutines: host.NewGroup(c.Runtime), disk: d, state: d.state, edition: 1, vouched: map[voucher]bool{}}
+	s.chores, s.outranked = host.NewMailbox[*chore](c.Runtime), c.Runtime.NewSignal()
+	s.witness = newWitness(c, d)
+	s.drawBoot()
+	defer func() {
+		cancel()
+		s.conns.Close()
+		s.goroutines.Wait()
+		s.memory.close()
+	}()
+	if err := s.recall(); err != nil {
 		return err
 	}
-	c.Metrics.Serving.Store(true)
-	var conns transport.Conns
-	defer conns.Close()
-	c.Runtime.Go(func() {
-		_ = c.Listener.Serve(func(stream transport.Stream) { s.accept(ctx, &conns, stream) })
-	})
-	c.Logger.Info("anchor is serving", "nodes", len(d.state.Nodes))
-	if err := s.run(ctx); err != nil {
-		return fmt.Errorf("cannot write to %s: %w", c.Dir, err)
+	if err := s.settle(); err != nil || ctx.Err() != nil {
+		return err
 	}
-	return nil
+	if s.poller, err = c.NewPoller(c.Runtime, s.chores.Signal); err != nil {
+		return err
+	}
+	s.witness.renew()
+	s.goroutines.Go(func() { s.witness.keepFresh(ctx) })
+	s.goroutines.Go(func() { s.memory.keepAlive(ctx, c.Runtime) })
+	s.goroutines.Go(s.renewOutranked)
+	c.Runtime.Go(func() { _ = c.Listener.Serve(s.accept) })
+	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes), "level", s.level())
+	return s.run()
 }
 
-// answer handles requests with one fsync, and only then replies.
-func (s *server) answer(requests []request) error {
-	if len(requests) == 0 {
-		return nil
-	}
-	replies := make([]*pb.AnchorReply, len(requests))
-	for i, r := range requests {
-		replies[i] = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
-	}
+func (s *server) level() uint32 { return max(s.state.Level, 1) }
+
+// settle makes the changes of a turn durable, and only then lets anyone see them. It does nothing once the context has ended.
+func (s *server) settle() error {
+	s.storeLife()
 	if s.unsaved {
-		began := s.Runtime.Elapsed()
-		if err := s.timedSave(); err != nil {
+		if err := s.save(); err != nil || s.unsaved {
 			return err
 		}
-		s.saves, s.unsaved = [2]time.Duration{s.saves[1], s.Runtime.Elapsed() - began}, false
 	}
-	for i, r := range requests {
-		replies[i].SyncUs = max(s.saves[0].Microseconds(), s.saves[1].Microseconds(), 1)
-		// The holdings change only when a node writes for the first time.
-		if edition := len(s.vouched) + 1; r.from.told != edition {
-			r.from.told, replies[i].Holdings = edition, s.holdings(r.Moves)
-		}
-		s.reply(r.from, replies[i])
+	var now mode
+	if s.level() >= pb.LivesLevel {
+		now = mode{true, s.state.Retirement != nil, s.life.Rank, s.life.State}
 	}
+	if now != s.mode {
+		s.mode = now
+		s.dropNodes()
+		s.logMode()
+	}
+	s.witness.vouch(!now.level2 || now.state == quorum.Warm)
+	s.Metrics.publish(s)
 	return nil
 }
 
-// holdings lets the running nodes tell an admin which of the others have written to this anchor.
-func (s *server) holdings(moves uint32) *pb.AnchorHoldings {
-	h := new(pb.AnchorHoldings)
-	for _, node := range s.disk.state.Nodes {
-		if s.vouched[voucher{node.Name, moves}] {
-			h.Written = append(h.Written, node.Name)
-		} else if node.Record != nil && node.Copies == 0 {
-			h.Kept = append(h.Kept, node.Name)
+// save writes the state to memory, and then to the disk. It waits while the disk is full, until the context ends.
+func (s *server) save() error {
+	if s.level() >= pb.LivesLevel {
+		if err := s.memory.store(s.state); err != nil {
+			return err
 		}
 	}
-	return h
+	s.state.Witnessed = s.state.Witnessed || s.witness.exists.Load()
+	for {
+		began := s.Runtime.Elapsed()
+		err := s.disk.save()
+		took := s.Runtime.Elapsed() - began
+		s.Metrics.Syncs.Observe(took)
+		wasFull := s.Metrics.DiskFull.Swap(host.NoRoom(err))
+		switch {
+		case err == nil:
+			s.saves, s.unsaved = [2]time.Duration{s.saves[1], took}, false
+			return nil
+		case !host.NoRoom(err):
+			return fmt.Errorf("cannot write to %s: %w", s.Dir, err)
+		case !wasFull:
+			s.Metrics.Serving.Store(false)
+			s.Logger.Error("the disk is full, so this anchor answers nobody until it has room", "error", err)
+		}
+		if !host.Sleep(s.ctx, s.Runtime, noRoomPause) {
+			return nil
+		}
+	}
 }
 
-func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
-	if r.Boot != s.boot {
-		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_OTHER_BOOT}
-	}
-	node := s.node(name)
-	if r.Incarnation < node.Claimed || r.Incarnation == node.Claimed && r.Nonce != node.Nonce {
-		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_SUPERSEDED, Claimed: node.Claimed}
-	}
-	if r.Confirm && r.Incarnation == node.Claimed {
-		return &pb.AnchorReply{Tag: r.Tag}
-	}
-	node.Claimed, node.Nonce, s.unsaved = r.Incarnation, r.Nonce, true
-	if r.Record == nil {
-		node.Moved = latest(node.Moved, r.Moved)
-		return &pb.AnchorReply{Tag: r.Tag, Suspect: !s.vouched[voucher{name, r.Moves}], Copied: node.Copies > 0, Record: node.Record, Moved: node.Moved}
-	}
-	if r.Record.Version.Compare(node.Record.GetVersion()) >= 0 {
-		node.Record, s.vouched[voucher{name, r.Moves}] = r.Record, true
-		node.Copies = 0
-	}
-	return &pb.AnchorReply{Tag: r.Tag}
+// dropNodes makes every node connect and claim again, so that all the answers on one connection come from one life.
+func (s *server) dropNodes() {
+	s.drawBoot()
+	s.closeCallers()
 }
 
-// node returns what is stored for a node. After a wipe that is nothing, until the node writes again.
-func (s *server) node(name string) *pb.AnchorState_Node {
-	state := s.disk.state
-	i := slices.IndexFunc(state.Nodes, func(n *pb.AnchorState_Node) bool { return n.Name == name })
-	if i < 0 {
-		i, state.Nodes = len(state.Nodes), append(state.Nodes, &pb.AnchorState_Node{Name: name})
+func (s *server) drawBoot() { s.boot.Store(host.Random() | 1) }
+
+func (s *server) logMode() {
+	switch {
+	case s.mode.retired:
+		s.Logger.Warn("this anchor's cluster has been retired, so it serves no node", "by", s.state.Retirement.GetAdmin())
+	case s.mode.state == quorum.Cold:
+		s.Logger.Info("anchor is cold: it serves no node until it has copied enough of its peers", "disk", s.evidence)
+	case s.mode.state == quorum.Attested:
+		s.Logger.Info("anchor is attested")
+	case s.mode.state == quorum.Warm:
+		s.Logger.Info("anchor is warm")
+	case s.mode.state == quorum.Outranked:
+		s.Logger.Warn("another copy of this anchor has taken its place. If both run, stop one for good")
 	}
-	return state.Nodes[i]
 }

@@ -109,6 +109,7 @@ func TestFailedWriteStopsTheAnchorWithoutAnAnswer(t *testing.T) {
 		s.disk.FailNext = failure
 		_, err := r.ask(nodeID, write(counter+1))
 		must.Fail(t, err, "EOF")
+		r.RunFor(time.Second)
 		must.Fail(t, s.err, "cannot write")
 		r.restart(s, s.disk)
 		must.Equal(t, r.storedCounter(), counter+uint64(i))
@@ -144,7 +145,7 @@ func checksummed(format uint32, state []byte) []byte {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	must.Fail(t, newRig(t, 1).restartOnFile(checksummed(2, nil)).err, "has anchor format 2")
+	must.Fail(t, newRig(t, 1).restartOnFile(checksummed(3, nil)).err, "has anchor format 3")
 }
 
 // On any file, an anchor either refuses to start or answers as a suspect.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -23,8 +24,10 @@ type SetConfig struct {
 	Anchors []*pb.AnchorInfo
 	// Addresses say where anchors have moved with their data, until the map does. To the protocol that is like a change in the DNS.
 	Addresses pb.Addresses
-	Budget    int           // This many anchors may be restored at once.
-	Timeout   time.Duration // This limits a dial, and the wait for an answer.
+	Budget    int // This many anchors may be restored at once.
+	// Level is the feature level that the node's map has in use. The anchors' answers may show a higher one.
+	Level   uint32
+	Timeout time.Duration // This limits a dial, and the wait for an answer.
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
@@ -39,8 +42,9 @@ type SetConfig struct {
 //     one from an anchor that holds every record that a majority has stored.
 //   - Every request names the anchor's boot, and records go only to boots that answered a sufficient
 //     round. So a restored anchor, which has forgotten a claim, never lets a superseded clone back in.
-//   - A starting node takes the highest record of its first sufficient round, and relies on it only
-//     once a majority has stored it under the new incarnation.
+//   - A starting node takes the highest record once two rounds in a row are sufficient, and relies on it
+//     only once a majority has stored it under the new incarnation.
+//   - At level 2 an answer counts only if it is from a warm life that no other answer has outranked: see ranks.go.
 type Set struct {
 	SetConfig
 	conns   transport.Conns
@@ -50,13 +54,14 @@ type Set struct {
 	links              []*link
 	moved              []*pb.AnchorInfo // These are the links' anchors that have ever moved.
 	incarnation, nonce uint64
-	round              uint64           // This is the tag of the current round's claims.
-	record             *pb.Record       // This is the newest record. It is nil before the first sufficient round.
-	anchored           uint64           // This is the highest counter that a majority has stored. It is 0 until the node has joined.
-	hurried            bool             // The node has stopped waiting for the last anchors, which may know of a higher claim.
-	unknown            bool             // Every anchor has answered, and none has a record.
-	peersAsked         bool             // The node has heard of every move that its peers could tell it of.
-	fenced             map[*link]uint64 // These boots answered the last sufficient round, before the node had a record.
+	round              uint64        // This is the tag of the current round's claims.
+	record             *pb.Record    // This is the newest record. It is nil before the first sufficient round.
+	anchored           uint64        // This is the highest counter that a majority has stored. It is 0 until the node has joined.
+	hurried            bool          // The node has stopped waiting for the last anchors, which may know of a higher claim.
+	unknown            bool          // Enough anchors have answered to show that none has a record.
+	peersAsked         bool          // The node has heard of every move that its peers could tell it of.
+	set                *pb.AnchorSet // This has the addresses that the links dial.
+	level2             bool          // The anchors are known to have level 2.
 	spares
 	confirmations
 }
@@ -70,11 +75,12 @@ func NewSet(ctx context.Context, goroutines *host.Group, c SetConfig) *Set {
 	// an earlier start is higher, and would stop this node as a clone when that anchor returns.
 	s := &Set{
 		SetConfig: c, moved: latest(nil, c.Anchors), changed: c.Runtime.NewSignal(), round: claimTag,
-		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(),
+		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(), level2: c.Level >= pb.LivesLevel,
 	}
 	for _, info := range c.Anchors {
 		s.links = append(s.links, &link{AnchorInfo: info, problem: "not connected yet"})
 	}
+	s.listAnchors()
 	s.spares = spares{ranked: slices.Clone(s.links), hedger: c.Runtime.NewSignal(), hedgerIdle: true}
 	for _, l := range s.links {
 		goroutines.Go(func() { s.keepConnected(ctx, l) })
@@ -106,7 +112,7 @@ func (s *Set) Store(mapVersion uint64, promises []*pb.Promise) uint64 {
 	return s.record.Version.Counter
 }
 
-func (s *Set) majority() int { return len(s.links)/2 + 1 }
+func (s *Set) majority() int { return quorum.Majority(len(s.links)) }
 
 // connected runs when a link has heard its anchor's boot.
 func (s *Set) connected(l *link) {
@@ -132,6 +138,9 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record) {
 	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves}
 	if request.Confirm = tag&confirmTag == confirmTag; record == nil {
 		request.Moved = s.moved
+	}
+	if record == nil && !request.Confirm && s.level2 {
+		request.Set = s.set
 	}
 	l.conn.Send(request)
 }
@@ -162,9 +171,15 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	l.heard = s.Runtime.Elapsed()
 	l.noteReply(reply)
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
+	if reply.Life != nil {
+		s.noteLife(l, reply.Life)
+	}
 	switch {
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
 		l.conn.Close()
+	case reply.Status == pb.AnchorReply_NOT_WARM || reply.Status == pb.AnchorReply_RETIRED:
+		l.refusal = reply.Status
+		s.closeRound()
 	case reply.Status == pb.AnchorReply_SUPERSEDED && s.anchored > 0:
 		s.Superseded(ErrSuperseded)
 	case reply.Status == pb.AnchorReply_SUPERSEDED:
@@ -173,7 +188,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.countConfirmation(l, reply)
 	case s.move(reply.Moved):
 	case reply.Tag == s.round:
-		l.claim, l.claimBoot = reply, l.boot
+		l.claim = reply
 		s.closeRound()
 	case reply.Tag&claimTag == 0:
 		l.stored, l.written = max(l.stored, reply.Tag), true
@@ -187,10 +202,10 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 
 // raiseIncarnation starts afresh, on new connections, so that no answer to the old incarnation counts.
 func (s *Set) raiseIncarnation(above uint64) {
-	s.incarnation, s.record, s.fenced = max(s.incarnation+1, above), nil, nil
+	s.incarnation, s.record = max(s.incarnation+1, above), nil
 	s.round++
 	for _, l := range s.links {
-		l.claim, l.roster, l.stored = nil, 0, 0
+		l.roster, l.fenced = 0, 0
 		l.disconnect("claiming a higher incarnation")
 	}
 }
@@ -198,14 +213,12 @@ func (s *Set) raiseIncarnation(above uint64) {
 // closeRound admits the boots that have answered, if they are enough.
 func (s *Set) closeRound() {
 	round, highest := s.tally()
-	if s.record == nil && round.replies < len(s.links) && !s.hurried {
+	if s.record == nil && !s.hurried && slices.ContainsFunc(s.links, func(l *link) bool { return l.claim == nil && l.refusal == 0 }) {
 		return
 	}
 	// No record never means a new node.
-	if s.unknown = s.record == nil && highest == nil && round.replies == len(s.links); s.unknown {
-		return
-	}
-	if !round.sufficient(len(s.links), s.Budget) {
+	sufficient := round.sufficient(len(s.links), s.Budget)
+	if s.unknown = s.record == nil && highest == nil && (sufficient || round.replies == len(s.links)); s.unknown || !sufficient {
 		return
 	}
 	if s.record == nil {
@@ -219,8 +232,8 @@ func (s *Set) closeRound() {
 		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
 	}
 	for _, l := range s.links {
-		if l.claim != nil {
-			l.roster = l.claimBoot
+		if s.answered(l) {
+			l.roster = l.boot
 		}
 	}
 	s.writeToAll()
@@ -229,13 +242,10 @@ func (s *Set) closeRound() {
 // tally counts the current round's replies, and returns the highest record among them.
 func (s *Set) tally() (t tally, highest *pb.Record) {
 	for _, l := range s.links {
-		if l.claim == nil {
+		if !s.answered(l) {
 			continue
 		}
-		t.add(l.claim)
-		if l.claim.Record == nil && s.record == nil {
-			t.empty++
-		}
+		s.addClaim(&t, l)
 		if l.claim.Record.GetVersion().Compare(highest.GetVersion()) > 0 {
 			highest = l.claim.Record
 		}
@@ -243,14 +253,32 @@ func (s *Set) tally() (t tally, highest *pb.Record) {
 	return t, highest
 }
 
+// answered reports whether a link has an answer to the current round that counts.
+func (s *Set) answered(l *link) bool { return l.claim != nil && s.counts(l) }
+
+// addClaim counts a link's answer. A warm anchor that has no record of the node has lost none.
+func (s *Set) addClaim(t *tally, l *link) {
+	if t.add(l.claim); l.claim.Record == nil && s.record == nil && !s.level2 {
+		t.empty++
+	}
+}
+
+// reached returns the highest number that a majority of the anchors has acknowledged.
+func (s *Set) reached(acknowledged func(*link) uint64) uint64 {
+	var all [quorum.MaxAnchors]uint64
+	numbers := all[:len(s.links)]
+	for i, l := range s.links {
+		if s.counts(l) {
+			numbers[i] = acknowledged(l)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers[len(numbers)-s.majority()]
+}
+
 // count reports the highest counter that a majority has stored.
 func (s *Set) count() {
-	stored := make([]uint64, 0, 8)
-	for _, l := range s.links {
-		stored = append(stored, l.stored)
-	}
-	slices.Sort(stored)
-	counter := stored[len(stored)-s.majority()]
+	counter := s.reached(func(l *link) uint64 { return l.stored })
 	if counter <= s.anchored {
 		return
 	}
@@ -264,21 +292,22 @@ func (s *Set) count() {
 // heldTogether reports whether enough boots have answered two rounds in a row, and so held the claim at one moment. If not, it asks again.
 func (s *Set) heldTogether() bool {
 	var again tally
-	answered, news := map[*link]uint64{}, false
+	news := false
 	for _, l := range s.links {
-		if l.claim == nil {
-			continue
-		}
-		if answered[l] = l.claimBoot; s.fenced[l] != l.claimBoot {
+		if s.answered(l) && l.fenced == l.boot {
+			s.addClaim(&again, l)
+		} else if s.answered(l) {
 			news = true
-		} else if again.add(l.claim); l.claim.Record == nil {
-			again.empty++
 		}
 	}
 	if !news || again.sufficient(len(s.links), s.Budget) {
 		return true
 	}
-	s.fenced = answered
+	for _, l := range s.links {
+		if l.fenced = 0; s.answered(l) {
+			l.fenced = l.boot
+		}
+	}
 	s.startRound()
 	return false
 }

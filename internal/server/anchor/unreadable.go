@@ -2,9 +2,7 @@ package anchor
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -15,9 +13,19 @@ import (
 const readTries = 10
 
 // openPastBadSector is openDisk, and goes on without one file of records if only that can't be read. It keeps the file.
+// It also waits for room to make the files in.
 func openPastBadSector(ctx context.Context, rt host.Runtime, dir host.Dir, log *slog.Logger) (*disk, error) {
 	d, err := openDisk(dir)
-	if !errors.Is(err, syscall.EIO) || len(unreadableSlots(dir)) != 1 {
+	for warned := false; host.NoRoom(err); warned = true {
+		if !warned {
+			log.Error("the disk has no room for the files of records, so this anchor waits", "error", err)
+		}
+		if !host.Sleep(ctx, rt, noRoomPause) {
+			return nil, err
+		}
+		d, err = openDisk(dir)
+	}
+	if !host.Damaged(err) || len(unreadableSlots(dir)) != 1 {
 		return d, err
 	}
 	log.Warn("cannot read a file of records", "error", err)
@@ -36,7 +44,7 @@ func openPastBadSector(ctx context.Context, rt host.Runtime, dir host.Dir, log *
 
 func unreadableSlots(dir host.Dir) (names []string) {
 	for _, name := range []string{slotName(0), slotName(1)} {
-		if _, err := host.ReadFile(dir, name); errors.Is(err, syscall.EIO) {
+		if _, err := host.ReadFile(dir, name); host.Damaged(err) {
 			names = append(names, name)
 		}
 	}

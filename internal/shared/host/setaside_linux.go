@@ -9,3 +9,21 @@ func SetAside(f File, size int64) {
 		_ = uninterrupted(func() error { return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size) })
 	}
 }
+
+// noCopyOnWrite is FS_NOCOW_FL.
+const noCopyOnWrite = 0x00800000
+
+// KeepInPlace asks the file system to write over a file's blocks, so that a write needs no free space. It may empty the file.
+// Btrfs copies on each write unless the file has a flag, which only an empty file can be given. Like SetAside, it is only a precaution.
+func KeepInPlace(f File, size int64) {
+	file, ok := f.(osFile)
+	var system unix.Statfs_t
+	if !ok || unix.Fstatfs(int(file.Fd()), &system) != nil || uint32(system.Type) != unix.BTRFS_SUPER_MAGIC {
+		return
+	}
+	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
+	if err == nil && flags&noCopyOnWrite == 0 && file.Truncate(0) == nil {
+		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite))
+		SetAside(f, size)
+	}
+}

@@ -1004,8 +1004,7 @@ type AnchorReport struct {
 	Nodes         []*AnchorState_Node    `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
-	Written       []string               `protobuf:"bytes,10,rep,name=written,proto3" json:"written,omitempty"`                          // at level 1: the nodes that have written to this process
-	AutoResume    bool                   `protobuf:"varint,11,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,13 +1102,6 @@ func (x *AnchorReport) GetRemembers() bool {
 	return false
 }
 
-func (x *AnchorReport) GetWritten() []string {
-	if x != nil {
-		return x.Written
-	}
-	return nil
-}
-
 func (x *AnchorReport) GetAutoResume() bool {
 	if x != nil {
 		return x.AutoResume
@@ -1124,7 +1116,6 @@ type AnchorState struct {
 	Nodes           []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Witnessed       bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                    // the directory has had a witness file
 	UnconfirmedCopy bool                   `protobuf:"varint,101,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"` // no admin has said that the latest copy was a move
-	Counted         bool                   `protobuf:"varint,102,opt,name=counted,proto3" json:"counted,omitempty"`                                        // the directory has had a counter file
 	Level           uint32                 `protobuf:"varint,310,opt,name=level,proto3" json:"level,omitempty"`                                            // 2, or 0 for level 1
 	Set             *AnchorSet             `protobuf:"bytes,311,opt,name=set,proto3" json:"set,omitempty"`
 	Life            *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
@@ -1192,13 +1183,6 @@ func (x *AnchorState) GetUnconfirmedCopy() bool {
 	return false
 }
 
-func (x *AnchorState) GetCounted() bool {
-	if x != nil {
-		return x.Counted
-	}
-	return false
-}
-
 func (x *AnchorState) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -1239,7 +1223,6 @@ type AnchorWitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []string               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`        // the identities of the two files of records, and of this one
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // of a state that was durable before this file was made
-	Counted       bool                   `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`   // it was made by a release that keeps the counter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,13 +1269,6 @@ func (x *AnchorWitness) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
-}
-
-func (x *AnchorWitness) GetCounted() bool {
-	if x != nil {
-		return x.Counted
-	}
-	return false
 }
 
 type AnchorCall_Attest struct {
@@ -1357,8 +1333,8 @@ func (x *AnchorCall_Attest) GetFirst() []*AnchorState_Node {
 
 type AnchorCall_Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // AnchorReport.id
-	Set           *AnchorSet             `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	Set           *AnchorSet             `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"` // that use the set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,16 +1369,16 @@ func (*AnchorCall_Prepare) Descriptor() ([]byte, []int) {
 	return file_anchor_proto_rawDescGZIP(), []int{9, 1}
 }
 
-func (x *AnchorCall_Prepare) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
 func (x *AnchorCall_Prepare) GetSet() *AnchorSet {
 	if x != nil {
 		return x.Set
+	}
+	return nil
+}
+
+func (x *AnchorCall_Prepare) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -1632,7 +1608,7 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1f\n" +
 	"\vwants_nodes\x18\x05 \x01(\bR\n" +
 	"wantsNodes\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\x9a\x03\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xa0\x03\n" +
 	"\n" +
 	"AnchorCall\x127\n" +
 	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
@@ -1642,11 +1618,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\x06Attest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
-	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x1aB\n" +
-	"\aPrepare\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x03set\x18\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03setB\b\n" +
-	"\x06action\"\xd3\x03\n" +
+	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x1aH\n" +
+	"\aPrepare\x12'\n" +
+	"\x03set\x18\x01 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodesB\b\n" +
+	"\x06action\"\xb9\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
@@ -1658,20 +1634,18 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x122\n" +
 	"\x05nodes\x18\a \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x123\n" +
 	"\x05peers\x18\b \x03(\v2\x1d.ledgerlock.AnchorReport.PeerR\x05peers\x12\x1c\n" +
-	"\tremembers\x18\t \x01(\bR\tremembers\x12\x18\n" +
-	"\awritten\x18\n" +
-	" \x03(\tR\awritten\x12\x1f\n" +
-	"\vauto_resume\x18\v \x01(\bR\n" +
+	"\tremembers\x18\t \x01(\bR\tremembers\x12\x1f\n" +
+	"\vauto_resume\x18\n" +
+	" \x01(\bR\n" +
 	"autoResume\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe6\x04\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xd2\x04\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
 	"\twitnessed\x18d \x01(\bR\twitnessed\x12)\n" +
-	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x12\x18\n" +
-	"\acounted\x18f \x01(\bR\acounted\x12\x15\n" +
+	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x12\x15\n" +
 	"\x05level\x18\xb6\x02 \x01(\rR\x05level\x12(\n" +
 	"\x03set\x18\xb7\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12+\n" +
 	"\x04life\x18\xb8\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x127\n" +
@@ -1688,11 +1662,10 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copies\x18d \x01(\rR\x06copies\x12\x1e\n" +
 	"\n" +
-	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMs\"[\n" +
+	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\bf\x10g\"G\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\acounted\x18\x03 \x01(\bR\acounted*v\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequenceJ\x04\b\x03\x10\x04*v\n" +
 	"\fDiskEvidence\x12\f\n" +
 	"\bDISK_OWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -2,7 +2,9 @@ package pb
 
 import "slices"
 
-// AnchorReview is what the nodes' reports say about one anchor. An anchor that was emptied or restored counts against
+// AnchorReview is what the nodes' reports say about one anchor. At level 2, one that serves any node is warm, and holds every record.
+//
+// At level 1, an anchor that was emptied or restored counts against
 // its set's budget until every node of the set has written to it. A restore may look like a restart, so the anchor is
 // ok only once every node has written to it since it started, including the nodes that are down.
 type AnchorReview struct {
@@ -23,6 +25,7 @@ func (r AnchorReview) OK() bool { return r.Reported && r.Problem == "" && len(r.
 func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview) {
 	users := slices.DeleteFunc(slices.Clone(m.GetNodes()), func(n *NodeInfo) bool { return !slices.Contains(n.Anchors, name) })
 	var holdings []*AnchorHoldings
+	hasLives := false
 	var others []string // These nodes do not say themselves that the anchor stores their writes.
 	for _, node := range users {
 		report := first(ByID(s.GetNodes(), node.Id).GetAnchors(), func(a *AnchorStatus) bool { return a.Name == name })
@@ -36,13 +39,17 @@ func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview
 			continue
 		}
 		r.Reported = true
-		r.Answers = r.Answers || report.Problem == "" || report.Holdings != nil
+		hasLives = hasLives || report.Life != AnchorLifeState_LIFE_NONE
+		r.Answers = r.Answers || report.Problem == "" || report.Holdings != nil || hasLives
 		if report.Problem != "" {
 			r.Problem, r.Troubled = report.Problem, append(r.Troubled, node.Name)
 		}
 		if report.Holdings != nil {
 			holdings = append(holdings, report.Holdings)
 		}
+	}
+	if hasLives {
+		return r
 	}
 	// A node may not have noticed yet that the anchor has restarted, so the least favourable report counts.
 	for _, node := range others {

@@ -19,7 +19,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = under("shared", [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "transport"}, {"seal"}})
 	server = under("server", [][]string{
-		{"anchoradmin", "health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
+		{"anchor/quorum", "anchoradmin", "health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "setup"}}), []string{adminLibrary}, []string{library})

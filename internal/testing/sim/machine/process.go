@@ -27,6 +27,7 @@ type Machine struct {
 
 	world  *World
 	number uint32
+	memory *Disk
 }
 
 // NewMachine adds a machine whose clock is right.
@@ -123,10 +124,11 @@ func (p *Process) Pause() (resume func()) {
 // From now on nothing of it reaches a disk or the network. Each task is unwound by a panic in its wait.
 func (p *Process) Kill() { p.end(true) }
 
-// PowerOff kills the process without a word to its peers, and makes its disks lose power.
+// PowerOff kills the process without a word to its peers, makes its disks lose power, and clears its machine's memory.
 func (p *Process) PowerOff() {
 	if !p.dead {
 		p.end(false)
+		p.Machine.Reboot()
 		for _, d := range p.disks {
 			d.LosePower()
 		}

@@ -1,0 +1,100 @@
+package anchor
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+var errOtherLife = errors.New("it has restarted since it was inspected")
+
+// answerCall serves an admin's connection, which carries one call. Package anchoradmin has the other side.
+func (s *server) answerCall(conn *transport.Conn) error {
+	_, stop := transport.Watch(s.ctx, s.Runtime, conn, s.Timeout<<maxDoublings)
+	defer stop()
+	call := new(pb.AnchorCall)
+	if err := conn.Receive(call, transport.MaxFrame); err != nil {
+		return err
+	}
+	var report *pb.AnchorReport
+	if !s.do(func() { report = s.report(s.carryOut(conn.Peer(), call)) }) {
+		return nil
+	}
+	conn.Send(report)
+	_ = conn.Receive(call, transport.MaxFrame) // The caller hangs up once it has the report.
+	return nil
+}
+
+func (s *server) carryOut(caller pki.Identity, call *pb.AnchorCall) error {
+	switch action := call.Action.(type) {
+	case *pb.AnchorCall_Attest_:
+		return s.attest(action.Attest)
+	case *pb.AnchorCall_Prepare_:
+		return s.prepare(action.Prepare)
+	case *pb.AnchorCall_Start:
+		if !s.learnSet(action.Start, true) {
+			return errOtherSet
+		}
+		s.addressed(action.Start)
+		s.useLevel2()
+	case *pb.AnchorCall_Retire:
+		if caller.Role != pki.Admin {
+			return errors.New("only the first admin may retire a cluster")
+		}
+		s.retire(&pb.Retirement{Admin: caller.Name, TimeMs: s.Runtime.Now().UnixMilli(), Reason: action.Retire.GetReason()})
+	}
+	return nil
+}
+
+// id names what an admin's word is given for.
+func (s *server) id() uint64 {
+	if s.level() < pb.LivesLevel {
+		return s.boot.Load()
+	}
+	return uint64(s.life.Rank)
+}
+
+func (s *server) attest(word *pb.AnchorCall_Attest) error {
+	switch {
+	case s.state.Retirement != nil:
+		return errors.New("its cluster has been retired")
+	case word.GetLife() != s.id():
+		return errOtherLife
+	case s.level() < pb.LivesLevel:
+		s.clearCopies()
+		return nil
+	case s.life.State == quorum.Warm:
+		return nil
+	case !s.life.Filling():
+		return errors.New("another copy of it has taken its place")
+	case word.Budget > quorum.MaxAnchors || slices.ContainsFunc(word.First, func(n *pb.AnchorState_Node) bool { return n.Claimed > 0 || hasRun(n) }):
+		return errors.New("the word is malformed")
+	}
+	s.Logger.Warn("an admin has given the word for this anchor's disk", "disk", s.evidence, "budget", word.Budget)
+	s.mergeNodes(word.First)
+	s.life.Attest(uint8(word.Budget))
+	return nil
+}
+
+func (s *server) report(refusal error) *pb.AnchorReport {
+	r := &pb.AnchorReport{
+		Level: s.level(), Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
+		Remembers: s.memory.works(), AutoResume: s.AutoResume,
+	}
+	if refusal != nil {
+		r.Refusal = refusal.Error()
+	}
+	if s.storeLife(); s.life.State != 0 {
+		r.Life = s.describeLife()
+	}
+	for _, p := range s.peers {
+		if p != nil {
+			r.Peers = append(r.Peers, &pb.AnchorReport_Peer{Name: s.state.Set.Anchors[p.place].Name, Problem: p.problem})
+		}
+	}
+	return r
+}

@@ -1,0 +1,136 @@
+package anchor
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Memory is where a life outlasts its process, but not a reboot. No snapshot of a disk takes it back.
+type Memory struct {
+	// Dir must be in the machine's memory, and no other process may be using it.
+	Dir host.Dir
+	// Uptime is the time since the machine booted.
+	Uptime func() time.Duration
+	// Expiry ends a life that has had no process for so long, unless it is 0. A cluster that has been stopped then stays so.
+	Expiry time.Duration
+}
+
+// MemoryExpiry is the usual Memory.Expiry.
+const MemoryExpiry = time.Minute
+
+const (
+	// lifeFile has the format of a file of records. There is only one, since any state but the newest would be a rollback.
+	lifeFile = "life"
+	// aliveFile has the uptime at which a process last ran.
+	aliveFile = "alive"
+)
+
+// memory is the open files of a Memory. Its methods do nothing on nil.
+//
+// Invariant: if lifeFile is intact, it holds all that its life has told anyone.
+type memory struct {
+	*Memory
+	log         *slog.Logger
+	life, alive host.File // The first is nil after a failed write.
+}
+
+// openMemory also returns the state that an earlier process has left, or nil. An anchor goes without a memory that it can't use.
+func openMemory(c *Memory, log *slog.Logger) (*memory, *pb.AnchorState, error) {
+	if c == nil {
+		return nil, nil, nil
+	}
+	m := &memory{Memory: c, log: log}
+	remembered := m.read()
+	var err error
+	if remembered != nil {
+		m.life, err = c.Dir.Open(lifeFile)
+	} else {
+		m.life, err = c.Dir.Create(lifeFile)
+	}
+	if err == nil {
+		m.alive, err = c.Dir.Create(aliveFile)
+	}
+	if err == nil {
+		err = m.stamp()
+	}
+	if err != nil {
+		defer m.close()
+		return nil, remembered, m.giveUp(err)
+	}
+	return m, remembered, nil
+}
+
+func (m *memory) read() *pb.AnchorState {
+	stamp, _ := host.ReadFile(m.Dir, aliveFile) // Whatever can't be read is forgotten.
+	data, _ := host.ReadFile(m.Dir, lifeFile)
+	state, err := decodeState(data)
+	if err != nil || state == nil {
+		return nil
+	}
+	if m.Expiry != 0 && (len(stamp) != 8 || (m.Uptime()-time.Duration(binary.BigEndian.Uint64(stamp))).Abs() > m.Expiry) {
+		m.log.Warn("this anchor has been stopped for too long to go on with what it remembers", "limit", m.Expiry)
+		return nil
+	}
+	return state
+}
+
+func (m *memory) works() bool { return m != nil && m.life != nil }
+
+// store comes before the write to the disk, and so before any answer.
+func (m *memory) store(state *pb.AnchorState) error {
+	if !m.works() {
+		return nil
+	}
+	if _, err := m.life.WriteAt(encodeState(state), 0); err != nil {
+		return m.giveUp(err)
+	}
+	return nil
+}
+
+// giveUp removes the copy, which would fall behind. The anchor must stop if it can't.
+func (m *memory) giveUp(cause error) error {
+	m.log.Warn("cannot keep a copy in memory, so this anchor will be cold after a restart", "dir", m.Dir.String(), "error", cause)
+	if m.life != nil {
+		_ = m.life.Close()
+		m.life = nil
+	}
+	if err := m.Dir.Remove(lifeFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot write or remove the copy in memory: %w", errors.Join(cause, err))
+	}
+	return nil
+}
+
+func (m *memory) stamp() error {
+	if m.Expiry == 0 {
+		return nil
+	}
+	_, err := m.alive.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(m.Uptime())), 0)
+	return err
+}
+
+// keepAlive notes that a process runs, until ctx ends.
+func (m *memory) keepAlive(ctx context.Context, rt host.Runtime) {
+	for m != nil && m.Expiry != 0 && ctx.Err() == nil {
+		host.Sleep(ctx, rt, m.Expiry/60)
+		_ = m.stamp() // A failure can only end the life early.
+	}
+}
+
+func (m *memory) close() {
+	if m == nil {
+		return
+	}
+	for _, f := range []host.File{m.life, m.alive} {
+		if f != nil {
+			_ = f.Close()
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package anchor
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// An anchor greets each of its peers, at once when it has news, and otherwise twice in each time-out. A greeting and its
+// answer carry the level, the set, the ranks and any retirement. The answer to a life that is filling has the peer's state too.
+// A warm life needs no answers, but without them a firewall between the anchors would show only at the next reboot.
+
+var (
+	errMoved    = errors.New("it has moved")
+	errOtherSet = errors.New("it belongs to another set")
+	errReplaced = errors.New("it has been replaced")
+)
+
+// peer is another anchor of the set. All but wake belongs to the loop.
+type peer struct {
+	place   int
+	wake    host.Signal
+	problem string          // This is empty if it has answered the latest greeting.
+	greeted quorum.Standing // This is from its own latest greeting, less the ranks of others.
+}
+
+func (s *server) startPeers() {
+	s.peers = make([]*peer, s.life.Size)
+	for place := range s.peers {
+		if place != s.life.Place {
+			p := &peer{place: place, wake: s.Runtime.NewSignal(), problem: "not connected yet"}
+			s.peers[place] = p
+			s.goroutines.Go(func() { s.keepGreeting(p) })
+		}
+	}
+}
+
+func (s *server) wakePeers() {
+	for _, p := range s.peers {
+		if p != nil {
+			p.wake.Notify()
+		}
+	}
+}
+
+// keepGreeting runs one connection to a peer after another.
+func (s *server) keepGreeting(p *peer) {
+	for timeouts := 0; ; {
+		began := s.Runtime.Elapsed()
+		answered, err := s.greet(p, s.Timeout<<timeouts)
+		if answered {
+			timeouts = 0
+		} else if s.Runtime.Elapsed()-began >= s.Timeout<<timeouts {
+			timeouts = min(timeouts+1, maxDoublings) // Its disk may only be slow.
+		}
+		pause := s.Timeout / 2
+		if !s.do(func() {
+			if p.problem = err.Error(); s.life.Filling() {
+				pause = min(pause, 2*redialAfter)
+			}
+		}) {
+			return
+		}
+		if !errors.Is(err, errMoved) {
+			p.wake.Wait(s.ctx, host.Jitter(pause))
+		}
+	}
+}
+
+// greet runs one connection until it fails.
+func (s *server) greet(p *peer, timeout time.Duration) (answered bool, _ error) {
+	var dialed *pb.AnchorInfo
+	if !s.do(func() { dialed = s.state.Set.Anchors[p.place] }) {
+		return false, s.ctx.Err()
+	}
+	conn, err := transport.DialMachine(s.ctx, s.Runtime, s.Network, dialed.Address, pki.Identity{Role: pki.Anchor, Name: dialed.Name}, pb.Hello_ANCHOR_PEER, s.Timeout)
+	if err != nil {
+		return false, err
+	}
+	defer s.conns.Add(conn, nil)()
+	progress, stop := transport.Watch(s.ctx, s.Runtime, conn, timeout)
+	defer stop()
+	if _, err := conn.ReceiveHello(); err != nil {
+		return false, err
+	}
+	for {
+		var greeting *pb.AnchorGreeting
+		progress(s.Timeout << maxDoublings) // The anchor's own disk may be slow.
+		if !s.do(func() {
+			greeting = s.greeting()
+			// At level 1, only the finish of an upgrade may start a fill.
+			greeting.WantsNodes = s.life.Filling() && (s.level() >= pb.LivesLevel || s.life.State == quorum.Attested)
+		}) {
+			return answered, s.ctx.Err()
+		}
+		if greeting.Set.Anchors[p.place] != dialed {
+			return answered, errMoved
+		}
+		progress(timeout)
+		conn.Send(greeting)
+		answer := new(pb.AnchorGreeting)
+		if err := conn.Receive(answer, transport.MaxFrame); err != nil {
+			return answered, err
+		}
+		progress(s.Timeout << maxDoublings)
+		if answered = true; !s.do(func() { err = s.takeAnswer(p, greeting, answer) }) {
+			return answered, s.ctx.Err()
+		} else if err != nil {
+			return answered, err
+		}
+		p.wake.Wait(s.ctx, host.Jitter(s.Timeout/2))
+	}
+}
+
+func (s *server) greeting() *pb.AnchorGreeting {
+	return &pb.AnchorGreeting{Level: s.level(), Set: s.state.Set, Life: s.describeLife(), Retirement: s.state.Retirement}
+}
+
+// hear takes what a greeting and an answer have in common. It returns an error if the sender's life counts for nothing.
+// A replaced anchor that runs on must not outrank its successor.
+func (s *server) hear(name string, from *pb.AnchorGreeting) error {
+	if !s.learnSet(from.Set, false) || from.Set.Place(name) < 0 || name == s.Name {
+		return errOtherSet
+	}
+	if s.retire(from.Retirement); from.Level >= pb.LivesLevel {
+		s.useLevel2()
+	}
+	if s.replaced(from.Set.Place(name), from.Life.GetMoves()) {
+		return errReplaced
+	}
+	standing := standingOf(from.Life)
+	s.life.Hear(&standing.Ranks)
+	return nil
+}
+
+func (s *server) takeAnswer(p *peer, greeting, answer *pb.AnchorGreeting) error {
+	if err := s.hear(s.state.Set.Anchors[p.place].Name, answer); err != nil {
+		return err
+	}
+	if p.problem = ""; !greeting.WantsNodes || !s.life.Filling() {
+		return nil
+	}
+	// The word that init leaves is for the first start only, and this directory may be a snapshot from before that.
+	if s.state.FirstWord && slices.ContainsFunc(answer.Nodes, hasRun) {
+		s.state.FirstWord = false
+		s.beginLife()
+	}
+	standing := standingOf(answer.Life)
+	s.mergeNodes(answer.Nodes)
+	s.life.Copied(p.place, &standing)
+	return nil
+}
+
+// answerGreetings serves a peer's connection.
+func (s *server) answerGreetings(conn *transport.Conn) error {
+	progress, stop := transport.Watch(s.ctx, s.Runtime, conn, s.Timeout<<maxDoublings)
+	defer stop()
+	for {
+		greeting := new(pb.AnchorGreeting)
+		if err := conn.Receive(greeting, transport.MaxFrame); err != nil {
+			return err
+		}
+		progress(s.Timeout << maxDoublings)
+		var answer *pb.AnchorGreeting
+		if !s.do(func() { answer = s.answerGreeting(conn.Peer().Name, greeting) }) {
+			return nil
+		}
+		conn.Send(answer)
+	}
+}
+
+// answerGreeting notes the sender's rank, and copies the state in the same step.
+func (s *server) answerGreeting(name string, greeting *pb.AnchorGreeting) *pb.AnchorGreeting {
+	err := s.hear(name, greeting)
+	if errors.Is(err, errOtherSet) {
+		return new(pb.AnchorGreeting)
+	}
+	s.moves = max(s.moves, greeting.Set.Anchors[s.life.Place].Moves)
+	news := standingOf(greeting.Life)
+	news.Ranks = quorum.Ranks{}
+	if p := s.peers[greeting.Set.Place(name)]; err == nil && p.greeted != news {
+		p.greeted = news
+		p.wake.Notify()
+	}
+	answer := s.greeting()
+	if greeting.WantsNodes && s.life.Vouches() {
+		answer.Nodes = s.copyNodes()
+	}
+	return answer
+}

@@ -1,0 +1,63 @@
+package quorum
+
+// Life is an anchor's own side of the rules. Its keeper stores it, with the nodes' claims and records, before it answers anyone.
+type Life struct {
+	Standing
+	Size, Place int
+	// OwnDisk is set if nothing shows that the life began on another disk than its predecessor's.
+	OwnDisk bool
+	copied  Tally // These are the peers whose state it has merged with its own.
+}
+
+// Begin starts a cold life. Any rank that no other life has is safe, but one below the known rank of the place is outranked at once.
+func Begin(size, place int, rank Rank, known Ranks, ownDisk bool) Life {
+	l := Life{Standing: Standing{Rank: rank, State: Cold}, Size: size, Place: place, OwnDisk: ownDisk}
+	l.Ranks[place] = rank
+	l.Hear(&known)
+	return l
+}
+
+// Filling reports whether the life wants its peers' state.
+func (l *Life) Filling() bool { return l.State == Cold || l.State == Attested }
+
+// Vouches reports whether a peer may copy the life's state.
+func (s *Standing) Vouches() bool { return s.State == Attested || s.State == Warm }
+
+// Hear takes note of the ranks that a peer knows.
+func (l *Life) Hear(told *Ranks) {
+	if l.Ranks.merge(told); l.Ranks[l.Place] > l.Rank {
+		l.State, l.copied = Outranked, Tally{}
+	}
+}
+
+// Attest takes the admin's word.
+func (l *Life) Attest(budget uint8) {
+	if l.Filling() {
+		l.State, l.Budget = Attested, budget
+		l.judge()
+	}
+}
+
+// Copied counts a peer's answer, once the keeper has merged the state that came with it.
+// The peer must have known this life's rank by then, so that its later answers tell nodes of it.
+func (l *Life) Copied(place int, answer *Standing) {
+	if l.Hear(&answer.Ranks); l.Filling() && answer.Ranks[l.Place] == l.Rank {
+		l.copied.Add(place, answer)
+		l.judge()
+	}
+}
+
+func (l *Life) judge() {
+	if l.copied.Add(l.Place, &l.Standing); l.copied.intact() >= l.needs() {
+		l.State, l.Budget, l.OwnDisk, l.copied = Warm, 0, true, Tally{}
+	}
+}
+
+// needs is the number of intact lives that share a place with every majority. In a set of even size that is only half, and
+// two halves need not meet. That is safe if the predecessor is dead. It may not be, unless this life has its disk.
+func (l *Life) needs() int {
+	if !l.OwnDisk {
+		return Majority(l.Size)
+	}
+	return l.Size - Majority(l.Size) + 1
+}
