@@ -25,6 +25,7 @@ type Status struct {
 	UpgradeUnfinished bool   `json:"upgrade_unfinished,omitempty"`
 
 	BrokenLinks []BrokenLink `json:"broken_links,omitempty"`
+	Removals    []Removal    `json:"unfinished_removals,omitempty"`
 }
 
 // NodeStatus is one node.
@@ -125,6 +126,9 @@ func (s *Status) Problems() (problems []string) {
 	for _, a := range s.Anchors {
 		add(a.Problem != "", a.Name, a.Problem)
 	}
+	for _, r := range s.Removals {
+		add(true, r.Node, r.Problem)
+	}
 	for _, l := range s.BrokenLinks {
 		add(true, "the link from "+l.From+" to "+l.To, l.Problem)
 	}
@@ -169,7 +173,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name), anchorSlowness(m, info.Name)})
 	}
-	s.BrokenLinks = brokenLinks(m)
+	s.BrokenLinks, s.Removals = brokenLinks(m), unfinishedRemovals(m)
 	for _, info := range m.GetMap().GetShards() {
 		s.Shards = append(s.Shards, shardStatus(m, info))
 	}

@@ -96,7 +96,7 @@ func (a *author) reshape() {
 	admin.run(ok, "revoke", "revoked")
 	admin.run(ok, "node", "add", "--address", topology.PortsFrom(fixturePort+len(a.Machines()), 1)[0])
 	added := admin.spawn("serve", a.Path("node-4"))
-	admin.run(ok, "node", "remove", "node-3")
+	admin.run(ok, "node", "remove", "node-3", "--folder-destroyed")
 	admin.run(ok, "shard", "list", "--wait")
 	check(a.t, errors.Join(added.Stop(), a.Close(), os.RemoveAll(a.Path("node-3")), os.Remove(a.LogPath("node-3"))))
 	a.cluster = launch(a.t, a.Path(""))

@@ -65,7 +65,7 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 	if groups := c.balanced(); !slices.Contains(slices.Concat(groups...), "node-4") {
 		t.Fatalf("nothing has moved to the new node: %v", groups)
 	}
-	c.resize(ok, "node", "remove", "node-1").says("replicas left on node-1", "node-1 is removed")
+	c.resize(ok, "node", "remove", "node-1", "--folder-destroyed").says("replicas left on node-1", "node-1 is removed")
 	eventually(t, "node-1 has no store", func() bool { return len(must(os.ReadDir(c.Path("node-1/data/store")))) == 0 })
 	eventually(t, "node-1 takes no connection", func() bool {
 		conn, err := net.Dial("tcp", c.AdminProfile().Addresses[0])
@@ -76,15 +76,15 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 
 	check(t, c.Kill("node-2"))
 	c.addNode()
-	c.resize(ok, "node", "remove", "node-2")
-	c.resize(ok, "node", "remove", "node-2") // again
+	c.resize(ok, "node", "remove", "node-2", "--folder-destroyed")
+	c.resize(ok, "node", "remove", "node-2", "--folder-destroyed") // again
 	c.resize(failed, "node", "add", "--name", "node-2").says("never used again")
 	l.progress()
 
 	c.addNode()
 	reader := c.client() // its profile names only the first three nodes
 	must(reader.Head(patient(t), "load/0"))
-	c.resize(ok, "node", "remove", "node-3")
+	c.resize(ok, "node", "remove", "node-3", "--folder-destroyed")
 	for _, nodes := range c.balanced() {
 		if slices.Sort(nodes); !slices.Equal(nodes, []string{"node-4", "node-5", "node-6"}) {
 			t.Fatalf("a group lives on %v", nodes)
@@ -320,7 +320,7 @@ func TestASetOfAnchorsIsGivenUp(t *testing.T) {
 	eventually(t, "a node is added", func() bool { return c.admin().spawn("node", "add").code() == ok })
 	check(t, c.Adopt())
 	c.resize(failed, remove...).says("node-1 uses anchor-1")
-	c.resize(ok, "node", "remove", "node-1")
+	c.resize(ok, "node", "remove", "node-1", "--folder-destroyed")
 	c.each(append(old, "node-1"), c.Kill)
 
 	c.resize(usage, "anchor", "remove")

@@ -182,7 +182,7 @@ func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	grown := zoned(t, ports.Addresses[:7])
 	c.resize(ok, "node", "add", "--topology", grown).says("node-4")
 	check(t, c.Adopt())
-	c.resize(ok, "node", "remove", "node-1")
+	c.resize(ok, "node", "remove", "node-1", "--folder-destroyed")
 	c.resize(failed, "node", "add", "--topology", grown).says("skipping the node at "+ports.Addresses[3], "no new node")
 
 	// The backup has never heard of node-4.

@@ -3,15 +3,12 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -92,56 +89,4 @@ func missingNodes(cmd *cobra.Command, m *pb.ClusterMap, topologyFile, dir string
 		return nil, errors.New("that topology has no new node")
 	}
 	return nodes, nil
-}
-
-func nodeRemoveCommand() *cobra.Command {
-	return resizeCommand(&cobra.Command{
-		Use:   "remove NAME",
-		Short: "Move a node's replicas elsewhere, and take it out of the cluster",
-		Long: `Move a node's replicas elsewhere, whether it is alive or dead, and then take it out of the cluster for good.
-Once it has begun, the cluster finishes the job even if this command is interrupted. The time-out runs only while nothing advances.`,
-		Args: arguments("NAME"),
-	}, func(r *resizing, args []string) error {
-		name := args[0]
-		if name == "" {
-			return usageErrorf("NAME is empty")
-		}
-		before, err := r.resizer.Change(r.ctx, nil)
-		if err != nil {
-			return err
-		}
-		if err := topology.CheckRenamed(before, name); err != nil {
-			return err
-		}
-		if wait := r.resizer.PrepareRemoval(r.ctx, before, name); wait > 0 {
-			note(r.cmd, "waiting %s, so that the idle clients of a dead node can still find %s", wait.Round(time.Second), name)
-			r.timer.Reset(wait + r.timeout)
-			host.Sleep(r.ctx, host.Real, wait)
-		}
-		if _, err := r.resizer.Change(r.ctx, &pb.MapChange{RemoveNode: name}); err != nil {
-			return err
-		}
-		node, left := before.NodeNamed(name), 0
-		_, err = r.follow(func(m *pb.ClusterMap) (bool, error) {
-			if now := len(m.FirstPromises(node.GetId())); now != left && now > 0 {
-				note(r.cmd, "replicas left on %s: %d", name, now)
-				left = now
-			}
-			return m.Removed(name), nil
-		})
-		if err != nil {
-			return fmt.Errorf("%s is not removed yet: %w", name, err)
-		}
-		if r.piped != nil {
-			note(r.cmd, "%v, so take the node's address out of it yourself", errPiped)
-		} else if err := r.resizer.Forget(r.ctx, node.GetAddress()); err != nil {
-			note(r.cmd, "its address is still in the profile: %v", err)
-		}
-		if r.dir != "" {
-			if err := deploy.RemoveAbandoned(r.dir); err != nil {
-				note(r.cmd, "cannot clear away the keys that an interrupted node add may have left: %v", err)
-			}
-		}
-		return r.print(r.cmd, map[string]any{"removed": name}, name+" is removed. Switch it off, and destroy its folder, which holds the root keys.")
-	})
 }

@@ -77,7 +77,11 @@ func describeStatus(s *admin.Status) string {
 	}
 	machines.row("MACHINE", "ADDRESS", "STATE")
 	for _, n := range s.Nodes {
-		machines.row(n.Name, n.Address, machineState(n.Problem, n.Slow))
+		shown := machineState(n.Problem, n.Slow)
+		if n.Leaving && n.Problem == "" {
+			shown = "leaving"
+		}
+		machines.row(n.Name, n.Address, shown)
 	}
 	for _, a := range s.Anchors {
 		machines.row(a.Name, a.Address, machineState(a.Problem, a.Slow))

@@ -21,21 +21,40 @@ const (
 
 // PrepareRemoval returns how long a node must stay for the sake of such clients. If it has vanished itself, that is noted in the map.
 // It never stands in the way of a removal: if the cluster can't say or note these things, nothing waits.
-func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name string) time.Duration {
+// If the node answers, it also returns the root keys in its folder, of which some may not be in use yet.
+func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name string) (time.Duration, *pb.RemovedFolder) {
 	node := m.NodeNamed(name)
-	if node == nil || node.Leaving {
-		return 0
+	if node == nil {
+		return 0, nil
 	}
 	status, err := r.pool.ClusterStatus(ctx)
 	now, known := r.pool.Now()
 	if err != nil || !known {
-		return 0
+		return 0, nil
 	}
-	if pb.ByID(status.Nodes, node.Id).GetClockMs() == 0 {
-		_, _ = r.Change(ctx, &pb.MapChange{Values: []*pb.Value{vanished(now)}})
-		return 0
+	report := pb.ByID(status.Nodes, node.Id)
+	if report.GetClockMs() == 0 {
+		if !node.Leaving {
+			_, _ = r.Change(ctx, &pb.MapChange{Values: []*pb.Value{vanished(now)}})
+		}
+		return 0, nil
 	}
-	return mustStay(m, node.Id, now)
+	folder := &pb.RemovedFolder{RootKeys: report.Identity.GetRootKeys()}
+	if node.Leaving {
+		return 0, folder
+	}
+	return mustStay(m, node.Id, now), folder
+}
+
+// RootKeyChangedSince reports whether the cluster has recorded the root keys of a removed node, and now uses another.
+func (r *Resizer) RootKeyChangedSince(ctx context.Context, name string) (bool, error) {
+	status, err := r.pool.CurrentStatus(ctx)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(status.Map.FormerNodes, func(n *pb.NodeInfo) bool {
+		return n.Name == name && n.Folder != nil && status.Keyring != nil && !n.Folder.Holds(status.Keyring.Root)
+	}), nil
 }
 
 func vanished(now time.Time) *pb.Value {

@@ -27,7 +27,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	least := min(b.TakenMs, now.UnixMilli())
 	m := &pb.ClusterMap{Version: old.Version + 1, Anchors: machines.Anchors, Settings: old.Settings.CloneVT(), Values: slices.Clone(old.Values)}
 	for _, n := range slices.Concat(old.FormerNodes, old.Nodes) {
-		m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name})
+		m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name, Folder: n.Folder})
 	}
 	for i, n := range machines.Nodes {
 		m.Nodes = append(m.Nodes, n.CloneVT())

@@ -25,7 +25,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	d := draft{old.CloneVT(), old.Version + 1}
 	d.Settings = cmp.Or(c.Settings, d.Settings)
 	err := errors.Join(
-		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c.RemoveNode),
+		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c), d.keepNode(c.KeepNode),
 		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split), d.readdress(c.Readdress),
 	)
 	Redate(d.ClusterMap, c.Redate)
@@ -152,33 +152,6 @@ func (d draft) addNode(n *pb.NodeInfo) error {
 	}
 	d.Nodes = append(d.Nodes, n)
 	return nil
-}
-
-func (d draft) removeNode(name string) error {
-	if name == "" || d.Removed(name) {
-		return nil
-	}
-	n := d.NodeNamed(name)
-	if n == nil {
-		return fmt.Errorf("the cluster has no node %q", name)
-	}
-	n.Leaving = true
-	staying := slices.DeleteFunc(slices.Clone(d.Nodes), (*pb.NodeInfo).GetLeaving)
-	if want := max(int(d.Settings.Replicas), 1); len(staying) < want {
-		return fmt.Errorf("a shard has %d replicas, and only %d nodes would be left: add a node first", want, len(staying))
-	}
-	return nil
-}
-
-// dismiss removes the nodes that are leaving, and have no replica left.
-func (d draft) dismiss() {
-	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *pb.NodeInfo) bool {
-		gone := n.Leaving && len(d.FirstPromises(n.Id)) == 0
-		if gone {
-			d.FormerNodes = append(d.FormerNodes, &pb.NodeInfo{Id: n.Id, Name: n.Name, Address: n.Address, Moves: n.Moves})
-		}
-		return gone
-	})
 }
 
 // NextShard is the ID that a new shard gets.

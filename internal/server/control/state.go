@@ -50,7 +50,9 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (re
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
 	state.Map = cmp.Or(state.Map, call.FirstMap)
 	if call.Change != nil && state.Map != nil {
-		state.Map, refusal = Changed(state.Map, call.Change)
+		old := state.Map
+		state.Map, refusal = Changed(old, call.Change)
+		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
 	revise(state, call, keyring, version)
 	return refusal

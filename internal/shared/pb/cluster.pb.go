@@ -235,16 +235,19 @@ func (x *Value) GetData() []byte {
 }
 
 type NodeInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // from 1
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Anchors       []string               `protobuf:"bytes,5,rep,name=anchors,proto3" json:"anchors,omitempty"`  // names
-	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is removed once it has no replica
-	Moves         uint32                 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`     // how often its address has changed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // from 1
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Anchors []string               `protobuf:"bytes,5,rep,name=anchors,proto3" json:"anchors,omitempty"`  // names
+	Leaving bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is removed once it has no replica
+	Moves   uint32                 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`     // how often its address has changed
+	// These need feature level 2.
+	Folder            *RemovedFolder `protobuf:"bytes,410,opt,name=folder,proto3" json:"folder,omitempty"` // only if it is leaving, or was removed
+	CancelledRemovals uint32         `protobuf:"varint,411,opt,name=cancelled_removals,json=cancelledRemovals,proto3" json:"cancelled_removals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -326,6 +329,73 @@ func (x *NodeInfo) GetMoves() uint32 {
 	return 0
 }
 
+func (x *NodeInfo) GetFolder() *RemovedFolder {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+func (x *NodeInfo) GetCancelledRemovals() uint32 {
+	if x != nil {
+		return x.CancelledRemovals
+	}
+	return 0
+}
+
+// RemovedFolder is what is known of the folder of a node that is leaving, or was removed.
+type RemovedFolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RootKeys      []string               `protobuf:"bytes,1,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"` // the IDs of those that it has, in order; none once it is destroyed
+	Destroyed     bool                   `protobuf:"varint,2,opt,name=destroyed,proto3" json:"destroyed,omitempty"`              // by an admin's word
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedFolder) Reset() {
+	*x = RemovedFolder{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedFolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedFolder) ProtoMessage() {}
+
+func (x *RemovedFolder) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedFolder.ProtoReflect.Descriptor instead.
+func (*RemovedFolder) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RemovedFolder) GetRootKeys() []string {
+	if x != nil {
+		return x.RootKeys
+	}
+	return nil
+}
+
+func (x *RemovedFolder) GetDestroyed() bool {
+	if x != nil {
+		return x.Destroyed
+	}
+	return false
+}
+
 // NewAddress says that a node or an anchor has moved, with its data.
 type NewAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +408,7 @@ type NewAddress struct {
 
 func (x *NewAddress) Reset() {
 	*x = NewAddress{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +420,7 @@ func (x *NewAddress) String() string {
 func (*NewAddress) ProtoMessage() {}
 
 func (x *NewAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +433,7 @@ func (x *NewAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddress.ProtoReflect.Descriptor instead.
 func (*NewAddress) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NewAddress) GetName() string {
@@ -399,7 +469,7 @@ type AnchorInfo struct {
 
 func (x *AnchorInfo) Reset() {
 	*x = AnchorInfo{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +481,7 @@ func (x *AnchorInfo) String() string {
 func (*AnchorInfo) ProtoMessage() {}
 
 func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +494,7 @@ func (x *AnchorInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorInfo.ProtoReflect.Descriptor instead.
 func (*AnchorInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnchorInfo) GetName() string {
@@ -472,7 +542,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +554,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +567,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardInfo) GetId() uint32 {
@@ -574,7 +644,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Origin) GetMembers() []*Member {
@@ -628,7 +698,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +710,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +723,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -686,19 +756,22 @@ func (x *Member) GetLeaving() bool {
 
 // MapChange takes effect whole, or not at all. One that is in force already changes nothing.
 type MapChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfVersion     *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Values        []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
-	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	AddNode       *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
-	RemoveNode    string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
-	Anchors       []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"` // new ones, or new addresses
-	Shards        []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`   // each replaces the one with its ID and version, or is new
-	DropShards    []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
-	Settle        *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
-	Split         uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
-	Readdress     []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`
-	RemoveAnchors []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IfVersion         *uint64                `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Values            []*Value               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"` // one with no data is deleted
+	Settings          *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	AddNode           *NodeInfo              `protobuf:"bytes,4,opt,name=add_node,json=addNode,proto3" json:"add_node,omitempty"` // without an ID
+	RemoveNode        string                 `protobuf:"bytes,5,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	RemovedFolder     *RemovedFolder         `protobuf:"bytes,410,opt,name=removed_folder,json=removedFolder,proto3" json:"removed_folder,omitempty"`                    // comes with remove_node; needs feature level 2
+	SeenCancellations *uint32                `protobuf:"varint,412,opt,name=seen_cancellations,json=seenCancellations,proto3,oneof" json:"seen_cancellations,omitempty"` // comes with remove_node, which is refused if the node has had more since
+	KeepNode          string                 `protobuf:"bytes,411,opt,name=keep_node,json=keepNode,proto3" json:"keep_node,omitempty"`                                   // cancels its removal; needs feature level 2
+	Anchors           []*AnchorInfo          `protobuf:"bytes,6,rep,name=anchors,proto3" json:"anchors,omitempty"`                                                       // new ones, or new addresses
+	Shards            []*ShardInfo           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`                                                         // each replaces the one with its ID and version, or is new
+	DropShards        []uint32               `protobuf:"varint,8,rep,packed,name=drop_shards,json=dropShards,proto3" json:"drop_shards,omitempty"`
+	Settle            *MapChange_Settle      `protobuf:"bytes,9,opt,name=settle,proto3" json:"settle,omitempty"` // the group's log has the members that this version of the shard asks for
+	Split             uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
+	Readdress         []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`
+	RemoveAnchors     []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
 	// These act only until a restored cluster has its date:
 	Redate         *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
 	FinalDate      bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
@@ -709,7 +782,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +794,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +807,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapChange) GetIfVersion() uint64 {
@@ -768,6 +841,27 @@ func (x *MapChange) GetAddNode() *NodeInfo {
 func (x *MapChange) GetRemoveNode() string {
 	if x != nil {
 		return x.RemoveNode
+	}
+	return ""
+}
+
+func (x *MapChange) GetRemovedFolder() *RemovedFolder {
+	if x != nil {
+		return x.RemovedFolder
+	}
+	return nil
+}
+
+func (x *MapChange) GetSeenCancellations() uint32 {
+	if x != nil && x.SeenCancellations != nil {
+		return *x.SeenCancellations
+	}
+	return 0
+}
+
+func (x *MapChange) GetKeepNode() string {
+	if x != nil {
+		return x.KeepNode
 	}
 	return ""
 }
@@ -856,7 +950,7 @@ type MapNews struct {
 
 func (x *MapNews) Reset() {
 	*x = MapNews{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +962,7 @@ func (x *MapNews) String() string {
 func (*MapNews) ProtoMessage() {}
 
 func (x *MapNews) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +975,7 @@ func (x *MapNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
 func (*MapNews) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MapNews) GetVersion() uint64 {
@@ -941,7 +1035,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1047,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1060,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetRotateEveryMs() int64 {
@@ -1086,7 +1180,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1192,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1205,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Keyring) GetSecret() []byte {
@@ -1198,7 +1292,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1304,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1317,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControlState) GetKeyring() *Keyring {
@@ -1283,7 +1377,7 @@ type ControlCall struct {
 
 func (x *ControlCall) Reset() {
 	*x = ControlCall{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1389,7 @@ func (x *ControlCall) String() string {
 func (*ControlCall) ProtoMessage() {}
 
 func (x *ControlCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1402,7 @@ func (x *ControlCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall.ProtoReflect.Descriptor instead.
 func (*ControlCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlCall) GetRotate() *ControlCall_Rotate {
@@ -1365,7 +1459,7 @@ type RotateKeys struct {
 
 func (x *RotateKeys) Reset() {
 	*x = RotateKeys{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1471,7 @@ func (x *RotateKeys) String() string {
 func (*RotateKeys) ProtoMessage() {}
 
 func (x *RotateKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1484,7 @@ func (x *RotateKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeys.ProtoReflect.Descriptor instead.
 func (*RotateKeys) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RotateKeys) GetFrom() uint64 {
@@ -1416,7 +1510,7 @@ type ClusterStatusCall struct {
 
 func (x *ClusterStatusCall) Reset() {
 	*x = ClusterStatusCall{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1522,7 @@ func (x *ClusterStatusCall) String() string {
 func (*ClusterStatusCall) ProtoMessage() {}
 
 func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1535,7 @@ func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusCall.ProtoReflect.Descriptor instead.
 func (*ClusterStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatusCall) GetTestLinks() bool {
@@ -1461,7 +1555,7 @@ type NodeStatusCall struct {
 
 func (x *NodeStatusCall) Reset() {
 	*x = NodeStatusCall{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1567,7 @@ func (x *NodeStatusCall) String() string {
 func (*NodeStatusCall) ProtoMessage() {}
 
 func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1580,7 @@ func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatusCall.ProtoReflect.Descriptor instead.
 func (*NodeStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatusCall) GetOfNode() uint32 {
@@ -1520,7 +1614,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1626,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1639,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1617,7 +1711,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1723,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1736,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatus) GetId() uint32 {
@@ -1706,7 +1800,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1812,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1825,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1875,7 +1969,7 @@ type AnchorStatus struct {
 
 func (x *AnchorStatus) Reset() {
 	*x = AnchorStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1981,7 @@ func (x *AnchorStatus) String() string {
 func (*AnchorStatus) ProtoMessage() {}
 
 func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1994,7 @@ func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorStatus.ProtoReflect.Descriptor instead.
 func (*AnchorStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AnchorStatus) GetName() string {
@@ -1963,7 +2057,7 @@ type AnchorHoldings struct {
 
 func (x *AnchorHoldings) Reset() {
 	*x = AnchorHoldings{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2069,7 @@ func (x *AnchorHoldings) String() string {
 func (*AnchorHoldings) ProtoMessage() {}
 
 func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2082,7 @@ func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorHoldings.ProtoReflect.Descriptor instead.
 func (*AnchorHoldings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AnchorHoldings) GetWritten() []string {
@@ -2023,7 +2117,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2129,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2142,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -2131,7 +2225,7 @@ type MapChange_Settle struct {
 
 func (x *MapChange_Settle) Reset() {
 	*x = MapChange_Settle{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2237,7 @@ func (x *MapChange_Settle) String() string {
 func (*MapChange_Settle) ProtoMessage() {}
 
 func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2250,7 @@ func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange_Settle.ProtoReflect.Descriptor instead.
 func (*MapChange_Settle) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *MapChange_Settle) GetShard() uint32 {
@@ -2183,7 +2277,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2289,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2302,7 @@ func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall_Rotate.ProtoReflect.Descriptor instead.
 func (*ControlCall_Rotate) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ControlCall_Rotate) GetFrom() uint64 {
@@ -2244,7 +2338,7 @@ const file_cluster_proto_rawDesc = "" +
 	"last_shard\x18\b \x01(\rR\tlastShard\"/\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa6\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2252,7 +2346,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
 	"\aanchors\x18\x05 \x03(\tR\aanchors\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x14\n" +
-	"\x05moves\x18\a \x01(\rR\x05moves\"P\n" +
+	"\x05moves\x18\a \x01(\rR\x05moves\x122\n" +
+	"\x06folder\x18\x9a\x03 \x01(\v2\x19.ledgerlock.RemovedFolderR\x06folder\x12.\n" +
+	"\x12cancelled_removals\x18\x9b\x03 \x01(\rR\x11cancelledRemovals\"J\n" +
+	"\rRemovedFolder\x12\x1b\n" +
+	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12\x1c\n" +
+	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"P\n" +
 	"\n" +
 	"NewAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2281,7 +2380,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xc8\x05\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xf5\x06\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -2289,7 +2388,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\v2\x14.ledgerlock.SettingsR\bsettings\x12/\n" +
 	"\badd_node\x18\x04 \x01(\v2\x14.ledgerlock.NodeInfoR\aaddNode\x12\x1f\n" +
 	"\vremove_node\x18\x05 \x01(\tR\n" +
-	"removeNode\x120\n" +
+	"removeNode\x12A\n" +
+	"\x0eremoved_folder\x18\x9a\x03 \x01(\v2\x19.ledgerlock.RemovedFolderR\rremovedFolder\x123\n" +
+	"\x12seen_cancellations\x18\x9c\x03 \x01(\rH\x01R\x11seenCancellations\x88\x01\x01\x12\x1c\n" +
+	"\tkeep_node\x18\x9b\x03 \x01(\tR\bkeepNode\x120\n" +
 	"\aanchors\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12-\n" +
 	"\x06shards\x18\a \x03(\v2\x15.ledgerlock.ShardInfoR\x06shards\x12\x1f\n" +
 	"\vdrop_shards\x18\b \x03(\rR\n" +
@@ -2306,7 +2408,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
-	"\v_if_version\"\xab\x01\n" +
+	"\v_if_versionB\x15\n" +
+	"\x13_seen_cancellations\"\xab\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
@@ -2454,93 +2557,96 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cluster_proto_goTypes = []any{
 	(AnchorLifeState)(0),       // 0: ledgerlock.AnchorLifeState
 	(*ClusterMap)(nil),         // 1: ledgerlock.ClusterMap
 	(*Value)(nil),              // 2: ledgerlock.Value
 	(*NodeInfo)(nil),           // 3: ledgerlock.NodeInfo
-	(*NewAddress)(nil),         // 4: ledgerlock.NewAddress
-	(*AnchorInfo)(nil),         // 5: ledgerlock.AnchorInfo
-	(*ShardInfo)(nil),          // 6: ledgerlock.ShardInfo
-	(*Origin)(nil),             // 7: ledgerlock.Origin
-	(*Member)(nil),             // 8: ledgerlock.Member
-	(*MapChange)(nil),          // 9: ledgerlock.MapChange
-	(*MapNews)(nil),            // 10: ledgerlock.MapNews
-	(*Settings)(nil),           // 11: ledgerlock.Settings
-	(*Keyring)(nil),            // 12: ledgerlock.Keyring
-	(*ControlState)(nil),       // 13: ledgerlock.ControlState
-	(*ControlCall)(nil),        // 14: ledgerlock.ControlCall
-	(*RotateKeys)(nil),         // 15: ledgerlock.RotateKeys
-	(*ClusterStatusCall)(nil),  // 16: ledgerlock.ClusterStatusCall
-	(*NodeStatusCall)(nil),     // 17: ledgerlock.NodeStatusCall
-	(*ClusterStatus)(nil),      // 18: ledgerlock.ClusterStatus
-	(*ShardStatus)(nil),        // 19: ledgerlock.ShardStatus
-	(*NodeStatus)(nil),         // 20: ledgerlock.NodeStatus
-	(*AnchorStatus)(nil),       // 21: ledgerlock.AnchorStatus
-	(*AnchorHoldings)(nil),     // 22: ledgerlock.AnchorHoldings
-	(*ReplicaStatus)(nil),      // 23: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 24: ledgerlock.MapChange.Settle
-	(*ControlCall_Rotate)(nil), // 25: ledgerlock.ControlCall.Rotate
-	(*Loss)(nil),               // 26: ledgerlock.Loss
-	(*Release)(nil),            // 27: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 28: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 29: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 30: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 31: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 32: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 33: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 34: ledgerlock.ReplicaFigures
+	(*RemovedFolder)(nil),      // 4: ledgerlock.RemovedFolder
+	(*NewAddress)(nil),         // 5: ledgerlock.NewAddress
+	(*AnchorInfo)(nil),         // 6: ledgerlock.AnchorInfo
+	(*ShardInfo)(nil),          // 7: ledgerlock.ShardInfo
+	(*Origin)(nil),             // 8: ledgerlock.Origin
+	(*Member)(nil),             // 9: ledgerlock.Member
+	(*MapChange)(nil),          // 10: ledgerlock.MapChange
+	(*MapNews)(nil),            // 11: ledgerlock.MapNews
+	(*Settings)(nil),           // 12: ledgerlock.Settings
+	(*Keyring)(nil),            // 13: ledgerlock.Keyring
+	(*ControlState)(nil),       // 14: ledgerlock.ControlState
+	(*ControlCall)(nil),        // 15: ledgerlock.ControlCall
+	(*RotateKeys)(nil),         // 16: ledgerlock.RotateKeys
+	(*ClusterStatusCall)(nil),  // 17: ledgerlock.ClusterStatusCall
+	(*NodeStatusCall)(nil),     // 18: ledgerlock.NodeStatusCall
+	(*ClusterStatus)(nil),      // 19: ledgerlock.ClusterStatus
+	(*ShardStatus)(nil),        // 20: ledgerlock.ShardStatus
+	(*NodeStatus)(nil),         // 21: ledgerlock.NodeStatus
+	(*AnchorStatus)(nil),       // 22: ledgerlock.AnchorStatus
+	(*AnchorHoldings)(nil),     // 23: ledgerlock.AnchorHoldings
+	(*ReplicaStatus)(nil),      // 24: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 25: ledgerlock.MapChange.Settle
+	(*ControlCall_Rotate)(nil), // 26: ledgerlock.ControlCall.Rotate
+	(*Loss)(nil),               // 27: ledgerlock.Loss
+	(*Release)(nil),            // 28: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 29: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 30: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 31: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 32: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 33: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 34: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 35: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
-	5,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
-	6,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
-	11, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
+	6,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
+	7,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
+	12, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	8,  // 6: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
-	7,  // 7: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	26, // 8: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
-	8,  // 9: ledgerlock.Origin.members:type_name -> ledgerlock.Member
-	2,  // 10: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	11, // 11: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
-	3,  // 12: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
-	5,  // 13: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
-	6,  // 14: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	24, // 15: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	4,  // 16: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	27, // 17: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
-	1,  // 18: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	4,  // 19: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
-	12, // 20: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	1,  // 21: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	25, // 22: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	9,  // 23: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 24: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	12, // 25: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	1,  // 26: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	20, // 27: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	19, // 28: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	28, // 29: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	4,  // 30: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	21, // 31: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	23, // 32: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	29, // 33: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	30, // 34: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	31, // 35: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	32, // 36: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	22, // 37: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	32, // 38: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 39: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	33, // 40: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	34, // 41: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	12, // 42: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 6: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
+	9,  // 7: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
+	8,  // 8: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
+	27, // 9: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	9,  // 10: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	2,  // 11: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
+	12, // 12: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	3,  // 13: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
+	4,  // 14: ledgerlock.MapChange.removed_folder:type_name -> ledgerlock.RemovedFolder
+	6,  // 15: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	7,  // 16: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	25, // 17: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	5,  // 18: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
+	28, // 19: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	1,  // 20: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	5,  // 21: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
+	13, // 22: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 23: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	26, // 24: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 25: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 26: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	13, // 27: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	1,  // 28: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	21, // 29: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	20, // 30: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	29, // 31: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 32: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	22, // 33: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 34: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	30, // 35: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	31, // 36: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	32, // 37: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	33, // 38: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	23, // 39: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	33, // 40: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 41: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	34, // 42: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	35, // 43: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 44: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2553,17 +2659,17 @@ func file_cluster_proto_init() {
 	file_health_proto_init()
 	file_identity_proto_init()
 	file_links_proto_init()
-	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

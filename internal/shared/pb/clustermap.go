@@ -46,17 +46,18 @@ func (m *ClusterMap) Removed(name string) bool {
 	return slices.ContainsFunc(m.GetFormerNodes(), func(n *NodeInfo) bool { return n.Name == name })
 }
 
-// NodesEdition orders the sets of nodes that stay, even across a restore. A node counts once when it is added, and again when it starts to leave.
+// NodesEdition orders the sets of nodes that stay, even across a restore. A node counts once when it is added, and again when it starts to leave,
+// or stays after all.
 func (m *ClusterMap) NodesEdition() uint64 {
 	edition := uint64(m.GetSettings().GetFirstEpoch())<<32 + uint64(len(m.GetNodes())+2*len(m.GetFormerNodes()))
 	for _, n := range m.GetNodes() {
 		if n.Leaving {
 			edition++
 		}
-		edition += uint64(n.Moves)
+		edition += uint64(n.Moves + 2*n.CancelledRemovals)
 	}
 	for _, n := range m.GetFormerNodes() {
-		edition += uint64(n.Moves)
+		edition += uint64(n.Moves + 2*n.CancelledRemovals)
 	}
 	return edition
 }

@@ -14,11 +14,11 @@ var resizeSteps = []struct {
 }{
 	{"node added", (*run).addNode},
 	{"shards split", func(r *run) { r.operate("shard", "split", "--to", fmt.Sprint(2*r.Nodes)) }},
-	{"live node removed", func(r *run) { r.operate("node", "remove", "node-1") }},
+	{"live node removed", func(r *run) { r.operate("node", "remove", "node-1", "--folder-destroyed") }},
 	{"another node added", (*run).addNode},
 	{"dead node removed", func(r *run) {
 		r.must(r.cluster.Kill("node-2"))
-		r.operate("node", "remove", "node-2")
+		r.operate("node", "remove", "node-2", "--folder-destroyed")
 	}},
 	{"anchor replaced", func(r *run) {
 		r.must(r.cluster.Kill("anchor-1"))

@@ -184,10 +184,28 @@ func (a reshaper) removeNode() {
 		}
 		s.note("reshape: node died")
 	}
-	if s.removals++; a.change(&pb.MapChange{RemoveNode: m.Name}) {
+	removal := &pb.MapChange{
+		RemoveNode: m.Name, RemovedFolder: &pb.RemovedFolder{Destroyed: s.Chance(0.8)}, SeenCancellations: new(s.current.NodeNamed(m.Name).GetCancelledRemovals()),
+	}
+	if s.removals++; a.change(removal) {
 		s.note("reshape: node removed")
+		if !dies && s.Chance(0.3) {
+			a.cancelRemoval(m)
+		}
 	} else if dies {
 		s.failf("%s is dead, and was not removed", m.Name)
+	}
+}
+
+// cancelRemoval tries to keep a node whose replicas may be moving. The map must say whether that has worked.
+func (a reshaper) cancelRemoval(m *member) {
+	host.Sleep(context.Background(), a.process, a.elections(0.01, 3))
+	knewOfLevel := a.current.LevelInUse() >= 2
+	if kept := a.change(&pb.MapChange{KeepNode: m.Name}); kept && knewOfLevel {
+		if n := a.current.NodeNamed(m.Name); n == nil || n.Leaving {
+			a.failf("the removal of %s was cancelled, and goes on", m.Name)
+		}
+		a.note("reshape: removal cancelled")
 	}
 }
 

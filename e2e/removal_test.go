@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// Node-4 has not started, so the replicas of node-1 have nowhere to go.
+func TestAPendingRemovalShowsInTheStatusAndCanBeCancelled(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	c.resize(ok, "node", "add", "--dir", c.Path(""))
+	c.admin().run(failed, "node", "remove", "node-1", "--timeout", "3s").says("not removed yet", "node remove node-1 --cancel")
+	c.admin().run(failed, "status", "--strict").says("leaving", "node-1: it is being removed")
+
+	c.resize(usage, "node", "remove", "node-1", "--cancel", "--folder-destroyed")
+	c.resize(failed, "node", "remove", "node-9", "--cancel").says(`no node "node-9"`)
+	c.resize(ok, "node", "remove", "node-1", "--cancel").says("node-1 stays")
+	check(t, c.Adopt())
+	if groups := c.balanced(); !slices.Contains(slices.Concat(groups...), "node-1") {
+		t.Errorf("node-1 has lost all its replicas: %v", groups)
+	}
+	c.flawless()
+}
+
+func TestARemovalIsUnfinishedUntilItsFolderIsDestroyed(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4})
+	c.resize(ok, "node", "remove", "node-4").says("node-4 is removed", "unfinished", "node remove node-4 --folder-destroyed")
+	c.resize(failed, "node", "remove", "node-4", "--cancel").says("can't be undone")
+	c.admin().run(ok, "status", "--wait", "1m")
+	c.admin().run(failed, "status", "--strict").says("node-4: its removal is unfinished")
+	c.resize(ok, "node", "remove", "node-4", "--folder-destroyed", "--json").says(`"finished":true`)
+	c.flawless()
+}
+
+func TestARemovalIsFinishedByARootKeyThatItsFolderLacks(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4})
+	giveKey := func(nodes ...string) string {
+		key := seal.NewRootKey()
+		for _, name := range nodes {
+			path := filepath.Join(c.Path(name), folder.RootKeysFile)
+			check(t, os.WriteFile(path, append(read(path), "\n"+key.Line()+"\n"...), 0o600))
+		}
+		eventually(t, "the nodes have the key", func() bool {
+			status := must(c.client().Admin().RootKeys(patient(t)))
+			return slices.Contains(status.Nodes[len(status.Nodes)-1].Keys, key.ID())
+		})
+		return key.ID()
+	}
+	shared := giveKey(c.Nodes()...)
+	c.resize(ok, "node", "remove", "node-4")
+	c.resize(ok, "keys", "root", "use", shared)
+	c.admin().run(failed, "status", "--strict").says("node-4: its removal is unfinished", shared)
+
+	c.resize(ok, "keys", "root", "use", giveKey("node-1", "node-2", "node-3"))
+	c.flawless()
+	c.resize(ok, "node", "remove", "node-4", "--json").says(`"finished":true`)
+}
