@@ -74,7 +74,11 @@ func TestFixtures(t *testing.T) {
 		t.Fatalf("%s holds no fixture", fixtures)
 	}
 	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) { openFixture(t, archive) })
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
+			must(os.Stat(archive)) // This tells go test that its cached result depends on the archive.
+			inOwnNetwork(t, func() { openFixture(t, archive) })
+		})
 	}
 }
 

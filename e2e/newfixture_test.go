@@ -29,6 +29,10 @@ var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+f
 func TestNewFixture(t *testing.T) {
 	long(t)
 	t.Parallel()
+	inOwnNetwork(t, func() { makeAndOpenFixture(t) })
+}
+
+func makeAndOpenFixture(t *testing.T) {
 	archive := filepath.Join(t.TempDir(), "new.tar.gz")
 	if *newFixture != "" {
 		archive = filepath.Join(fixtures, *newFixture+".tar.gz")

@@ -36,6 +36,9 @@ func TestEachOpenBugHasATestAndALineInTheReadme(t *testing.T) {
 		}
 	}
 	must.Do(fs.WalkDir(os.DirFS(root), ".", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Base(path) == "node_modules" {
+			return fs.SkipDir
+		}
 		if strings.HasSuffix(path, "_test.go") {
 			marked = append(marked, matches(`known\w*\.Issue\([^,]+, "([\w-]+)"`, text(path))...)
 		}

@@ -11,5 +11,5 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		seedsPerProcessor = min(seedsPerProcessor, 16)
 	}
-	spread.Main(m)
+	spread.Main(m, "TestALossMeetsAChangeOfRootKey", "TestRepairAcrossTwoChangesOfMembers")
 }

@@ -22,8 +22,8 @@ import (
 const childVariable = "LEDGERLOCK_TEST_CHILD"
 
 // Main is the body of a TestMain. The flags of go test keep their meanings, and -parallel limits the processes.
-// The tests that are named in first start before the others, which saves time if they are the longest.
-func Main(m *testing.M, first ...string) {
+// The tests that are named as the longest start before the others, and -short skips them.
+func Main(m *testing.M, longest ...string) {
 	flag.Parse()
 	if os.Getenv(childVariable) != "" || needsOneProcess() {
 		os.Exit(m.Run())
@@ -37,8 +37,14 @@ func Main(m *testing.M, first ...string) {
 	if len(names) < 2 {
 		os.Exit(m.Run())
 	}
-	rank := func(name string) uint { return uint(slices.Index(first, name)) } // The others, at -1, come last.
+	rank := func(name string) uint { return uint(slices.Index(longest, name)) } // The others, at -1, come last.
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	for testing.Short() && len(names) > 0 && slices.Contains(longest, names[0]) {
+		if testing.Verbose() {
+			fmt.Printf("%s--- SKIP: %s (0.00s)\n", marker(), names[0])
+		}
+		names = names[1:]
+	}
 	if !runAll(names) {
 		fmt.Println(marker() + "FAIL")
 		os.Exit(1)

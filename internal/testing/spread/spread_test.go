@@ -17,6 +17,7 @@ func TestGoTestReportsWhatEachProcessDid(t *testing.T) {
 		"-run Passes|Skips|Fails -skip Fails":            "pass, pass TestPasses, pass TestPasses/inner, skip TestSkips",
 		"-run Passes/inner":                              "pass, pass TestPasses, pass TestPasses/inner",
 		"-run Skips|Fails":                               "fail, fail TestFails, skip TestSkips",
+		"-run Skips|Fails -short":                        "pass, skip TestFails, skip TestSkips",
 		"-run Skips|Dies":                                "fail, fail TestDies, skip TestSkips",
 		"-run Hangs|Fails -timeout 5s -parallel 2":       "fail, fail TestFails, fail TestHangs",
 		"-run Hangs|Fails -failfast -parallel 1":         "fail, fail TestFails",
