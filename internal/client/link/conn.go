@@ -107,7 +107,7 @@ func refusal(address string, err error) error {
 	if errors.Is(err, transport.ErrCertificate) {
 		return err
 	}
-	if errors.Is(err, transport.ErrProtocol) || errors.Is(err, transport.ErrRefused) {
+	if errors.Is(err, transport.ErrProtocol) || errors.Is(err, transport.ErrRefused) || errors.Is(err, transport.ErrBalancer) {
 		return fmt.Errorf("%s: %w", address, err)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -51,9 +52,9 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 }
 
 // queue makes a client's handshake wait for the limiter. The cluster's own go ahead, or a storm of clients would keep
-// nodes from reaching each other. The name that says so is unproven, and earns nothing but that.
+// nodes from reaching each other. The mark that says so is unproven, and earns nothing but that.
 func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if raw := hello.Conn.(*corked); hello.ServerName != urgentName && raw.turn.limiter == nil {
+	if raw := hello.Conn.(*corked); !isUrgent(hello) && raw.turn.limiter == nil {
 		l.giveWay(raw.Conn.(*socket))
 		if raw.turn.begin(l.limiter); raw.Conn.(*socket).hungUp() {
 			return nil, errors.New("the client has stopped waiting")
@@ -88,6 +89,8 @@ type tlsListener struct {
 
 	overloaded func() bool
 	givingWay  sync.Mutex
+
+	proxyWarned atomic.Int64 // This is when it last warned of a PROXY header, in Unix minutes.
 }
 
 func (l *tlsListener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
@@ -122,6 +125,9 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 			}
 			if err == nil && !l.own.Current().StillTrusts(s.peer.Role, s.issuer) { // closeDistrusted may have missed it.
 				err = errCAReplaced
+			}
+			if isProxyHeader(err) {
+				l.refuseProxyHeader(raw)
 			}
 			if err != nil {
 				l.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -44,17 +46,30 @@ type TLS struct {
 	DialFunc    DialFunc // If this is nil, TCP is dialed.
 }
 
-// urgentName is the server name that nodes and admins ask for.
-const urgentName = "cluster.ledgerlock.invalid"
+// Nodes, admins and operators mark their handshakes as urgent, by offering a protocol that no listener picks.
+// A node of level 1 uses a server name for that, so that name is sent whenever an address has none of its own.
+const urgentProtocol, urgentName = "ledgerlock-urgent", "cluster.ledgerlock.invalid"
+
+func isUrgent(hello *tls.ClientHelloInfo) bool {
+	return slices.Contains(hello.SupportedProtos, urgentProtocol) || hello.ServerName == urgentName
+}
+
+// dialConfig asks for the host in an address, by which an ingress may route the connection. No node looks at it.
+func (t TLS) dialConfig(address string, check func(tls.ConnectionState) error) *tls.Config {
+	config := t.config(check)
+	if name, _, err := net.SplitHostPort(address); err == nil {
+		if _, err := netip.ParseAddr(name); err != nil {
+			config.ServerName = name
+		}
+	}
+	if t.Credentials.Identity.Role != pki.Client {
+		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, urgentName), []string{urgentProtocol}
+	}
+	return config
+}
 
 func (t TLS) config(check func(tls.ConnectionState) error) *tls.Config {
-	c := t.Credentials
-	serverName := urgentName
-	if c.Identity.Role == pki.Client {
-		serverName = ""
-	}
 	return &tls.Config{
-		ServerName: serverName,
 		MinVersion: tls.VersionTLS13,
 		// Each handshake asks afresh, so that a renewal needs no restart.
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate(), nil },
@@ -87,7 +102,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		keepAlive(raw, s.distant)
 	}
 	var presented *x509.Certificate
-	s.Conn = tls.Client(s.raw, t.config(func(state tls.ConnectionState) (err error) {
+	config := t.dialConfig(address, func(state tls.ConnectionState) (err error) {
 		presented = state.PeerCertificates[0]
 		if s.peer, err = t.Credentials.Current().CA.Check(presented); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrCertificate, address, err)
@@ -96,7 +111,8 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 			return fmt.Errorf("%w at %s: it is %s, whose role is not %s", ErrCertificate, address, s.peer, role)
 		}
 		return nil
-	}))
+	})
+	s.Conn = tls.Client(s.raw, config)
 	if t.Credentials.Identity.Role == pki.Client {
 		s.raw.turn.begin(dialLimiter())
 	}
@@ -104,7 +120,7 @@ func (t TLS) Dial(ctx context.Context, address string, role pki.Role, timeout ti
 		err = s.HandshakeContext(ctx)
 	}
 	if s.raw.turn.end(); err != nil {
-		return nil, &HandshakeError{errors.Join(err, ignoreClosed(raw.Close())), presented}
+		return nil, &HandshakeError{errors.Join(explainHandshake(err, config.ServerName), ignoreClosed(raw.Close())), presented}
 	}
 	return s, nil
 }
