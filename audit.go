@@ -97,7 +97,15 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 	if err != nil {
 		return fleet.Page{}, err
 	}
+	statement := func(f *fact) fleet.Fact {
+		return fleet.Fact{Statement: &f.Statement, Export: func() { out.statement(f) }}
+	}
 	p, err := k.read(ctx, read)
+	if missing, ok := errors.AsType[*MissingError](err); ok && missing.Last >= Version(read.From) {
+		if p, err = k.read(ctx, &pb.Read{}); err == nil {
+			return fleet.Page{State: statement(p.state), Missing: missing, MissingThrough: missing.Last}, nil
+		}
+	}
 	var damaged error
 	if errors.Is(err, ErrDamaged) { // The receipt is still there, and so may be the contents of the next version.
 		damaged = err
@@ -110,9 +118,6 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 		return fleet.Page{Problem: err}, nil
 	} else if err != nil {
 		return fleet.Page{}, err
-	}
-	statement := func(f *fact) fleet.Fact {
-		return fleet.Fact{Statement: &f.Statement, Export: func() { out.statement(f) }}
 	}
 	page := fleet.Page{State: statement(p.state)}
 	if p.horizon != nil {

@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -45,7 +46,7 @@ func (c *Client) GetVersion(ctx context.Context, object string, version Version)
 }
 
 // History yields the verdicts of the object's versions, oldest first, from the given one to the head as it is
-// when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError].
+// when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError] or a [MissingError].
 // Version 0 stands for the oldest that is kept.
 func (c *Client) History(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
 	return c.history(ctx, object, from, false)
@@ -182,7 +183,12 @@ func (k *call) walk(ctx context.Context, at Head, end *Head, read reader, yield 
 			limit = min(limit, end.Version-at.Version)
 		}
 		p, err := read(ctx, &pb.Read{From: uint64(at.Version + 1), Limit: uint32(limit)})
-		if err != nil {
+		if missing, ok := errors.AsType[*MissingError](err); ok && missing.Last > at.Version {
+			if at = (Head{Version: missing.Last}); !yield(Verdict{}, missing) {
+				return false, nil
+			}
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		if end == nil {

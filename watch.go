@@ -53,7 +53,7 @@ func OnTrouble(report func(cause error)) WatchOption { return func(w *watch) { w
 // such as ErrDenied, ErrRolledBack, or ErrNotFound for a head that is not in the chain.
 //
 // A caller may take as long over a value as it likes. If a retention overtakes it, it is told with ErrDropped, and
-// may go on: that comes with the verdict of a version whose contents are gone, or as a [DroppedError].
+// may go on: that comes with the verdict of a version whose contents are gone, or as a [DroppedError]. It may also go on after a [MissingError].
 // A deletion comes with ErrDeleted, so that nobody takes it for empty contents, and the caller may go on after that too.
 // A watch WithoutContents has no error for it.
 func (c *Client) Watch(ctx context.Context, object string, after Head, opts ...WatchOption) iter.Seq2[Value, error] {
@@ -193,10 +193,10 @@ func (w *watch) next(ctx context.Context) error {
 func (w *watch) readOn(ctx context.Context) error {
 	if w.at.Version > 0 && !w.at.Hash.IsZero() {
 		p, err := w.readWithin(ctx, contactTimeout, &pb.Read{From: uint64(w.at.Version), Limit: 1})
-		if err != nil {
+		if err != nil && !errors.As(err, new(*MissingError)) {
 			return err
 		}
-		if p.horizon == nil && (len(p.receipts) == 0 || p.receipts[0].Head != w.at) {
+		if err == nil && p.horizon == nil && (len(p.receipts) == 0 || p.receipts[0].Head != w.at) {
 			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
 		}
 	}
@@ -205,9 +205,14 @@ func (w *watch) readOn(ctx context.Context) error {
 		read.From = 0
 	}
 	p, err := w.readWithin(ctx, pageTimeout, read)
-	switch {
+	switch missing, isMissing := errors.AsType[*MissingError](err); {
 	case w.newest && errors.Is(err, ErrDamaged): // The next version will do.
 		return outage{err}
+	case isMissing && missing.Last > w.at.Version:
+		if w.at = (Head{Version: missing.Last}); !w.yield(Value{}, missing) {
+			return errEnough
+		}
+		return nil
 	case err != nil:
 		return err
 	case p.head.Version <= w.at.Version:

@@ -11,13 +11,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 func backupCommand() *cobra.Command {
-	return parentCommand("backup", "Take, verify or combine backups, or seed a node's repair with one",
-		backupCreateCommand(), backupVerifyCommand(), backupCombineCommand(), backupSeedCommand())
+	return parentCommand("backup", "Take, verify or combine backups, read a version in one, or seed a node's repair with one",
+		backupCreateCommand(), backupVerifyCommand(), backupCombineCommand(), backupExtractCommand(), backupSeedCommand())
 }
 
 // rescue runs work with an admin. The time-out starts afresh whenever that makes progress.
@@ -64,10 +65,13 @@ type partReport struct {
 	// LostContents counts the versions whose contents no replica could read, and Unread names the copies that may hold more.
 	LostContents int      `json:"lost_contents"`
 	Unread       []string `json:"unread,omitempty"`
+	// Holes are where no copy could read the records, and Missing the versions whose receipts are lost.
+	Holes   []holeReport            `json:"holes,omitempty"`
+	Missing []store.MissingVersions `json:"missing,omitempty"`
 }
 
 func reportPart(part *pb.Part, c rescue.Census) partReport {
-	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part)}
+	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing}
 }
 
 // verifyBackup checks a backup, and prints what it holds.
@@ -108,6 +112,7 @@ func describeGaps(part *pb.Part, c rescue.Census) (lines string) {
 	if c.Lost > 0 {
 		lines = fmt.Sprintf("DAMAGED: shard %d lacks the contents of %s, which no replica could read.\n", part.Shard.GetId(), plural(c.Lost, "version"))
 	}
+	lines += describeHoles(part, c)
 	for _, unread := range unreadOf(part) {
 		lines += fmt.Sprintf("NOT READ: a copy of shard %d that may hold more: %s\n", part.Shard.GetId(), unread)
 	}
@@ -174,8 +179,8 @@ func backupCombineCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "combine DIR SALVAGE BACKUP",
 		Short: "Fill a salvage's gaps from another backup, offline",
-		Long: `Write a new backup that has, for each shard, the part of two others that reaches further, with any damaged contents
-filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.`,
+		Long: `Write a new backup that has, for each shard, the part of two others that reaches further, with any damaged contents and
+records filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.`,
 		Args: arguments("DIR", "SALVAGE", "BACKUP"),
 	}
 	f := addClientFlags(cmd)

@@ -95,8 +95,8 @@ func describePlan(p *rescue.Plan) string {
 	if p.Census.NewestMillis != 0 && !ownLog {
 		fmt.Fprintf(&b, "It has none of the verdicts that shard %d gave itself.\n", p.Shard)
 	} else if p.Census.NewestMillis != 0 {
-		fmt.Fprintf(&b, "It has every verdict up to %s, and at least %d versions of %d objects.\n",
-			date(time.UnixMilli(p.Census.NewestMillis)), p.Census.Receipts, p.Census.Objects)
+		fmt.Fprintf(&b, "It has every verdict up to %s%s, and at least %d versions of %d objects.\n",
+			date(time.UnixMilli(p.Census.NewestMillis)), butForHoles(p.Part), p.Census.Receipts, p.Census.Objects)
 	}
 	if c := p.Census; c.LoggedCommits > 0 {
 		fmt.Fprintf(&b, "The log after its last checkpoint adds up to %s and %s.\n", plural(c.LoggedCommits, "version"), plural(c.LoggedObjects, "new object"))

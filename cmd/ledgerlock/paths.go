@@ -27,7 +27,7 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 	}
 	if cmd.HasParent() && cmd.Parent().Name() == "backup" {
 		for i, name := range strings.Fields(cmd.Use)[1:] {
-			if name == "FOLDER" {
+			if name == "FOLDER" || name == "OBJECT" {
 				continue
 			}
 			var err error

@@ -80,11 +80,11 @@ func logCommand() *cobra.Command {
 	return cmd
 }
 
-// passGap notes that a listing leaves out dropped history, if that is what the error says.
+// passGap notes that a listing leaves out dropped or missing versions, if that is what the error says.
 func passGap(cmd *cobra.Command, err error) bool {
-	gap, ok := errors.AsType[*ledgerlock.DroppedError](err)
+	ok := errors.As(err, new(*ledgerlock.DroppedError)) || errors.As(err, new(*ledgerlock.MissingError))
 	if ok {
-		note(cmd, "%v", gap)
+		note(cmd, "%v", err)
 	}
 	return ok
 }

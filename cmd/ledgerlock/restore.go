@@ -146,7 +146,7 @@ func describeSalvage(r *deploy.Restore) (text string) {
 		default:
 			text += fmt.Sprintf("\nMISSING TOO: whatever followed entry %d of shard %d, which was salvaged. An earlier backup may have more.", part.Log.LastIndex, part.Shard.Id)
 			if newest != 0 {
-				text += fmt.Sprintf(" This has every verdict up to %s.", date(time.UnixMilli(newest)))
+				text += fmt.Sprintf(" This has every verdict up to %s%s.", date(time.UnixMilli(newest)), butForHoles(part))
 			}
 		}
 		if gaps := describeGaps(part, r.Censuses[i]); gaps != "" {

@@ -23,3 +23,5 @@ We also missed that a copy needs the receipts to get past damaged contents.
 **Test.** `scenario.TestASalvageUndoesAFlippedBitThatAChainOrAWrappedKeyConfirms`, `scenario.TestASalvageEndsBeforeARecordThatNoStoreCanRead`, the others in their file, and `store.TestAChainConfirmsOnlyABitThatHadFlipped`.
 
 **Cost.** A salvage that can't copy the furthest store reads the records once more before it settles for less. No format changes.
+
+**Since then.** A salvage no longer ends before a record. It [goes past it](../salvaging-past-holes.md), and the tests in `salvage_holes_test.go` have replaced those of the early end.

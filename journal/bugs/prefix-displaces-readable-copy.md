@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `scenario.TestASalvageDoesNotEndAtAHeadWhoseContentsWereDropped`. It replaces the test that asked for the placeholders.
 
 **Cost.** One such head is enough to refuse the part. If there is no other copy, the salvage [takes nothing of that shard](last-store-damaged-salvages-nothing.md), as before the earlier fix.
+
+**Since then.** A salvage no longer ends before a record. It [goes past it](../salvaging-past-holes.md), and the tests in `salvage_holes_test.go` have replaced those of the early end.

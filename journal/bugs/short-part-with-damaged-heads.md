@@ -1,6 +1,6 @@
 # A salvage passes over an older version of an object whose head is damaged
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the fix for [a part that displaced readable copies](prefix-displaces-readable-copy.md).
 
@@ -11,6 +11,7 @@ Before [a part could end at a damaged record](damaged-record-salvages-nothing.md
 
 **Attempts.** None was built. Preferring the old disk is the earlier behaviour, which loses more. Keeping both needs a store with contents behind its retention's sweep, which the new cluster would drop again.
 
-**Test.** `scenario.TestASalvageKeepsAReadableVersionOfAnObjectWithADamagedHead` is expected to fail.
+**How it was closed.** It is now a limit of the fault model, and not a defect of the salvage. No copy of the head's contents is left, and the retention has dropped the version before it.
+Serving that older version would move the object's history back. So the head is reported as damaged, and `backup extract` takes the older version from a backup or from a salvage of the older disk, to be committed again.
 
-Known issue: Under a contents retention, if the contents of an object's head are damaged in every store that has them, a salvage keeps no readable version of that object, even if an older disk has an earlier one. It prints `DAMAGED`. To read that version, salvage the older disk by itself, and restore it with `--rehearsal`.
+**Test.** `scenario.TestAnObjectWithADamagedHeadIsReportedAndComesBackFromAnOlderDisk`.

@@ -37,6 +37,9 @@ type Page struct {
 	// State is that of the head. Horizon has no statement unless a retention has dropped the version that was asked for.
 	State, Horizon      Fact
 	Rotations, Receipts []Fact
+	// Missing is set, in place of any receipts, if damage has taken those from the first that was asked for up to MissingThrough.
+	Missing        error
+	MissingThrough proof.Version
 	// Open checks the contents of one of the receipts. It is nil if they were not fetched.
 	Open func(i int) (dropped bool, err error)
 }
@@ -100,6 +103,10 @@ func (a *auditor) checkObject(ctx context.Context, object string) error {
 			}
 			p.Horizon.Export()
 			a.add(AuditCounts{Dropped: dropped})
+		}
+		if p.Missing != nil {
+			a.find(object, next, p.Missing)
+			c.SkipMissing(p.MissingThrough)
 		}
 		a.checkPage(object, c, p)
 		a.sweep.answered()

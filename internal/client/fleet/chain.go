@@ -47,6 +47,9 @@ func (c *Chain) Skip(horizon *proof.Statement) (dropped int, err error) {
 	return dropped, nil
 }
 
+// SkipMissing goes on after versions whose receipts are gone. Nothing shows the hash of the last.
+func (c *Chain) SkipMissing(through proof.Version) { c.last.Head = proof.Head{Version: through} }
+
 // Add takes the next receipt, and says what is wrong with it. The chain goes on from there either way.
 func (c *Chain) Add(r *proof.Statement) error {
 	err := cmp.Or(c.checkLink(r), c.checkGeneration(r))
@@ -60,7 +63,7 @@ func (c *Chain) checkLink(r *proof.Statement) error {
 	switch {
 	case r.Head.Version != last.Head.Version+1:
 		return fmt.Errorf("it stands where version %d should", last.Head.Version+1)
-	case r.Previous != last.Head.Hash:
+	case r.Previous != last.Head.Hash && (last.Head.Version == 0 || !last.Head.Hash.IsZero()):
 		return errors.New("it does not follow the hash of the version before")
 	case r.Head.Version >= head.Version && r.Head != head:
 		return fmt.Errorf("it is not on the way to the head, version %d with hash %.12s", head.Version, head.Hash)

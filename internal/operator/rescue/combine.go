@@ -17,7 +17,7 @@ type loaded struct {
 	dir host.Dir
 }
 
-// Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents that it lacks
+// Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents and records that it lacks
 // and the other has. It has the newer map.
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
 func Combine(dir, one, other host.Dir) (err error) {
@@ -47,25 +47,43 @@ func Combine(dir, one, other host.Dir) (err error) {
 		} else if part == nil {
 			continue
 		}
-		contents, err := findLost(from, part, shard, newer, older)
-		if err != nil {
-			return err
-		}
 		written = append(written, backup.PartName(shard.Id))
-		copied, err := copyPart(from.dir, part, dir, backup.PartName(shard.Id), contents)
-		if err != nil {
+		if part, err = combinePart(dir, shard, part, from, newer, older); err != nil {
 			return err
 		}
-		part = part.CloneVT()
-		part.Sha256, part.Bytes = copied.Sha256, copied.Bytes
-		if from.Backup == older.Backup {
-			part = standIn(part, shard, newer.partOf(shard))
-		}
-		part.Shard = shard
 		b.Parts = append(b.Parts, part)
 	}
 	written = append(written, backup.Manifest)
 	return backup.SaveManifest(dir, b)
+}
+
+// combinePart writes a shard's file from a part of one of two backups, with the contents and the records that only the other has.
+func combinePart(dir host.Dir, shard *pb.ShardInfo, chosen *pb.Part, from, newer, older loaded) (*pb.Part, error) {
+	contents, err := findLost(from, chosen, shard, newer, older)
+	if err != nil {
+		return nil, err
+	}
+	part, lender := chosen.CloneVT(), older
+	if from.Backup == older.Backup {
+		part, lender = standIn(part, shard, newer.partOf(shard)), newer
+	}
+	part.Shard = shard
+	copyChosen := func() (*pb.Part, error) {
+		copied, err := copyPart(from.dir, chosen, dir, backup.PartName(shard.Id), contents)
+		part.Sha256, part.Bytes = copied.GetSha256(), copied.GetBytes()
+		return part, err
+	}
+	other := partFor(lender.Backup, shard)
+	if _, err := copyChosen(); err != nil || len(part.Holes) == 0 || other == nil {
+		return part, err
+	}
+	filled, err := fillHoles(dir, part, lender, other)
+	if filled == nil {
+		return part, err
+	} else if _, err := Verify(dir, filled); err != nil { // The other's records are of another history.
+		return copyChosen()
+	}
+	return filled, nil
 }
 
 func (b loaded) partOf(shard *pb.ShardInfo) *pb.Part {

@@ -31,7 +31,9 @@ type copier struct {
 	lentTo   *uint64
 	// If remakeBeyond is set, only a store with damaged heads is copied, and only if the result reaches beyond this entry.
 	remakeBeyond *uint64
-	replaced     bool // This is set whenever a copy has replaced the file.
+	// If holesBeyond is set, a copy goes past records that no lender can read either, but only if the result reaches beyond this entry.
+	holesBeyond *uint64
+	replaced    bool // This is set whenever a copy has replaced the file.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
@@ -63,7 +65,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if err != nil {
 		return nil, failed(err)
 	}
-	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads, lentTo: c.lentTo}
+	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads, lentTo: c.lentTo, scavenges: c.holesBeyond != nil}
 	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
 	defer func() { p.close() }()
 	if log.Commit < committed {
@@ -84,7 +86,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	// The term of the last entry is in the manifest only, since it is not known yet.
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
 	part.Log.Bequest = log.Bequest // A replica that is seeded with it then adds its founders.
-	term, size, values := log.StoreTerm, 0, map[string][]byte{}
+	term, size, values, hasMissing := log.StoreTerm, 0, map[string][]byte{}, false
 	receive := func(frame *pb.Transfer) error {
 		if err := p.next(ctx, frame); err != nil {
 			return failed(err)
@@ -101,6 +103,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		for _, row := range frame.Rows {
 			store.NoteValue(values, row)
 		}
+		hasMissing = hasMissing || store.HasMissing(frame.Rows)
 		// Copying the same again and again must not put off the time-out for ever.
 		if size += p.Received(); c.begun[source.String()] <= silentLooks || others != nil {
 			c.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, source))
@@ -138,7 +141,11 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if part.RemadeHeads && before != 0 {
 		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
 	}
+	if part.RemadeHeads && len(p.holes) > 0 {
+		saved.Unread = append(saved.Unread, fmt.Sprintf("%s: some heads are damaged too, so their objects may lack further versions among the damaged records", source))
+	}
 	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(values, nil)
+	saved.Holes, saved.HasMissing = p.holes, hasMissing
 	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
 	return saved, nil
 }

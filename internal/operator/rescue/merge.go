@@ -20,7 +20,16 @@ func (c *copier) copyMerged(ctx context.Context, source offer, others *mender, e
 		if err != nil {
 			return nil, err
 		}
-		_, err = verify(c.dir, saved, func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", saved.Shard.Id)) })
+		progress := func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", c.part.Shard.Id)) }
+		if len(saved.Holes) > 0 {
+			if saved, err = bridge(c.dir, c.name, saved, progress); err != nil {
+				return nil, err
+			}
+		}
+		if c.holesBeyond != nil && saved.Log.LastIndex <= *c.holesBeyond {
+			return nil, sourceError{fmt.Errorf("%s: too little of its log can follow its damaged records", source)}
+		}
+		_, err = verify(c.dir, saved, progress)
 		narrowed := c.lentTo != nil || c.lastKept == math.MaxUint64
 		if err == nil && (narrowed || end.heads == nil) { // A child's records would pass the check, with heads remade from them.
 			return saved, nil
@@ -45,6 +54,9 @@ type stream struct {
 	lentTo  *uint64 // If this is set, nothing beyond this hash is borrowed.
 	reached *pb.Progress
 	stuck   bool // The source has stopped at damage.
+	// If scavenges is set, a copy also gets past records that no lender has, and leaves holes.
+	scavenges bool
+	holes     store.Holes
 	// If heads is set, a copy gets past damaged heads. Rest is then what is left to pass on.
 	heads *remaking
 	rest  []*pb.Transfer_Row
@@ -82,7 +94,7 @@ func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {
 	}
 	err := s.receive(frame)
 	s.reached = &pb.Progress{Contents: max(s.reached.GetContents(), frame.Progress.GetContents()), Records: max(s.reached.GetRecords(), frame.Progress.GetRecords())}
-	if frame.Damaged && len(s.lenders) > 0 && store.ToBorrow(s.reached, s.log.StoreIndex) != nil {
+	if frame.Damaged && (len(s.lenders) > 0 || s.scavenges) && store.ToBorrow(s.reached, s.log.StoreIndex) != nil {
 		s.stuck, frame.Damaged = true, false
 	}
 	return err
@@ -91,27 +103,40 @@ func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {
 // borrow takes the next frame from the first lender that has it, and has the source go on after that.
 func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
 	for _, lender := range s.lenders {
-		p, _, err := s.ask(ctx, lender.node, &pb.TransferRequest{
-			Promise: committedTo(s.request.Promise.Shard, 0), Aside: lender.Aside, PastDamage: true, Progress: store.ToBorrow(s.reached, s.log.StoreIndex),
-		})
-		if err != nil {
-			continue
-		}
-		lent := new(pb.Transfer)
-		err = p.receive(lent)
-		p.close()
-		if rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); err == nil && (reached.Contents > s.reached.Contents || reached.Records > s.reached.Records) {
-			if frame.Rows, s.reached = rows, reached; s.lentTo != nil {
-				frame.Rows = store.NarrowBorrowed(rows, *s.lentTo)
+		if lent := s.askForFrame(ctx, lender, false); lent != nil {
+			if rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); store.Advances(reached, s.reached) {
+				return s.resumeAfter(ctx, frame, rows, reached)
 			}
-			return s.resume(ctx)
 		}
+	}
+	if s.scavenges {
+		return s.scavenge(ctx, frame)
 	}
 	frame.Damaged = true
 	return nil
 }
 
-func (s *stream) resume(ctx context.Context) error {
+// askForFrame returns what a copy sends first from where the stream has got to, or nil.
+func (s *stream) askForFrame(ctx context.Context, from offer, scavenge bool) *pb.Transfer {
+	p, _, err := s.ask(ctx, from.node, &pb.TransferRequest{
+		Promise: committedTo(s.request.Promise.Shard, 0), Aside: from.Aside, PastDamage: true, Scavenge: scavenge, Progress: store.ToBorrow(s.reached, s.log.StoreIndex),
+	})
+	if err != nil {
+		return nil
+	}
+	defer p.close()
+	frame := new(pb.Transfer)
+	if p.receive(frame) != nil {
+		return nil
+	}
+	return frame
+}
+
+// resumeAfter gives a frame the rows of other copies, and has the source go on after those.
+func (s *stream) resumeAfter(ctx context.Context, frame *pb.Transfer, rows []*pb.Transfer_Row, reached *pb.Progress) error {
+	if frame.Rows, s.reached = rows, reached; s.lentTo != nil {
+		frame.Rows = store.NarrowBorrowed(rows, *s.lentTo)
+	}
 	s.request.Progress = s.reached
 	p, log, err := s.ask(ctx, s.source.node, s.request)
 	if err != nil {

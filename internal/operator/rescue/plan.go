@@ -141,6 +141,11 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		}
 		p.Replicas = append(p.Replicas, r)
 	}
+	if p.Part.NeedsLevel2() {
+		if err := v.Map.RequireLevel(2); err != nil {
+			return nil, fmt.Errorf("the backup lacks some records, and %w. Or restore the whole cluster", err)
+		}
+	}
 	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
 }

@@ -26,16 +26,6 @@ type remaking struct {
 	before uint64            // This is the first entry that names an object whose head could not, or 0.
 }
 
-// remakeHeads tries for a part that reaches beyond an entry. It returns nil unless that passes every check, and says whether it has replaced the file.
-func (s *search) remakeHeads(ctx context.Context, now view, copies []offer, beyond uint64) (_ *pb.Part, replaced bool) {
-	s.lenders, s.remakeBeyond, s.replaced = copies, &beyond, false
-	saved, err := s.salvageBest(ctx, now, copies, true)
-	if s.lenders, s.remakeBeyond = nil, nil; err != nil {
-		return nil, s.replaced
-	}
-	return saved, true
-}
-
 // surveyHeads finds out how many of the entries after a store can go with it. It fails unless that is worth a copy.
 func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Transfer_Entry) (*remaking, error) {
 	m := &remaking{Remaker: store.NewRemaker(), Admin: c.Admin, source: source, shard: c.part.Shard, read: map[string][]byte{}}

@@ -135,11 +135,9 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 		settle := s.failures >= silentLooks
 		saved, err = s.mergeOrPick(ctx, now, copies, settle)
 		if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && (err == nil || errors.As(err, new(sourceError))) {
-			if remade, replaced := s.remakeHeads(ctx, now, copies, last); remade != nil {
-				return remade, nil
-			} else if shorter, tried := s.salvagePrefix(ctx, now, copies, last); shorter != nil {
-				return shorter, nil
-			} else if replaced || tried {
+			if further := s.lastResorts(ctx, now, copies, last); further != nil {
+				return further, nil
+			} else if s.replaced {
 				saved, err = s.mergeOrPick(ctx, now, copies, settle)
 			}
 		}
@@ -156,6 +154,40 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 		return saved, err
 	}
 	return s.salvageAncestor(ctx, now, unreadableError{err})
+}
+
+// lastResorts tries for a part that reaches beyond an entry, with remade heads (remake.go), with holes (holes.go), or with both.
+// It returns the one that reaches furthest, or nil if none passes every check. The file may have been replaced either way.
+func (s *search) lastResorts(ctx context.Context, now view, copies []offer, beyond uint64) *pb.Part {
+	type resort struct{ remakeBeyond, holesBeyond *uint64 }
+	try := func(r resort) *pb.Part {
+		s.lenders, s.remakeBeyond, s.holesBeyond = copies, r.remakeBeyond, r.holesBeyond
+		defer func() { s.lenders, s.remakeBeyond, s.holesBeyond = nil, nil, nil }()
+		saved, _ := s.salvageBest(ctx, now, copies, true) // The caller has the failure of a plain copy to report.
+		return saved
+	}
+	var best *pb.Part
+	var bestResort resort
+	s.replaced = false
+	for _, uses := range []struct{ remake, holes bool }{{true, false}, {false, true}, {true, true}} {
+		var r resort
+		if uses.remake {
+			r.remakeBeyond = new(beyond)
+		}
+		if uses.holes {
+			r.holesBeyond = new(beyond)
+		}
+		if saved := try(r); saved != nil {
+			best, bestResort, beyond, s.replaced = saved, r, saved.Log.LastIndex, false
+		}
+		if beyond >= copies[0].Commit {
+			break
+		}
+	}
+	if best != nil && s.replaced {
+		return try(bestResort)
+	}
+	return best
 }
 
 // mergeOrPick puts a store together from copies that each have damaged records, once it is time to settle for less than one whole copy.
@@ -211,7 +243,7 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 	var failed []offer
 	reasons := map[offer]error{}
 	for _, o := range copies {
-		if o.Aside != 0 && o.Unreadable != "" || o.Commit < copies[0].Commit && !settle {
+		if o.Aside != 0 && o.Unreadable != "" || o.Commit < copies[0].Commit && !settle || c.holesBeyond != nil && o.Commit <= *c.holesBeyond {
 			continue
 		}
 		was := c.start.replica(o.node.Id, shard.Id)

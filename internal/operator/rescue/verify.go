@@ -174,7 +174,7 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 
 // Seed puts a part where a node's replica of a shard looks for one. The node may be running.
 func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
-	if part.RemadeHeads && shard == part.Shard.Id {
+	if part.NeedsNewEpoch() && shard == part.Shard.Id {
 		return fmt.Errorf("shard %d: %w", shard, backup.ErrRemade)
 	}
 	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))

@@ -24,7 +24,8 @@ import (
 
 // The formats. Only a manifest that has a part with a source needs the second, since earlier releases would skip that field.
 // A part with remade heads has the third, since they would seed a repair with it.
-const plainFormat, sourceFormat, remadeFormat = 1, 2, 3
+// A part with holes has the fourth, and so has the manifest of any whose records stand for missing versions.
+const plainFormat, sourceFormat, remadeFormat, holesFormat = 1, 2, 3, 4
 
 const (
 	heading = "ledgerlock backup %d\n"
@@ -44,7 +45,7 @@ func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
 var ErrDamaged = errors.New("it is damaged or cut short")
 
 // ErrRemade means that a part can't seed the repair of a shard that goes on.
-var ErrRemade = errors.New("it has heads that were remade from their records, so only a restore or an accepted loss can go on from it")
+var ErrRemade = errors.New("it has remade heads or lacks records, so only a restore or an accepted loss can go on from it")
 
 // save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
 func save(dir host.Dir, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
@@ -80,6 +81,9 @@ func SaveManifest(dir host.Dir, b *pb.Backup) error {
 	if slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Source != nil }) {
 		format = sourceFormat
 	}
+	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) {
+		format = holesFormat
+	}
 	_, _, err := save(dir, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })
 	return err
 }
@@ -103,8 +107,8 @@ func Open(dir host.Dir, name string) (*Reader, error) {
 	var format int
 	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
 		err = ErrDamaged
-	} else if format < plainFormat || format > remadeFormat {
-		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, remadeFormat)
+	} else if format < plainFormat || format > holesFormat {
+		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, holesFormat)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -164,7 +168,9 @@ func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
 func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
 	format := plainFormat
-	if part.RemadeHeads {
+	if len(part.Holes) > 0 {
+		format = holesFormat
+	} else if part.RemadeHeads {
 		format = remadeFormat
 	}
 	sum, size, err := save(dir, name, format, func(write func(transport.Outgoing) error) error {

@@ -25,7 +25,7 @@ func inChainIf(is bool) finding {
 	return notInChain
 }
 
-// judge looks for a request's seen head. One that a retention has dropped is taken on trust within its epoch.
+// judge looks for a request's seen head. One that a retention has dropped, or that is missing, is taken on trust within its epoch.
 // From another epoch, it may have gone with a loss, and its number been used again. Only its proof can tell.
 func (d decision) judge(request *pb.Request) (finding, error) {
 	head := proof.HeadOf(request.Seen)
@@ -33,7 +33,7 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 		return inChainIf(head.Version == 0 || head == d.Object.Head), nil
 	}
 	switch receipt, err := d.ledger.store.ByVersion(d.object, head.Version); {
-	case err != nil || receipt.Kind != 0:
+	case err != nil || receipt.Head.Version == head.Version && !receipt.Head.Hash.IsZero():
 		return inChainIf(receipt.Head == head), err
 	case request.SeenEpoch == d.shard.Epoch:
 		return inChain, nil
@@ -50,7 +50,7 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 // judgeDropped judges another epoch's proof of a head whose version has been dropped.
 // A position can show that it was lost, but not that it was kept: after a rollback that nobody noticed, two histories share positions.
 func (d decision) judgeDropped(evidence *proof.Statement) (finding, error) {
-	if next, err := d.ledger.store.ByVersion(d.object, evidence.Head.Version+1); err != nil || next.Kind != 0 {
+	if next, err := d.ledger.store.ByVersion(d.object, evidence.Head.Version+1); err != nil || next.Kind == proof.Receipt {
 		return inChainIf(next.Previous == evidence.Head.Hash), err
 	}
 	switch cut := d.shard.cutOf(evidence.Epoch); {
@@ -141,7 +141,7 @@ func (l *Ledger) Halt(cluster pki.ClusterID, request *pb.Request, at Position) (
 		if err != nil {
 			return nil, err
 		}
-		if own.Kind != 0 {
+		if own.Head.Version == s.Head.Version {
 			halt.OwnHash = own.Head.Hash[:]
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // One reply has at most this many receipts, and stops adding contents at this size.
@@ -30,7 +31,7 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 	}
 	first = max(first, 1)
 	receipts, err := page(first)
-	if err == nil && first <= head && (len(receipts) == 0 || receipts[0].Head.Version != first) {
+	if err == nil && first <= head && (len(receipts) == 0 || receipts[0].First > first) {
 		if first, err = l.firstKept(object, first, head); err == nil {
 			receipts, err = page(first)
 		}
@@ -39,7 +40,10 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 		}
 		reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: horizonBefore(&receipts[0].Statement).Encode(cluster)})
 	}
-	for size := 0; len(receipts) > 0 && size < maxPageBytes; receipts = receipts[1:] {
+	if len(receipts) > 0 && receipts[0].Kind == store.Missing {
+		return &MissingError{&pb.Versions{First: uint64(receipts[0].First), Last: uint64(receipts[0].Head.Version)}}
+	}
+	for size := 0; len(receipts) > 0 && receipts[0].Kind != store.Missing && size < maxPageBytes; receipts = receipts[1:] {
 		added, err := l.addVersion(cluster, &receipts[0], read, reply)
 		if errors.As(err, new(*store.ContentsError)) && len(reply.Contents) > 0 {
 			return nil // The next page starts with the damaged version.
@@ -49,6 +53,13 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 		size += added
 	}
 	return err
+}
+
+// MissingError means that a read starts at a version whose receipt a salvage could not read.
+type MissingError struct{ *pb.Versions }
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("a salvage could not read the receipts of versions %d to %d", e.First, e.Last)
 }
 
 // ErrOvertaken means that the retention has dropped a head since it was read. Another read will find a newer one.
@@ -112,4 +123,18 @@ func (l *Ledger) request(cluster pki.ClusterID, receipt *store.Found) (*pb.Reque
 	}
 	request.DropUnknown() // Earlier releases logged such fields, even malformed ones.
 	return request, nil
+}
+
+// OpenContents opens those of a logged transaction that has committed. That has kept only the wrap of the generation that was active.
+func (l *Ledger) OpenContents(object string, t *pb.Transaction) ([]byte, error) {
+	for _, w := range t.Wraps {
+		if generation := proof.KeyGeneration(w.Generation); len(w.DataKey) > 0 {
+			key, err := l.objectKey(object, generation)
+			if err != nil {
+				return nil, err
+			}
+			return seal.Open([]byte{}, t, object, generation, key, l.state.Load().secret.ObjectSecret(object))
+		}
+	}
+	return nil, fmt.Errorf("%w: a committed request has no key", store.ErrCorrupt)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -109,11 +110,13 @@ func (s *state) fence(f *proof.Writer) {
 func (d decision) lost(request *pb.Request, seen finding) (err error) {
 	head, epoch := proof.HeadOf(request.Seen), request.SeenEpoch
 	evidence, malformed := proof.ParseBody(request.GetEvidence().Statement)
+	metMissing := false
 	receipt := func(version proof.Version) proof.Statement {
 		found, failure := d.ledger.store.ByVersion(d.object, version)
 		if err == nil {
 			err = failure
 		}
+		metMissing = metMissing || found.Kind == store.Missing // Nothing says which epoch it was of.
 		return found.Statement
 	}
 	survivor := proof.Version(sort.Search(int(min(head.Version-1, d.Object.Head.Version)), func(n int) bool {
@@ -124,7 +127,7 @@ func (d decision) lost(request *pb.Request, seen finding) (err error) {
 	shared := survivor == 0 || d.shard.cutOf(epoch) != nil || malformed == nil && evidence.Previous == s.Head.Hash
 	if seen == inDoubt {
 		s.Kind = proof.PossibleLoss
-	} else if s.Head.Version != survivor || !shared {
+	} else if s.Head.Version != survivor || !shared || metMissing {
 		s.Kind, s.Head = proof.BareLoss, proof.Head{}
 	}
 	return err

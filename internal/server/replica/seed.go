@@ -51,7 +51,7 @@ func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part)
 	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {
 		return sourceError{errForeignSeed}
 	}
-	if !inherited && part.RemadeHeads {
+	if !inherited && part.NeedsNewEpoch() {
 		return sourceError{backup.ErrRemade}
 	}
 	if !inherited { // The group lives on, and judges for itself what no replica had recorded as committed.

@@ -87,6 +87,10 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 		if lacksValues && err == nil && (!request.PastDamage || !r.narrowByPeers(ctx, s, snapshot)) {
 			return sendLast(conn, &pb.Transfer{Damaged: true})
 		}
+		if request.Scavenge && err == nil && conn.Peer().Role == pki.Admin {
+			rows, failure := snapshot.Narrow(snapshot.Scavenge(transferFrame))
+			return errors.Join(failure, sendLast(conn, &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}))
+		}
 		for err == nil && !snapshot.Done() {
 			rows, failure := snapshot.Next(transferFrame)
 			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress()}

@@ -2,9 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -81,6 +84,10 @@ func (r *readers) readHistory(c *frontend.Call) {
 
 // historyFailed is ReadFailed, but tells the caller of damaged contents that the replica has failed to mend.
 func (g *Shard) historyFailed(c *frontend.Call, err error) {
+	if missing, ok := errors.AsType[*ledger.MissingError](err); ok {
+		c.Answer(&pb.Reply{Status: pb.Reply_DAMAGED, Detail: fmt.Sprintf("%v of %q", missing, c.Request.Object), Missing: missing.Versions})
+		return
+	}
 	var asked, everywhere bool
 	r := g.replica.Load()
 	if r != nil {

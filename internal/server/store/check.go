@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -16,6 +18,7 @@ type Census struct {
 	Objects, Receipts, Closures int
 	Lost                        int               // This counts the versions whose contents could not be read.
 	Gaps                        []Gap             // These are those versions.
+	Missing                     []MissingVersions // Not even the receipts of these could be read.
 	NewestMillis                int64             // This is the date of the last record.
 	Values                      map[string][]byte // These are the state machine's values.
 }
@@ -55,7 +58,8 @@ func Check(rows, again Rows, matches func(receipt *proof.Statement, request []by
 		row, err := rows()
 		switch {
 		case errors.Is(err, io.EOF):
-			return c.Census, c.finish(horizon)
+			err = c.finish(horizon)
+			return c.Census, err
 		case err != nil:
 		case len(row.Key) == 0, !changes(row.Key) && len(row.Key) != len(position(0).key(0)):
 			err = ErrBadRow
@@ -91,6 +95,7 @@ type checker struct {
 	Census
 	ends     map[string]*chainEnd
 	lastGap  position // This is the position of the last receipt that lacks the one before it.
+	missing  []Found
 	again    Rows
 	contents *pb.Transfer_Row // This is the next row of contents. All other rows follow those.
 	chunk    position
@@ -112,10 +117,13 @@ func (c *checker) request(at position) []byte {
 }
 
 func (c *checker) record(r *Found) {
-	if c.NewestMillis = r.TimeMillis; r.Kind == proof.Closure {
+	if r.Kind == proof.Closure {
 		c.Closures++
 	}
-	if r.Kind != proof.Receipt {
+	if r.Kind != Missing {
+		c.NewestMillis = r.TimeMillis
+	}
+	if !r.isLink() {
 		return
 	}
 	end, request := c.ends[r.Object], c.request(r.position)
@@ -124,18 +132,20 @@ func (c *checker) record(r *Found) {
 		c.ends[r.Object] = end
 	}
 	switch {
-	case request != nil && !isPlaceholder(request) && !c.matches(&r.Statement, request):
+	case r.Kind != Missing && request != nil && !isPlaceholder(request) && !c.matches(&r.Statement, request):
 		c.err = fmt.Errorf("the contents of version %d of %q are not those of its receipt", r.Head.Version, r.Object)
 	case r.previous != end.position:
 		c.lastGap = r.position
-	case r.Previous != end.head.Hash || r.Head.Version != end.head.Version+1:
+	case r.Kind != Missing && r.Previous != end.head.Hash || r.First != end.head.Version+1:
 		c.err = fmt.Errorf("the chain of %q breaks at version %d", r.Object, r.Head.Version)
 	}
-	if c.Receipts++; isPlaceholder(request) {
+	if r.Kind == Missing {
+		c.missing = append(c.missing, *r)
+	} else if c.Receipts++; isPlaceholder(request) {
 		c.Lost++
 		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), Chunk(r.position.chunk()), r.Binding})
 	}
-	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil}
+	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil || r.Kind == Missing}
 }
 
 func (c *checker) object(name string, row []byte) error {
@@ -152,6 +162,13 @@ func (c *checker) object(name string, row []byte) error {
 }
 
 func (c *checker) finish(horizon position) error {
+	for _, r := range c.missing {
+		r.withinHorizon(horizon)
+		c.Missing = append(c.Missing, MissingVersions{r.Object, r.First, r.Head.Version})
+	}
+	slices.SortFunc(c.Missing, func(a, b MissingVersions) int {
+		return cmp.Or(strings.Compare(a.Object, b.Object), cmp.Compare(a.First, b.First))
+	})
 	if c.lastGap != 0 && c.lastGap >= horizon {
 		return fmt.Errorf("a receipt of entry %d lacks the one before it", c.lastGap.index())
 	}

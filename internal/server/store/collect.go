@@ -312,7 +312,7 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 			if r.ID.Compare(floor) >= 0 {
 				stays[r.position] = true
 			}
-			if r.Kind != proof.Receipt {
+			if !r.isLink() {
 				return
 			}
 			replaced := last[r.Object]

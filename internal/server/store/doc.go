@@ -25,6 +25,7 @@
 //	aside.go, readonly.go                damaged stores, and reading them
 //	patch.go, forward.go                 filling their gaps from a peer's
 //	unflip.go, hidden.go                 undoing a flipped bit if that is confirmed, and contents below a damaged table
-//	unflip_records.go, prefix.go         a flipped bit in a receipt, and what comes before a damaged record
-//	check.go                             verifying a backup's rows
+//	unflip_records.go                    a flipped bit in a receipt
+//	scavenge.go, bridge.go, missing.go   going past damaged records, and the versions that they took
+//	check.go, excerpt.go, refill.go      verifying a backup's rows, reading one object of it, and filling its holes
 package store

@@ -53,7 +53,7 @@ func (s *Store) sweptAway(at, swept position) bool {
 		return false
 	}
 	next, err := s.ByVersion(receipt.Object, receipt.Head.Version+1)
-	return err == nil && next.Kind == proof.Receipt && next.position < swept
+	return err == nil && next.isLink() && next.position < swept
 }
 
 // Forget drops those of a chunk's damaged contents that a peer has Dropped, or that the store's own sweep would have, and counts the rest.

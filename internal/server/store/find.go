@@ -13,6 +13,8 @@ import (
 // Found is a record. Its Kind is zero if there is none.
 type Found struct {
 	proof.Statement
+	// First is a receipt's version, or the first of those that are Missing.
+	First    proof.Version
 	position position
 	previous position // For a receipt, this is the position of the one before it, or 0.
 	request  []byte   // This is set if the request is still in memory.
@@ -49,7 +51,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 	return s.newest(slices.DeleteFunc(candidates, func(at position) bool { return at >= end }), wanted)
 }
 
-// ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped.
+// ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped. Its kind may be Missing.
 func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 	receipts, err := s.Receipts(object, version, version)
 	if len(receipts) == 0 {
@@ -59,17 +61,21 @@ func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 }
 
 // Receipts returns those of an object's versions from first to last that exist and are kept, oldest first.
-// That depends on the horizon, and not on how far this store has come with collecting.
+// One record of the kind Missing stands for several, which may reach beyond that range.
+// What is kept depends on the horizon, and not on how far this store has come with collecting.
 func (s *Store) Receipts(object string, first, last proof.Version) (receipts []Found, err error) {
 	if first = max(first, 1); first > last {
 		return nil, nil
 	}
 	receipt, err := s.receiptAtOrAfter(object, first, last)
 	for version := receipt.Head.Version; err == nil && version >= first; version-- {
-		if receipt.Kind != proof.Receipt || receipt.Object != object || receipt.Head.Version != version {
+		if !receipt.isLink() || receipt.Object != object || receipt.Head.Version != version {
 			return nil, corrupt("a chain of receipts is broken")
 		}
-		if version <= last {
+		if receipt.Kind == Missing {
+			receipt.withinHorizon(s.horizon())
+		}
+		if version = receipt.First; version <= last {
 			receipts = append(receipts, receipt)
 		}
 		if version > first {

@@ -16,7 +16,7 @@ import (
 // hiddenContents returns what any table has intact at a position, or nil. A retention may have dropped it.
 func (d *db) hiddenContents(p *pebble.DB, at position) (placeholder []byte, _ error) {
 	key := at.key(contentsRow)
-	names, err := d.tablesFor(p, key)
+	names, err := d.tablesFor(p, key, keyAfter(key))
 	for _, name := range names {
 		var row []byte
 		err := d.readTable(name, func(rows sstable.Iterator) (err error) {
@@ -44,9 +44,9 @@ func (d *db) hiddenContents(p *pebble.DB, at position) (placeholder []byte, _ er
 // tableRanges are the first and last keys of the tables that a store's directory had when they were first needed. A nil key could not be read.
 type tableRanges map[string][2][]byte
 
-// tablesFor names the tables that may have a key, the oldest first. Pebble lists none if one of them is missing.
-func (d *db) tablesFor(p *pebble.DB, key []byte) (names []string, _ error) {
-	if levels, err := p.SSTables(pebble.WithKeyRangeFilter(key, keyAfter(key))); err == nil {
+// tablesFor names the tables that may have a key from one up to another, the oldest first. Pebble lists none if one of them is missing.
+func (d *db) tablesFor(p *pebble.DB, from, to []byte) (names []string, _ error) {
+	if levels, err := p.SSTables(pebble.WithKeyRangeFilter(from, to)); err == nil {
 		for _, table := range slices.Backward(slices.Concat(levels...)) {
 			names = append(names, table.BackingSSTNum.String()+".sst")
 		}
@@ -56,7 +56,7 @@ func (d *db) tablesFor(p *pebble.DB, key []byte) (names []string, _ error) {
 		return nil, err
 	}
 	for name, r := range *d.ranges.Load() {
-		if bytes.Compare(r[0], key) <= 0 && (r[1] == nil || bytes.Compare(key, r[1]) <= 0) {
+		if bytes.Compare(r[0], to) < 0 && (r[1] == nil || bytes.Compare(from, r[1]) <= 0) {
 			names = append(names, name)
 		}
 	}

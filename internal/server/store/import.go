@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // ErrBadRow means that a peer sent a row that no store holds.
@@ -72,7 +71,7 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 			contents = append(contents, row)
 		default:
 			records = append(records, row)
-			err := eachRecord(row.Key, row.Value, func(r *Found) { index.add(&r.Statement, r.Object, proof.Locate(r.Object), r.position) })
+			err := eachRecord(row.Key, row.Value, index.addFound)
 			if err != nil {
 				return fmt.Errorf("%w: %w", ErrBadRow, err)
 			}

@@ -22,7 +22,7 @@ import (
 //	m position                   the age at which the store first held all before that position, then perhaps the term of the entry before it
 //	n name                       the same as the s row, in other files (values.go)
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
-//	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go), or a hole
+//	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go, missing.go), or neither
 //	s name                       modified, then a value of the state machine's own
 //	t                            the entry that ended a split, then the next object whose contents may be its child's, if any
 //	u                            the key at which the scrub goes on

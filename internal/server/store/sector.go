@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,10 +47,14 @@ type sectorFile struct{ vfs.File }
 
 func (f sectorFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	return n, badSector(err, func() error {
+	err = badSector(err, func() error {
 		_, err := f.File.ReadAt(b, offset)
 		return err
 	})
+	if errors.Is(err, ErrCorrupt) { // A salvage tells one damaged block from the next by its error.
+		err = fmt.Errorf("%w, at offset %d", err, offset)
+	}
+	return n, err
 }
 
 func (f sectorFile) Read(b []byte) (int, error) {

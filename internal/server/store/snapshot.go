@@ -106,13 +106,15 @@ func (s *Snapshot) nextContentsOrLost(p *pebble.DB, f *frame, end position) (dou
 	}
 	f.rows = slices.DeleteFunc(f.rows, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) >= s.contents })
 	next := end
-	err = s.scanRecords(s.contents, end, func(key, row []byte) (err error) {
+	reached, err := s.scanRecords(s.contents, end, func(key, row []byte) (err error) {
 		next = positionIn(key) + chunkRecords
 		doubted, err = s.readChunkOrLost(p, key, row, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) })
 		return cmp.Or(err, errStop)
 	})
 	if err == nil {
 		s.contents = next
+	} else if next == end { // It is the first record that can't be read, and no contents come before that.
+		s.contents = reached
 	}
 	return doubted, err
 }
@@ -164,24 +166,23 @@ func (s *Snapshot) nextContents(f *frame, end position) (err error) {
 }
 
 func (s *Snapshot) nextRecords(f *frame, end position) error {
-	err := s.scanRecords(s.records, end, func(key, row []byte) error {
+	reached, err := s.scanRecords(s.records, end, func(key, row []byte) error {
 		if f.room <= 0 {
 			end = positionIn(key)
 			return errStop
 		}
 		f.add(bytes.Clone(key), bytes.Clone(row))
-		s.records = positionIn(key) + chunkRecords
 		return nil
 	})
-	if err == nil {
-		s.records = end
+	if s.records = end; err != nil {
+		s.records = reached
 	}
 	return err
 }
 
 // scanRecords is scan for the rows of records. Pebble reads ahead into tables that begin later, so damage there can end a scan early.
-// It then goes on in shorter ranges, and fails only if the very next row can't be read.
-func (s *Snapshot) scanRecords(from, end position, visit func(key, row []byte) error) error {
+// It then goes on in shorter ranges, and fails only if the very next row can't be read. It returns how far it has come.
+func (s *Snapshot) scanRecords(from, end position, visit func(key, row []byte) error) (position, error) {
 	for span := end - from; from < end; {
 		limit, ended := from+min(span, end-from), false
 		err := scan(s.snapshot, from.key(recordsRow), limit.key(recordsRow), func(key, row []byte) error {
@@ -191,14 +192,14 @@ func (s *Snapshot) scanRecords(from, end position, visit func(key, row []byte) e
 		})
 		switch {
 		case ended, err != nil && (!IsDamage(err) || span == chunkRecords):
-			return err
+			return from, err
 		case err != nil:
 			span = chunkRecords
 		default:
 			from, span = limit, 2*span
 		}
 	}
-	return nil
+	return from, nil
 }
 
 func (s *Snapshot) nextNamed(f *frame) error {

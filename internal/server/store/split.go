@@ -226,16 +226,15 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 	case contentsRow:
 		if isPlaceholder(row.Value) {
 			receipt, err := c.store.read(positionIn(row.Key))
+			if c.PastDamage && IsDamage(err) { // A salvage goes on, and leaves the row out unless it finds the receipt elsewhere.
+				return true, nil
+			}
 			return receipt.Kind == proof.Receipt && c.holds(receipt.Object), err
 		}
 		request, err := c.decoder.Decode(row.Value)
 		return c.holds(request.Object), err
 	case recordsRow:
-		var stays [chunkRecords]bool
-		err := eachRecord(row.Key, row.Value, func(r *Found) { stays[r.position%chunkRecords] = c.holds(r.Object) })
-		var left int
-		row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
-		return left > 0, err
+		return keepRecords(row, func(r *Found) bool { return c.holds(r.Object) })
 	case valueRow:
 		return !c.forChild || c.inherits(row), nil
 	}

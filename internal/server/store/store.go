@@ -135,7 +135,7 @@ func (o *Object) follow(st *proof.Statement, at position) {
 	if st.ID.Compare(o.highestID) > 0 {
 		o.highestID = st.ID
 	}
-	if st.Kind == proof.Receipt {
+	if st.Kind == proof.Receipt || st.Kind == Missing {
 		o.headAt, o.Deleted = at, st.Deletes()
 	}
 }

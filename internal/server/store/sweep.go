@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A contents retention drops a version's contents some time after the next version has replaced it.
@@ -153,7 +152,7 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (
 	stays, gone := map[position]bool{}, map[position]bool{}
 	err := scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
 		return eachRecord(key, row, func(r *Found) {
-			if r.Kind != proof.Receipt {
+			if !r.isLink() {
 				return
 			}
 			stays[r.position] = true

@@ -49,8 +49,12 @@ func parseRecord(in *wal.Cursor, at position) (found Found, err error) {
 		found.previous = at - back
 	}
 	found.position = at
-	if body := in.Sized(); len(body) > 0 || !in.OK() { // Otherwise this is a hole, where a record was dropped.
+	switch body := in.Sized(); {
+	case len(body) > 0 && body[0] == byte(Missing):
+		err = parseMissing(body, &found)
+	case len(body) > 0 || !in.OK(): // Otherwise a record was dropped here.
 		found.Statement, err = ParseRecord(body)
+		found.First = found.Head.Version
 	}
 	return found, err
 }

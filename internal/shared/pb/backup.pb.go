@@ -116,15 +116,17 @@ type Part struct {
 	Shard      *ShardInfo             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Log        *Offer                 `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"` // its last entry is committed
 	// Current is set if it holds every verdict that was given before the backup began. Otherwise the shard had no leader.
-	Current     bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
-	Halted      bool   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`                                // the shard had halted before the backup began, so its later entries decide nothing
-	Inferred    uint64 `protobuf:"varint,111,opt,name=inferred,proto3" json:"inferred,omitempty"`                          // so many of its last entries count as committed only because a majority of the disks held them
-	RemadeHeads bool   `protobuf:"varint,114,opt,name=remade_heads,json=remadeHeads,proto3" json:"remade_heads,omitempty"` // some heads are made from their records, and may lack a fence, so only a new epoch may start from it
+	Current     bool    `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Halted      bool    `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`                                // the shard had halted before the backup began, so its later entries decide nothing
+	Inferred    uint64  `protobuf:"varint,111,opt,name=inferred,proto3" json:"inferred,omitempty"`                          // so many of its last entries count as committed only because a majority of the disks held them
+	RemadeHeads bool    `protobuf:"varint,114,opt,name=remade_heads,json=remadeHeads,proto3" json:"remade_heads,omitempty"` // some heads are made from their records, and may lack a fence, so only a new epoch may start from it
+	Holes       []*Hole `protobuf:"bytes,370,rep,name=holes,proto3" json:"holes,omitempty"`                                 // no copy could read the records in these, so only a new epoch may start from it
 	// In the manifest only:
-	Source        *ShardInfo `protobuf:"bytes,112,opt,name=source,proto3" json:"source,omitempty"`    // the shard whose log it is, if that is an ancestor; the file's first frame names that one
-	Reached       uint64     `protobuf:"varint,113,opt,name=reached,proto3" json:"reached,omitempty"` // the last entry that a replica is known to have had, if a salvage ends before it
-	Unread        []string   `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"`    // the copies that a salvage could not read, and that may hold more, each with the reason
-	Sha256        []byte     `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`      // of the file
+	HasMissing    bool       `protobuf:"varint,371,opt,name=has_missing,json=hasMissing,proto3" json:"has_missing,omitempty"` // some records stand for missing versions, which needs feature level 2
+	Source        *ShardInfo `protobuf:"bytes,112,opt,name=source,proto3" json:"source,omitempty"`                            // the shard whose log it is, if that is an ancestor; the file's first frame names that one
+	Reached       uint64     `protobuf:"varint,113,opt,name=reached,proto3" json:"reached,omitempty"`                         // the last entry that a replica is known to have had, if a salvage ends before it
+	Unread        []string   `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"`                            // the copies that a salvage could not read, and that may hold more, each with the reason
+	Sha256        []byte     `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`                              // of the file
 	Bytes         int64      `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +218,20 @@ func (x *Part) GetRemadeHeads() bool {
 	return false
 }
 
+func (x *Part) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
+func (x *Part) GetHasMissing() bool {
+	if x != nil {
+		return x.HasMissing
+	}
+	return false
+}
+
 func (x *Part) GetSource() *ShardInfo {
 	if x != nil {
 		return x.Source
@@ -251,6 +267,59 @@ func (x *Part) GetBytes() int64 {
 	return 0
 }
 
+// Hole is a range of a store's positions, of which a part may lack any record.
+type Hole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"` // the first position after it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hole) Reset() {
+	*x = Hole{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hole) ProtoMessage() {}
+
+func (x *Hole) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
+func (*Hole) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hole) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Hole) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -263,7 +332,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\x93\x03\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xde\x03\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -273,12 +342,18 @@ const file_backup_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1a\n" +
 	"\binferred\x18o \x01(\x04R\binferred\x12!\n" +
-	"\fremade_heads\x18r \x01(\bR\vremadeHeads\x12-\n" +
+	"\fremade_heads\x18r \x01(\bR\vremadeHeads\x12'\n" +
+	"\x05holes\x18\xf2\x02 \x03(\v2\x10.ledgerlock.HoleR\x05holes\x12 \n" +
+	"\vhas_missing\x18\xf3\x02 \x01(\bR\n" +
+	"hasMissing\x12-\n" +
 	"\x06source\x18p \x01(\v2\x15.ledgerlock.ShardInfoR\x06source\x12\x18\n" +
 	"\areached\x18q \x01(\x04R\areached\x12\x16\n" +
 	"\x06unread\x18n \x03(\tR\x06unread\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\x03R\x05bytesB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x05bytes\x18\a \x01(\x03R\x05bytes\"*\n" +
+	"\x04Hole\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02toB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -292,25 +367,27 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_backup_proto_goTypes = []any{
 	(*Backup)(nil),     // 0: ledgerlock.Backup
 	(*Part)(nil),       // 1: ledgerlock.Part
-	(*ClusterMap)(nil), // 2: ledgerlock.ClusterMap
-	(*ShardInfo)(nil),  // 3: ledgerlock.ShardInfo
-	(*Offer)(nil),      // 4: ledgerlock.Offer
+	(*Hole)(nil),       // 2: ledgerlock.Hole
+	(*ClusterMap)(nil), // 3: ledgerlock.ClusterMap
+	(*ShardInfo)(nil),  // 4: ledgerlock.ShardInfo
+	(*Offer)(nil),      // 5: ledgerlock.Offer
 }
 var file_backup_proto_depIdxs = []int32{
-	2, // 0: ledgerlock.Backup.map:type_name -> ledgerlock.ClusterMap
+	3, // 0: ledgerlock.Backup.map:type_name -> ledgerlock.ClusterMap
 	1, // 1: ledgerlock.Backup.parts:type_name -> ledgerlock.Part
-	3, // 2: ledgerlock.Part.shard:type_name -> ledgerlock.ShardInfo
-	4, // 3: ledgerlock.Part.log:type_name -> ledgerlock.Offer
-	3, // 4: ledgerlock.Part.source:type_name -> ledgerlock.ShardInfo
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: ledgerlock.Part.shard:type_name -> ledgerlock.ShardInfo
+	5, // 3: ledgerlock.Part.log:type_name -> ledgerlock.Offer
+	2, // 4: ledgerlock.Part.holes:type_name -> ledgerlock.Hole
+	4, // 5: ledgerlock.Part.source:type_name -> ledgerlock.ShardInfo
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -326,7 +403,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

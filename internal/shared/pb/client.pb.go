@@ -1772,6 +1772,7 @@ type Reply struct {
 	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
 	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, and with TOO_OLD
 	Padding        []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
+	Missing        *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                                      // with DAMAGED: not even the receipts of these are left
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
@@ -1947,6 +1948,13 @@ func (x *Reply) GetEarliestMs() int64 {
 func (x *Reply) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+func (x *Reply) GetMissing() *Versions {
+	if x != nil {
+		return x.Missing
 	}
 	return nil
 }
@@ -2528,7 +2536,7 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\x84\v\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\xb5\v\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2550,7 +2558,8 @@ const file_client_proto_rawDesc = "" +
 	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12\x19\n" +
-	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12-\n" +
+	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12/\n" +
+	"\amissing\x18\xf2\x02 \x01(\v2\x14.ledgerlock.VersionsR\amissing\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
@@ -2667,13 +2676,14 @@ var file_client_proto_goTypes = []any{
 	(*ControlCall)(nil),       // 34: ledgerlock.ControlCall
 	(*Retention)(nil),         // 35: ledgerlock.Retention
 	(*Release)(nil),           // 36: ledgerlock.Release
-	(*Listing)(nil),           // 37: ledgerlock.Listing
-	(*Followed)(nil),          // 38: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 39: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 40: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 41: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 42: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 43: ledgerlock.ControlState
+	(*Versions)(nil),          // 37: ledgerlock.Versions
+	(*Listing)(nil),           // 38: ledgerlock.Listing
+	(*Followed)(nil),          // 39: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 40: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 41: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 42: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 43: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 44: ledgerlock.ControlState
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2718,20 +2728,21 @@ var file_client_proto_depIdxs = []int32{
 	19, // 39: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
 	20, // 40: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
 	21, // 41: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	37, // 42: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	38, // 43: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	39, // 44: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	40, // 45: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	41, // 46: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	42, // 47: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	43, // 48: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	3,  // 49: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 50: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	37, // 42: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	38, // 43: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	39, // 44: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	40, // 45: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	41, // 46: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	42, // 47: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	43, // 48: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	44, // 49: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	3,  // 50: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 51: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

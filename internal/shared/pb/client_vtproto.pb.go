@@ -656,6 +656,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.CiphertextKept = m.CiphertextKept
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
+	r.Missing = m.Missing.CloneVT()
 	r.Listing = m.Listing.CloneVT()
 	r.TakesDeletions = m.TakesDeletions
 	r.Followed = m.Followed.CloneVT()
@@ -2097,6 +2098,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.NodeEvidence.EqualVT(that.NodeEvidence) {
+		return false
+	}
+	if !this.Missing.EqualVT(that.Missing) {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
@@ -4014,6 +4018,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Missing != nil {
+		size, err := m.Missing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.NodeEvidence != nil {
 		size, err := m.NodeEvidence.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5511,6 +5527,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.NodeEvidence != nil {
 		l = m.NodeEvidence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Missing != nil {
+		l = m.Missing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Padding)
@@ -10084,6 +10104,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.NodeEvidence = &NodeEvidence{}
 			}
 			if err := m.NodeEvidence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 370:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Missing == nil {
+				m.Missing = &Versions{}
+			}
+			if err := m.Missing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -15392,6 +15448,42 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.NodeEvidence = &NodeEvidence{}
 			}
 			if err := m.NodeEvidence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 370:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Missing == nil {
+				m.Missing = &Versions{}
+			}
+			if err := m.Missing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

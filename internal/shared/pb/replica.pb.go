@@ -441,6 +441,7 @@ type TransferRequest struct {
 	Progress      *Progress  `protobuf:"bytes,60,opt,name=progress,proto3" json:"progress,omitempty"`                         // that other sources have made
 	Chunk         uint64     `protobuf:"varint,61,opt,name=chunk,proto3" json:"chunk,omitempty"`                              // if set, only the contents of the records' row at this position are wanted, in one frame
 	PastDamage    bool       `protobuf:"varint,110,opt,name=past_damage,json=pastDamage,proto3" json:"past_damage,omitempty"` // contents that the source can't read are to be sent as placeholders
+	Scavenge      bool       `protobuf:"varint,370,opt,name=scavenge,proto3" json:"scavenge,omitempty"`                       // from an admin: one frame is wanted, with what is left among the damaged records at progress
 	Pieces        bool       `protobuf:"varint,111,opt,name=pieces,proto3" json:"pieces,omitempty"`                           // only the offer is wanted, and every entry after applied that the source has, as pieces
 	Aside         uint32     `protobuf:"varint,112,opt,name=aside,proto3" json:"aside,omitempty"`                             // if set, the store is the one that the source has put aside with this number, from 1
 	unknownFields protoimpl.UnknownFields
@@ -529,6 +530,13 @@ func (x *TransferRequest) GetChunk() uint64 {
 func (x *TransferRequest) GetPastDamage() bool {
 	if x != nil {
 		return x.PastDamage
+	}
+	return false
+}
+
+func (x *TransferRequest) GetScavenge() bool {
+	if x != nil {
+		return x.Scavenge
 	}
 	return false
 }
@@ -1049,7 +1057,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\"\xd0\x02\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\xed\x02\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1059,7 +1067,8 @@ const file_replica_proto_rawDesc = "" +
 	"\bprogress\x18< \x01(\v2\x14.ledgerlock.ProgressR\bprogress\x12\x14\n" +
 	"\x05chunk\x18= \x01(\x04R\x05chunk\x12\x1f\n" +
 	"\vpast_damage\x18n \x01(\bR\n" +
-	"pastDamage\x12\x16\n" +
+	"pastDamage\x12\x1b\n" +
+	"\bscavenge\x18\xf2\x02 \x01(\bR\bscavenge\x12\x16\n" +
 	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
 	"\x05aside\x18p \x01(\rR\x05aside\"\x96\x03\n" +
 	"\x05Offer\x12\x12\n" +

@@ -148,6 +148,7 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	r.Progress = m.Progress.CloneVT()
 	r.Chunk = m.Chunk
 	r.PastDamage = m.PastDamage
+	r.Scavenge = m.Scavenge
 	r.Pieces = m.Pieces
 	r.Aside = m.Aside
 	if len(m.unknownFields) > 0 {
@@ -532,6 +533,9 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 		return false
 	}
 	if this.Aside != that.Aside {
+		return false
+	}
+	if this.Scavenge != that.Scavenge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1180,6 +1184,18 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Scavenge {
+		i--
+		if m.Scavenge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Aside != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Aside))
@@ -1928,6 +1944,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if m.Aside != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Aside))
+	}
+	if m.Scavenge {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3284,6 +3303,26 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scavenge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scavenge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5639,6 +5678,26 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scavenge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scavenge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

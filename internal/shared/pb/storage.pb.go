@@ -524,6 +524,59 @@ func (x *Release) GetKeyGeneration() uint64 {
 	return 0
 }
 
+// Versions are consecutive ones of an object, both ends included.
+type Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Versions) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Versions) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Progress says that a transfer has brought all contents, and all records, before these positions.
 // Another source can go on from there, so a replica can be put together from peers that are all damaged.
 type Progress struct {
@@ -538,7 +591,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +603,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +616,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetContents() uint64 {
@@ -612,7 +665,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +677,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +690,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Patch) GetFrom() []byte {
@@ -701,7 +754,7 @@ type Retention_Mark struct {
 
 func (x *Retention_Mark) Reset() {
 	*x = Retention_Mark{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +766,7 @@ func (x *Retention_Mark) String() string {
 func (*Retention_Mark) ProtoMessage() {}
 
 func (x *Retention_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +816,7 @@ type Patch_Earlier struct {
 
 func (x *Patch_Earlier) Reset() {
 	*x = Patch_Earlier{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +828,7 @@ func (x *Patch_Earlier) String() string {
 func (*Patch_Earlier) ProtoMessage() {}
 
 func (x *Patch_Earlier) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +841,7 @@ func (x *Patch_Earlier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch_Earlier.ProtoReflect.Descriptor instead.
 func (*Patch_Earlier) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6, 0}
+	return file_storage_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Patch_Earlier) GetKey() []byte {
@@ -829,7 +882,7 @@ type Patch_Rehearsed struct {
 
 func (x *Patch_Rehearsed) Reset() {
 	*x = Patch_Rehearsed{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +894,7 @@ func (x *Patch_Rehearsed) String() string {
 func (*Patch_Rehearsed) ProtoMessage() {}
 
 func (x *Patch_Rehearsed) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +907,7 @@ func (x *Patch_Rehearsed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch_Rehearsed.ProtoReflect.Descriptor instead.
 func (*Patch_Rehearsed) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6, 1}
+	return file_storage_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Patch_Rehearsed) GetModified() uint64 {
@@ -931,7 +984,10 @@ const file_storage_proto_rawDesc = "" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +
-	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"\x80\x01\n" +
+	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\"4\n" +
+	"\bVersions\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x80\x01\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
@@ -966,32 +1022,33 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),       // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),     // 1: ledgerlock.StoreStatus
 	(*Halt)(nil),            // 2: ledgerlock.Halt
 	(*Loss)(nil),            // 3: ledgerlock.Loss
 	(*Release)(nil),         // 4: ledgerlock.Release
-	(*Progress)(nil),        // 5: ledgerlock.Progress
-	(*Patch)(nil),           // 6: ledgerlock.Patch
-	(*Retention_Mark)(nil),  // 7: ledgerlock.Retention.Mark
-	(*Patch_Earlier)(nil),   // 8: ledgerlock.Patch.Earlier
-	(*Patch_Rehearsed)(nil), // 9: ledgerlock.Patch.Rehearsed
+	(*Versions)(nil),        // 5: ledgerlock.Versions
+	(*Progress)(nil),        // 6: ledgerlock.Progress
+	(*Patch)(nil),           // 7: ledgerlock.Patch
+	(*Retention_Mark)(nil),  // 8: ledgerlock.Retention.Mark
+	(*Patch_Earlier)(nil),   // 9: ledgerlock.Patch.Earlier
+	(*Patch_Rehearsed)(nil), // 10: ledgerlock.Patch.Rehearsed
 }
 var file_storage_proto_depIdxs = []int32{
-	7, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
-	0, // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
-	2, // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
-	3, // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
-	6, // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
-	8, // 5: ledgerlock.Patch.earlier:type_name -> ledgerlock.Patch.Earlier
-	9, // 6: ledgerlock.Patch.Earlier.rehearsed:type_name -> ledgerlock.Patch.Rehearsed
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8,  // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
+	0,  // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
+	2,  // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
+	3,  // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
+	7,  // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
+	9,  // 5: ledgerlock.Patch.earlier:type_name -> ledgerlock.Patch.Earlier
+	10, // 6: ledgerlock.Patch.Earlier.rehearsed:type_name -> ledgerlock.Patch.Rehearsed
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1005,7 +1062,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

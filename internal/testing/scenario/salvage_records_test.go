@@ -69,86 +69,10 @@ func TestASalvageUndoesAFlippedBitThatAChainOrAWrappedKeyConfirms(t *testing.T) 
 	}
 }
 
-// The keys rotate after the damaged record, so the values are of a later entry than the part.
-func TestASalvageEndsBeforeARecordThatNoStoreCanRead(t *testing.T) {
-	for name, damage := range map[string]func(*server, []byte){"two bits": (*server).rotInStore, "like one bit": (*server).garbleAsOneBit} {
-		t.Run(name, func(t *testing.T) {
-			c := newSites(t)
-			c.rotate(false)
-			witness := c.newClient()
-			c.ends(witness.put("v1"), "v1")
-			c.stopWithShortLogs()
-			damage(c.a, c.verdicts[17].Receipt.Binding[:])
-			c.a.start()
-			d := c.newDesk()
-			b := d.backUp(true)
-			part, kept := b.Parts[0], d.census(b).Objects
-			must.Equal(t, kept == 16 || kept == 17, true) // A block has up to two receipts.
-			must.Equal(t, part.Log.LastIndex, c.verdicts[kept-1].Receipt.Index)
-			must.Equal(t, part.RemadeHeads && namesGap(part, "is damaged") && part.Reached > c.verdicts[29].Receipt.Index, true)
-
-			c.switchTo(c.writeFolders(d, b))
-			c.readsSites(kept)
-			witness.acknowledge(witness.loss())
-			c.change(&pb.MapChange{Split: c.change(nil).Shards[1].Id})
-			c.RunFor(time.Minute)
-			c.putAll()
-			var objects []string
-			for i := range c.verdicts {
-				objects = append(objects, site(i))
-			}
-			c.audits(len(objects)+kept, objects...)
-		})
-	}
-}
-
-func TestALossCanBeAcceptedFromASalvageThatEndsEarly(t *testing.T) {
-	c := newSites(t, controlOnA)
-	c.stopWithShortLogs()
-	c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
-	c.b.data, c.c.data = c.empty(), c.empty()
-	each(c.servers(), (*server).start)
-	c.RunFor(time.Minute)
+// secret returns the shard's wrapped secret, which only its values have.
+func (c *sites) secret() []byte {
 	d := c.newDesk()
-	kept := d.census(d.salvage(1)).Objects
-	must.Equal(t, kept == 16 || kept == 17, true)
-	must.Do(d.acceptLoss())
-	c.readsSites(kept)
-	c.putAll()
-}
-
-// Site 3's second version is its head as of the damaged record, and its contents are gone. Only node b has its first.
-func TestASalvageDoesNotEndAtAHeadWhoseContentsWereDropped(t *testing.T) {
-	c := newSites(t)
-	first, older := slices.Clone(c.verdicts), c.b.save()
-	c.putAll()
-	c.dropContentsOfSite3("v3")
-	c.b.restore(older)
-	d := c.newDesk()
-	c.switchTo(c.writeFolders(d, d.backUp(true)))
-	c.verdicts = first
-	c.readsSites(len(first))
-}
-
-// dropContentsOfSite3 replaces that site's head, and lets a retention pass. It leaves only node a running, with site 17's record damaged.
-func (c *sites) dropContentsOfSite3(next string) {
-	c.ends(c.beginPut(c.newClient(), 3), next)
-	c.retainContents(time.Minute)
-	c.RunFor(10 * time.Minute)
-	c.stopWithShortLogs()
-	c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
-	c.a.start()
-}
-
-// Site 3's first receipt is gone, so a part that ended before its second would deny that it had one.
-func TestASalvageDoesNotEndWithinDroppedHistory(t *testing.T) {
-	c := newSites(t, retaining)
-	c.ends(c.beginPut(c.newClient(), 3), "v2")
-	c.RunFor(4 * keepHistory)
-	c.stopWithShortLogs()
-	c.a.rotInStore(c.verdicts[17].Receipt.Binding[:])
-	c.a.start()
-	c.newDesk().mustSalvageNothing()
+	return ledger.StateIn(d.census(d.backUp(false)).Values).Keyring.Secret[20:]
 }
 
 func (d *desk) mustSalvageNothing() {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+func backupExtractCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "extract DIR OBJECT",
+		Short: "Print one version's contents from a backup, offline",
+		Long: `Print the contents that an object has in a backup or a salvage, raw. Use it to bring back a version that the cluster
+reports as damaged or lost: extract it from a backup that has it, and commit it again.`,
+		Args: arguments("DIR", "OBJECT"),
+	}
+	version := cmd.Flags().Uint64("version", 0, "extract this `version`, from 1 (default: the newest in the backup)")
+	rootKeys := cmd.Flags().String("root-keys", "", "a node's root-keys `file`, with the keys from the time of the backup")
+	out := cmd.Flags().String("out", "", "write the contents to this `file`, which only you can read if it is new")
+	cobra.CheckErr(cmd.MarkFlagRequired("root-keys"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("version") && *version == 0 {
+			return usageErrorf("versions count from 1")
+		}
+		text, err := os.ReadFile(*rootKeys)
+		if err != nil {
+			return err
+		}
+		roots, err := folder.ParseRootKeys(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", *rootKeys, err)
+		}
+		shown := time.Now()
+		found, err := rescue.Extract(folder.ReadOnly(args[0]), args[1], proof.Version(*version), roots, func() {
+			if time.Since(shown) > 2*time.Second {
+				note(cmd, "reading the backup")
+				shown = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if *out == "" {
+			_, err = cmd.OutOrStdout().Write(found.Contents)
+		} else if err = os.WriteFile(*out, found.Contents, 0o600); err == nil {
+			err = printLine(cmd, "Wrote version %d of %s to %s.", found.Version, quote(args[1]), quote(*out))
+		}
+		return err
+	}
+	return cmd
+}

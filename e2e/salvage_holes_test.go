@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// zeroInStore overwrites some bytes in the first table of a stopped node's store that has them.
+func (c cluster) zeroInStore(node string, piece []byte) {
+	for _, path := range must(filepath.Glob(filepath.Join(c.DataDir(node), "store", "shard-1", "*.sst"))) {
+		table := must(os.ReadFile(path))
+		if at := bytes.Index(table, piece); at >= 0 {
+			clear(table[at : at+len(piece)])
+			check(c.t, os.WriteFile(path, table, 0o600))
+			return
+		}
+	}
+	c.t.Fatal("no table has those bytes")
+}
+
+func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 1})
+	admin, writer, keys, left := c.admin(), c.client(), c.Path("node-1/root-keys"), t.TempDir()
+	var all []ledgerlock.Verdict
+	for i := range 60 {
+		all = append(all, must(writer.Put(patient(t), fmt.Sprintf("site/%02d", i), fmt.Append(nil, "contents ", i))))
+	}
+	admin.run(ok, "backup", "create", t.TempDir()) // For that, the node writes a checkpoint.
+	c.each(c.Machines(), c.Kill)
+	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove)
+	c.zeroInStore("node-1", slices.Concat(all[0].Receipt.Binding[:], all[0].Receipt.Digest[:]))
+	c.zeroInStore("node-1", []byte("tenure/"))
+	check(t, c.Restart("node-1"))
+
+	admin.run(ok, "backup", "create", left, "--salvage").says("HOLE: no copy of shard 1", `NO RECEIPT: version 1 of "site/00"`, "is incomplete")
+	var report struct {
+		Parts []struct {
+			Objects int
+			Missing []struct{ Object string }
+		}
+	}
+	check(t, json.Unmarshal([]byte(admin.run(ok, "backup", "verify", left, "--json").stdout.String()), &report))
+	missing := len(report.Parts[0].Missing)
+	if report.Parts[0].Objects != len(all) || missing == 0 || missing > 35 { // A block has about 30.
+		t.Fatalf("%+v, want every head, and all receipts but one block's", report)
+	}
+
+	restored := admin.restored("--from", left, "--root-keys", keys, "--rehearsal")
+	reader, rescuer := restored.client(), restored.admin()
+	for i, v := range all {
+		again := must(reader.Resolve(patient(t), v.Object, v.ID))
+		if i < missing && !errors.Is(again.Cause, ledgerlock.ErrTooOld) || i >= missing && again.Receipt.Head() != v.Receipt.Head() {
+			t.Errorf("%s: %v (%v)", v.Object, again.Outcome, again.Cause)
+		}
+	}
+	rescuer.run(failed, "get", "site/00").says("damaged in every copy")
+	rescuer.run(failed, "audit", "site/00").says("damaged in every copy")
+
+	out := filepath.Join(t.TempDir(), "contents")
+	rescuer.run(ok, "backup", "extract", left, "site/00", "--root-keys", keys, "--out", out).says("version 1")
+	rescuer.run(ok, "commit", "site/00", out, "--expect", "1")
+	rescuer.holds("site/00", "contents 0")
+	rescuer.run(ok, "log", "site/00").says("version 2", "damaged in every copy")
+	rescuer.run(failed, "backup", "extract", left, "site/00", "--root-keys", keys, "--version", "2").says("ends at version 1")
+	other := start(t, local.Options{Nodes: 1, Shards: 1})
+	rescuer.run(failed, "backup", "extract", left, "site/00", "--root-keys", other.Path("node-1/root-keys")).says("root key")
+}

@@ -1,0 +1,161 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// ErrNotInBackup means that a backup lacks the contents of a version.
+var ErrNotInBackup = errors.New("the backup lacks that version")
+
+// Extracted is one version of an object, from a backup.
+type Extracted struct {
+	Version  proof.Version
+	Contents []byte
+}
+
+// Extract opens the contents of a version in a backup, or those of the object's head there if the version is 0. It needs no cluster.
+//
+// A store has only the requests that committed, so it does without the receipt, which a salvage may have lost.
+// The entries after the store are decided as a replica would.
+func Extract(dir host.Dir, object string, version proof.Version, roots seal.RootKeys, progress func()) (Extracted, error) {
+	b, err := Load(dir)
+	if err != nil {
+		return Extracted{}, err
+	}
+	at := proof.Locate(object)
+	i := slices.IndexFunc(b.Parts, func(p *pb.Part) bool { return p.Shard.First <= at && at <= p.Shard.Last })
+	if i < 0 {
+		return Extracted{}, fmt.Errorf("%w: it is not of the shard that has %q", ErrNotInBackup, object)
+	}
+	x := &extraction{dir: dir, part: b.Parts[i], object: object, version: version, progress: progress}
+	found, err := x.run(roots)
+	if errors.Is(err, backup.ErrDamaged) {
+		err = fmt.Errorf("%s in %s: %w", backup.PartName(x.part.Shard.Id), dir, err)
+	}
+	return found, err
+}
+
+type extraction struct {
+	dir      host.Dir
+	part     *pb.Part
+	object   string
+	version  proof.Version
+	progress func()
+
+	decoder pb.RequestDecoder
+	// request is the wanted version's, or the newest so far, and made is the version that it made.
+	request []byte
+	made    proof.Version
+}
+
+func (x *extraction) run(roots seal.RootKeys) (Extracted, error) {
+	entries, objects, err := x.readEntries()
+	if err != nil {
+		return Extracted{}, err
+	}
+	excerpt, err := store.NewExcerpt(objects)
+	if err != nil {
+		return Extracted{}, err
+	}
+	s, log := excerpt.Store(), x.part.Log
+	defer s.Close()
+	if err := x.eachFrame(func(frame *pb.Transfer) error { return excerpt.Add(frame.Rows, x.offer) }); err != nil {
+		return Extracted{}, err
+	}
+	if err := excerpt.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); err != nil {
+		return Extracted{}, err
+	}
+	l, err := ledger.Open(x.part.LogOf(), s, roots)
+	for _, e := range entries {
+		if err == nil {
+			err = replica.Replay(s, e, func(request *pb.Request, encoded []byte, e *replica.Entry) error {
+				if request.Object != "" && !objects[request.Object] { // It can change nothing here, but by starting an epoch.
+					request = &pb.Request{Call: &pb.Request_Probe{Probe: new(pb.Probe)}}
+				}
+				var result ledger.Result
+				err := l.Apply(request, encoded, ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}, &result)
+				if result.Committed {
+					x.offer(encoded)
+				}
+				return err
+			})
+		}
+	}
+	if err != nil {
+		return Extracted{}, err
+	}
+	o, err := s.Object(x.object)
+	if err != nil {
+		return Extracted{}, err
+	}
+	return x.open(l, o.Head.Version)
+}
+
+func (x *extraction) eachFrame(visit func(*pb.Transfer) error) error {
+	return eachFrame(x.dir, backup.PartName(x.part.Shard.Id), func(frame *pb.Transfer) error {
+		x.progress()
+		return visit(frame)
+	})
+}
+
+// readEntries also returns the objects whose requests bear on the wanted one: itself, and any whose evidence may have halted the shard.
+func (x *extraction) readEntries() (entries []*pb.Transfer_Entry, objects map[string]bool, err error) {
+	objects = map[string]bool{x.object: true}
+	err = x.eachFrame(func(frame *pb.Transfer) error {
+		entries = append(entries, frame.Entries...)
+		return nil
+	})
+	for _, e := range entries {
+		eachRequest(e, func(request *pb.Request) {
+			if request.GetEvidence() != nil {
+				objects[strings.Clone(request.Object)] = true
+			}
+		})
+	}
+	return entries, objects, err
+}
+
+// offer takes a request that has committed.
+func (x *extraction) offer(encoded []byte) {
+	if string(pb.ObjectIn(encoded)) != x.object {
+		return
+	}
+	request, err := x.decoder.Decode(encoded)
+	if made := proof.Version(request.GetCommit().GetExpected().GetVersion() + 1); err == nil && (made == x.version || x.version == 0 && made > x.made) {
+		x.request, x.made = bytes.Clone(encoded), made
+	}
+}
+
+func (x *extraction) open(l *ledger.Ledger, head proof.Version) (Extracted, error) {
+	version := cmp.Or(x.version, head)
+	switch {
+	case head == 0:
+		return Extracted{}, fmt.Errorf("%w: %q has no version in it", ErrNotInBackup, x.object)
+	case version > head:
+		return Extracted{}, fmt.Errorf("%w: it ends at version %d of %q", ErrNotInBackup, head, x.object)
+	case version != x.made:
+		return Extracted{}, fmt.Errorf("%w: the contents of version %d of %q were damaged, or a retention had dropped them. Try an earlier backup", ErrNotInBackup, version, x.object)
+	}
+	request, err := x.decoder.Decode(x.request)
+	if err != nil {
+		return Extracted{}, err
+	} else if seal.IsDeletion(request.GetCommit()) {
+		return Extracted{}, fmt.Errorf("%w: version %d of %q is a deletion, which has no contents", ErrNotInBackup, version, x.object)
+	}
+	contents, err := l.OpenContents(x.object, request.GetCommit())
+	return Extracted{version, contents}, err
+}

@@ -1,0 +1,169 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// If no copy can read some records, a salvage goes on past them, and their range is a hole. The part is then written again,
+// with a record for each run of versions that the hole has taken (store/bridge.go). See journal/salvaging-past-holes.md.
+
+// scavenge takes what any copy has left of the damaged records at which the source has stopped, and has the source go on after that.
+func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer) error {
+	var answers []*pb.Transfer
+	for _, o := range append([]offer{s.source}, s.lenders...) {
+		if answer := s.askForFrame(ctx, o, true); answer != nil {
+			answers = append(answers, answer)
+		}
+	}
+	rows, reached, hole := store.MergeScavenged(answers, s.reached, s.log.StoreIndex)
+	if frame.Damaged = !store.Advances(reached, s.reached); frame.Damaged {
+		return nil
+	}
+	if hole != nil {
+		s.holes = s.holes.With(hole)
+	}
+	return s.resumeAfter(ctx, frame, rows, reached)
+}
+
+// bridge writes a part that has holes again, with its chains closed. It ends the log before the first entry that a hole might have decided otherwise.
+func bridge(dir host.Dir, name string, part *pb.Part, progress func()) (*pb.Part, error) {
+	b := store.NewBridge(part.Holes)
+	var entries []*pb.Transfer_Entry
+	err := eachFrame(dir, name, func(frame *pb.Transfer) error {
+		progress()
+		entries = append(entries, frame.Entries...)
+		return nil
+	})
+	for _, e := range entries {
+		eachRequest(e, b.Expect)
+	}
+	if err == nil {
+		err = eachFrame(dir, name, func(frame *pb.Transfer) error {
+			progress()
+			return b.Note(frame.Rows)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.Finish()
+	part = part.CloneVT()
+	for i, e := range entries {
+		changed := false
+		if eachRequest(e, func(request *pb.Request) { changed = changed || b.Changes(request) }); changed {
+			endLog(part, entries[:i])
+			part.Unread = append(part.Unread, fmt.Sprintf("its log from entry %d on, which has a request that depends on the damaged records", e.Index))
+			break
+		}
+	}
+	return rewrite(dir, name, part, func(frame *pb.Transfer) error {
+		progress()
+		frame.Rows = b.Edit(frame.Rows)
+		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > part.Log.LastIndex })
+		return nil
+	})
+}
+
+// endLog has a part end with some of its entries.
+func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
+	log := part.Log
+	last := log.StoreIndex + uint64(len(kept))
+	part.Inferred, part.Halted = part.Inferred-min(part.Inferred, log.LastIndex-last), false
+	if log.Commit, log.LastIndex, log.LastTerm = last, last, log.StoreTerm; len(kept) > 0 {
+		log.LastTerm = kept[len(kept)-1].Term
+	}
+}
+
+// fillHoles gives a part that has been copied to a directory what another backup's part of the same log has of its holes.
+// It returns nil if that has nothing, and leaves the file alone.
+func fillHoles(dir host.Dir, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
+	refill, name := store.NewRefill(part.Holes, other.Log.StoreIndex, other.Holes), backup.PartName(part.Shard.Id)
+	if refill == nil || other.LogOf().Id != part.LogOf().Id || other.FirstEpoch != part.FirstEpoch {
+		return nil, nil
+	}
+	if err := eachFrame(dir, name, refill.Note); err != nil {
+		return nil, err
+	}
+	if err := eachFrame(lender.dir, backup.PartName(other.Shard.Id), refill.Borrow); err != nil {
+		return nil, err
+	}
+	part = part.CloneVT()
+	part.Holes = refill.Left
+	filled, err := rewrite(dir, name, part, refill.Edit)
+	if err != nil || len(part.Holes) == 0 {
+		return filled, err
+	}
+	return bridge(dir, name, filled, func() {})
+}
+
+// eachRequest visits the requests of an entry. A part's check finds one that does not decode.
+func eachRequest(e *pb.Transfer_Entry, visit func(*pb.Request)) {
+	var decoder pb.RequestDecoder
+	requests, _ := replica.RequestsIn(e)
+	for _, logged := range requests {
+		if request, err := decoder.Decode(logged.Data); err == nil {
+			visit(request)
+		}
+	}
+}
+
+// eachFrame reads a part's file.
+func eachFrame(dir host.Dir, name string, visit func(*pb.Transfer) error) error {
+	r, _, err := backup.OpenPart(dir, name)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for frame := new(pb.Transfer); !frame.End; {
+		frame = new(pb.Transfer)
+		if err := r.Read(frame); err != nil {
+			return err
+		}
+		if err := visit(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewrite replaces a part's file with one that has edited frames, and the log and the holes of a manifest's part. It returns that part, brought up to date.
+func rewrite(dir host.Dir, name string, part *pb.Part, edit func(*pb.Transfer) error) (*pb.Part, error) {
+	r, header, err := backup.OpenPart(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	header.Log, header.Holes, header.Inferred, header.Halted = part.Log.CloneVT(), part.Holes, part.Inferred, part.Halted
+	var rest *pb.Transfer
+	missing := false
+	saved, err := backup.SavePart(dir, name, header, func(frame *pb.Transfer) error {
+		if rest == nil {
+			rest = new(pb.Transfer)
+			if err := r.Read(rest); err != nil {
+				return err
+			}
+			if err := edit(rest); err != nil {
+				return err
+			}
+			missing = missing || store.HasMissing(rest.Rows)
+		}
+		if frame.Rows, rest.Rows = fillFrame(rest.Rows); len(rest.Rows) == 0 {
+			frame.Entries, frame.Progress, frame.End, rest = rest.Entries, rest.Progress, rest.End, nil
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	part = part.CloneVT()
+	part.Sha256, part.Bytes, part.HasMissing = saved.Sha256, saved.Bytes, missing
+	return part, nil
+}

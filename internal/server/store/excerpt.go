@@ -1,0 +1,62 @@
+package store
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Excerpt makes a store in memory from a backup's rows. It has the values, and the heads and records of a few objects, but no contents.
+type Excerpt struct {
+	*Import
+	objects map[string]bool
+}
+
+// NewExcerpt starts one. Its Store has to be closed.
+func NewExcerpt(objects map[string]bool) (*Excerpt, error) {
+	s, err := Open(Config{
+		FS: vfs.NewMem(), Dir: "excerpt", Bulk: math.MaxInt, Logger: slog.New(slog.DiscardHandler), Log: new(wal.Log).Pins(0),
+		Elapsed: func() time.Duration { return 0 }, Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions = true },
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Excerpt{s.Import(), objects}, nil
+}
+
+// Store has the rows once Finish has returned.
+func (e *Excerpt) Store() *Store { return e.store }
+
+// Add takes the next rows, and passes on the intact contents among them.
+func (e *Excerpt) Add(rows []*pb.Transfer_Row, contents func(request []byte)) (err error) {
+	var kept []*pb.Transfer_Row
+	for _, row := range rows {
+		keep := !IsOfObject(row) || row.Key[0] == objectRow && e.objects[string(row.Key[1:])]
+		if isPositioned(row, contentsRow) && !isPlaceholder(row.Value) {
+			contents(row.Value)
+		} else if isPositioned(row, recordsRow) {
+			keep, err = keepRecords(row, func(r *Found) bool { return e.objects[r.Object] })
+		}
+		if err != nil {
+			return err
+		} else if keep {
+			kept = append(kept, row.CloneVT()) // It would otherwise keep its whole frame in memory.
+		}
+	}
+	return e.Import.Add(kept)
+}
+
+// keepRecords takes the others out of a row of records, and reports whether any is left.
+func keepRecords(row *pb.Transfer_Row, keep func(*Found) bool) (bool, error) {
+	var stays [chunkRecords]bool
+	err := eachRecord(row.Key, row.Value, func(r *Found) { stays[r.position%chunkRecords] = keep(r) })
+	var left int
+	row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
+	return left > 0, err
+}
