@@ -58,7 +58,7 @@ func (c *Client) callOn(object string, k known) call {
 // beginWrite is begin for a call that may change the object or its fence.
 func (c *Client) beginWrite(ctx context.Context, object string) (call, error) {
 	k, err := c.begin(ctx, object)
-	if err == nil && !c.rightsFor(pki.Identity.CanWrite, object).CanWrite(object) {
+	if _, isRoot := proof.IsPlanRoot(object); err == nil && !isRoot && !c.rightsFor(pki.Identity.CanWrite, object).CanWrite(object) {
 		err = fmt.Errorf("%w: %s may not write %q", ErrDenied, c.identity, object)
 	}
 	return k, err

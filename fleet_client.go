@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
@@ -48,8 +51,42 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 	return value.Contents, err
 }
 
+func (f fleetClient) Receipt(ctx context.Context, object string, version Version) (fleet.Receipt, error) {
+	k, err := f.client.begin(ctx, object)
+	if err != nil {
+		return fleet.Receipt{}, err
+	}
+	_, isRoot := proof.IsPlanRoot(object)
+	switch p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1, Authors: isRoot}); {
+	case err != nil:
+		return fleet.Receipt{}, err
+	case p.horizon != nil:
+		return fleet.Receipt{}, fleet.ErrDropped
+	case len(p.receipts) == 0:
+		return fleet.Receipt{}, fleet.ErrNotFound
+	default:
+		return fleet.Receipt{Statement: p.receipts[0].Statement, Matches: Verdict{fact: &p.receipts[0]}.Matches}, nil
+	}
+}
+
+func (f fleetClient) Level(ctx context.Context) (uint32, error) {
+	reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
+	if err == nil {
+		err = link.StatusError(reply)
+	}
+	return reply.GetLevelInUse(), err
+}
+
 func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	return answerOf(f.client.Lookup(ctx, object, id))
+	var found *fact
+	k, err := f.client.begin(ctx, object)
+	if err == nil {
+		found, err = k.lookup(ctx, id)
+	}
+	if found == nil {
+		return k.answerOf(Verdict{Object: object, ID: id, Cause: cmp.Or(err, ErrNoVerdict)}, err)
+	}
+	return k.answerOf(found.verdict(), nil)
 }
 
 func (f fleetClient) Check(ctx context.Context, object string, id ID, contents []byte, settle bool) (fleet.Answer, error) {
@@ -66,18 +103,29 @@ func (f fleetClient) Check(ctx context.Context, object string, id ID, contents [
 		if v.Earlier = true; settle {
 			w.intents.Settle(object, id) // A run that was killed left this intent.
 		}
-		return answerOf(v, nil)
+		return w.answerOf(v, nil)
 	}
 	// PutAt would send that request again, and commit its contents beside these.
 	saved, err := w.saved(ctx, id)
 	if saved != nil && saved.contents != w.identify(w.view.keys.Secret) {
 		err = fmt.Errorf("an earlier run sent other contents to %q under this ID, and has no verdict yet: use those contents, or a new ID", object)
 	}
-	return answerOf(w.failed(err))
+	return w.answerOf(w.failed(err))
 }
 
-func (f fleetClient) Create(ctx context.Context, object string, contents []byte) (fleet.Answer, error) {
-	return answerOf(f.client.Commit(ctx, object, Head{}, contents))
+// CreateOnce is an Update, since that is known by its description, and not by its contents.
+func (f fleetClient) CreateOnce(ctx context.Context, object string, id ID, contents []byte) (fleet.Answer, error) {
+	exists := errors.New("the object exists")
+	v, err := f.client.Update(ctx, object, []byte("create"), func(current Value) ([]byte, error) {
+		if current.Head().Version > 0 {
+			return nil, exists
+		}
+		return contents, nil
+	}, WithID(id))
+	if errors.Is(err, exists) { // Another call has committed since this one looked the ID up.
+		return f.Lookup(ctx, object, id)
+	}
+	return answerOf(v, err)
 }
 
 // PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
@@ -99,10 +147,18 @@ func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected
 }
 
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	v, err := f.client.resolveID(ctx, object, id, false)
-	v.Earlier = v.Outcome == Committed
-	return answerOf(v, err)
+	k, err := f.client.beginWrite(ctx, object)
+	if err != nil {
+		return answerOf(Verdict{Object: object, ID: id, Cause: err}, err)
+	}
+	v := k.settle(ctx, id, nil)
+	if v.Earlier = v.Outcome == Committed; v.Outcome != Unknown || errors.Is(v.Cause, ErrTooOld) {
+		f.Settle(object, id)
+	}
+	return k.answerOf(v, nil)
 }
+
+func (f fleetClient) Settle(object string, id ID) { f.client.intents.Settle(object, id) }
 
 // MarkerContents uses the object's secret, which its readers have even before it has a version. No change has the zero ID.
 func (f fleetClient) MarkerContents(ctx context.Context, report, object string) ([]byte, error) {
@@ -116,9 +172,16 @@ func (f fleetClient) MarkerContents(ctx context.Context, report, object string) 
 	return fmt.Appendf(nil, "%s\n%s", object, k.view.keys.Secret.Salt(object, ID{}).Digest([]byte(report))), nil
 }
 
+// answerOf adds the head that the call's last reply has given.
+func (k *call) answerOf(v Verdict, err error) (fleet.Answer, error) {
+	a, err := answerOf(v, err)
+	a.Head = k.view.head.Version
+	return a, err
+}
+
 func answerOf(v Verdict, err error) (fleet.Answer, error) {
 	a := fleet.Answer{State: fleet.State(v.Outcome.String()), Version: v.Receipt.Head().Version, Hash: v.Receipt.Head().Hash, Earlier: v.Earlier, Verdict: v}
-	if v.Closure != nil {
+	if a.Deletes = v.Receipt != nil && v.Receipt.Deleted; v.Closure != nil {
 		a.Version = v.Closure.Head.Version
 	}
 	if !errors.Is(v.Cause, ErrNoVerdict) {

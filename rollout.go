@@ -2,6 +2,7 @@ package ledgerlock
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
@@ -9,42 +10,56 @@ import (
 
 // Rollout is one change to many objects, under one ID. See [Client.Rollout].
 type Rollout struct {
-	Objects  []string
+	ID ID
+	// Prefix starts the name of every object. The plan covers all objects under it, and the profile must be able to write them all.
+	// The default is the top directory of Objects, such as "site/", or the widest part of that which the profile may write.
+	Prefix string
+	// Match, if set, is a pattern of path.Match. The plan then covers only the objects whose whole names match.
+	Match    string
 	Contents []byte
-	ID       ID
+	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
+	// It is called for every object of the plan, and returns an error that matches fs.ErrNotExist for one that is to get none.
+	ContentsOf func(object string) ([]byte, error)
+	// SkipUnchanged has the plan leave out the objects that hold their contents from ContentsOf already.
+	SkipUnchanged bool
+	// Message is stored in the plan, for people to read.
+	Message string
+
+	// Objects are those that this run takes, in order. All, in their place, takes every object of the plan.
+	Objects []string
+	All     bool
+	// Include names further objects that the plan must have. It creates those of Objects and Include that don't exist,
+	// unless OnlyExisting makes that an error. A later run can't add any.
+	Include      []string
+	OnlyExisting bool
+	// IncludeReports has the plan change those of Objects that agents report to, which it otherwise skips.
+	IncludeReports bool
+	// IncludeDeleted does the same for those of Objects and Include that are deleted, and so makes them again.
+	IncludeDeleted bool
+
+	// Waves, if set, takes the objects in their order, and after each wave waits for the agents' reports on all that have
+	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	// A run without Waves takes those of the plan, and its MaxFailed.
+	Waves []RolloutWave
+	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
+	MaxFailed int
 	// Rate is the most commits to start in a second. 0 is no limit.
 	Rate float64
-	// DryRun stops after asking each object for the ID's verdict, which changes nothing.
-	DryRun bool
+	// DryRun changes nothing, and stores no plan. PlanOnly stores the plan, and commits to none of its objects.
+	DryRun, PlanOnly bool
 	// Patience ends the rollout once no object has answered for this long. 0 waits until the context ends.
 	Patience time.Duration
+
 	// Progress, if set, is called about ten times a second.
 	Progress func(RolloutCounts)
 	// Each, if set, gets every object's verdict, Unknown ones too, one call at a time.
 	Each func(Verdict)
 	// Moved, if set, gets the name of every object that counts as moved, just before Each gets its verdict.
 	Moved func(object string)
-	// Prefix starts the name of every object, of this wave and of later ones. The record covers all objects under it.
-	// The default is the top directory of Objects, such as "site/", or everything if they share none.
-	Prefix string
-	// Match is the pattern of path.Match that chose Objects, if one did. ShowRollout then leaves the other objects out.
-	Match string
-	// ContentsOf, in place of Contents, gives each object its own. It is called concurrently, and more than once for an object.
-	// It is also called for the other objects under Prefix that match or have a commit of the ID, and returns an error for those that get none.
-	ContentsOf func(object string) ([]byte, error)
-
-	// Waves, if set, takes Objects in their order, and after each wave waits for the agents' reports on all that have
-	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
-	// Once one run has had waves, a run without them is refused.
-	Waves []RolloutWave
-	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
-	MaxFailed int
 	// Reported, if set, gets the last known report on each committed object, when a rollout in waves ends.
 	Reported func(RolloutStatus)
-	// IncludeReports lets the rollout commit to those of Objects that agents report to, which it otherwise passes by.
-	IncludeReports bool
-	// IncludeDeleted does the same for those that are deleted, and so makes them again.
-	IncludeDeleted bool
+	// Compare, if set with DryRun or PlanOnly, gets each object that would change, in order. Before is nil for one that would be created.
+	Compare func(object string, before, after []byte)
 }
 
 type (
@@ -75,22 +90,34 @@ type RolloutCounts struct {
 	Earlier int `json:"earlier"`
 	// Unsent is those of Unknown for which this run has sent no commit. In a dry run, it is those that would change.
 	Unsent int `json:"unsent"`
-	// Moved is those of Closed that had changed since the rollout began. A dry run adds those that it would close for that.
+	// Moved is those of Closed that had changed since the plan was made. A dry run adds those that it would close for that.
 	Moved int `json:"moved"`
 	// TooOld is those of Unknown on which the ID can't commit, since it is older than the history that is kept.
 	TooOld int `json:"too_old"`
-	// ContentsChanged means that the ID belongs to a rollout of other contents, so this run committed nowhere.
-	ContentsChanged bool `json:"contents_changed"`
-	// Asked is the objects that have been asked for the ID's verdict. No commit is sent until that is all of them.
+	// Unchanged is the objects that held their contents already when the plan was made. They are not among Objects.
+	Unchanged int `json:"unchanged"`
+	// ContentsChanged means that the ID belongs to another plan, so this run committed nowhere. Difference says how that differs.
+	ContentsChanged bool   `json:"contents_changed"`
+	Difference      string `json:"difference,omitzero"`
+	// Aborted means that the whole rollout had been aborted when this run began.
+	Aborted bool `json:"aborted"`
+	// Planned is the objects that have been planned, or compared with the plan. It is set only while Objects is still 0.
+	Planned int `json:"-"`
+	// Asked is the objects that are known to have a verdict or none. No commit is sent until that is all of them.
 	Asked int `json:"-"`
-	// Reports and Deleted are the agents' reports and the deleted objects that it has passed by. They are not among Objects.
-	Reports int `json:"-"`
-	Deleted int `json:"-"`
+	// Reports, Deleted and NoContents are the agents' reports, the deleted objects and those for which ContentsOf had nothing.
+	// The plan skips them, and they are not among Objects.
+	Reports    int `json:"-"`
+	Deleted    int `json:"-"`
+	NoContents int `json:"-"`
 	// Halted is those of Unknown whose shard has been rolled back, and refuses service.
 	Halted int `json:"-"`
 
 	// Wave is the one that a rollout in waves has come to, from 1. The fields below are set only for such a rollout.
 	Wave int `json:"-"`
+	// Waves and MaxFailed are those that the run goes by: its own, or else the plan's.
+	Waves     int `json:"-"`
+	MaxFailed int `json:"-"`
 	// Applied, Failed and Silent divide the committed objects by what the agents had reported at the last count.
 	// They include those that only the rollout's other runs name.
 	Applied int `json:"-"`
@@ -115,22 +142,23 @@ func (c RolloutCounts) Outcome() Outcome {
 	return Committed
 }
 
-// Rollout commits the contents to every object that has not changed since the rollout's first run began, and closes the ID
-// on the others. That run stores a record of the heads in the cluster. So running it again, from any machine, finishes
-// the job, repeats nothing and overwrites no later change.
+// Rollout makes the ID's plan if it has none, and then runs it. The plan is stored in the cluster, has the head of each
+// object, and never changes. A run commits the contents to every object that still has that head, and closes the ID on the
+// others. So running it again, from any machine, finishes the job, repeats nothing and overwrites no later change.
 //
-// Mint the ID just before the first run. Where no record shows whether a change that is later than the ID is also
-// later than that run, it refuses, and closes nothing.
-//
-// If the ID belongs to a rollout of other contents, it commits nowhere. Like any write, it returns an error only if it
-// sent no commit to any of the objects.
+// If the ID belongs to another plan, it commits nowhere. Like any write, it returns an error only if it sent no commit to
+// any of the objects. That matches ErrTooOld if the ID can get no plan: it is from before a loss, or before feature level 2.
 func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, error) {
-	if plan.Prefix == "" {
-		plan.Prefix = fleet.DefaultPrefix(plan.Objects)
+	f := c.fleet(plan.Patience)
+	if plan.Prefix == "" && plan.All {
+		return RolloutCounts{}, errors.New("a rollout of All needs a Prefix")
+	} else if plan.Prefix == "" {
+		plan.Prefix = f.DefaultPrefix(plan.Objects)
 	}
-	counts, err := c.fleet(plan.Patience).Rollout(ctx, fleet.Rollout{
-		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Objects: plan.Objects,
-		Contents: plan.Contents, ContentsOf: plan.ContentsOf, Rate: plan.Rate, DryRun: plan.DryRun,
+	counts, err := f.Run(ctx, fleet.Rollout{
+		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Message: plan.Message, Objects: plan.Objects, All: plan.All, Include: plan.Include,
+		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
+		Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
 		Waves: plan.Waves, MaxFailed: plan.MaxFailed, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
@@ -156,8 +184,13 @@ func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, erro
 
 // RolloutQuery names a rollout that has begun, and the part of it that a call is about.
 type RolloutQuery struct {
-	ID     ID
+	ID ID
+	// Prefix, if set, narrows the call to the objects whose names start with it. Only a rollout with neither a plan nor a record needs one.
 	Prefix string
+	// Message is stored in the plan of a revert.
+	Message string
+	// Each, if set, gets the states in order, one call at a time. The report then has no Objects, which spares their memory.
+	Each func(RolloutStatus)
 	// Patience ends the call once no object has answered for this long. 0 waits until the context ends.
 	Patience time.Duration
 	// Progress, if set, is called about ten times a second.
@@ -166,6 +199,7 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted.
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author and Message.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
@@ -213,16 +247,15 @@ const (
 
 // Errors of the calls about a rollout.
 var (
-	// ErrNoRollout means that nothing under the prefix shows that a rollout with the ID ever began.
+	// ErrNoRollout means that nothing shows that a rollout with the ID ever began.
 	ErrNoRollout = fleet.ErrNoRollout
+	// ErrNoObject means that a rollout has no object to change, or lacks one that it may not create.
+	ErrNoObject = fleet.ErrNoObject
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse
-	// ErrPartial comes with the report of an abort or a revert by a profile that may write only parts of the prefix.
-	// The call has covered those parts. The rollout may go on, or stay, in the rest.
-	ErrPartial = fleet.ErrPartial
 )
 
-// BegunRollout is the ID and the Prefix of a rollout that has a record, and the ID that it Reverts if it is a revert.
+// BegunRollout is the ID and the Prefix of a rollout, its plan's Author and Message, and the ID that it Reverts if it is a revert.
 type BegunRollout = fleet.Begun
 
 // RecentRollouts returns up to limit rollouts under a prefix, by the times in their IDs, newest first.
@@ -236,7 +269,8 @@ func (c *Client) ShowRollout(ctx context.Context, q RolloutQuery) (RolloutReport
 	return c.fleet(q.Patience).Show(ctx, q.query())
 }
 
-// AbortRollout closes the ID on every object under the prefix where it has not committed, so that no run ever commits there.
+// AbortRollout closes the ID on every object of the plan where it has not committed, so that no run ever commits there.
+// An ID that has no plan yet can't get one afterwards.
 func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
 	return c.fleet(q.Patience).Abort(ctx, q.query())
 }
@@ -249,5 +283,5 @@ func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate 
 }
 
 func (q RolloutQuery) query() fleet.Query {
-	return fleet.Query{ID: q.ID, Prefix: q.Prefix, Progress: q.Progress}
+	return fleet.Query{ID: q.ID, Prefix: q.Prefix, Message: q.Message, Progress: q.Progress, Each: q.Each}
 }

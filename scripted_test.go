@@ -149,7 +149,7 @@ func (s *stage) decide(request *pb.Request) *pb.Reply {
 		err = s.ledger.Hint(request, &result)
 	} else {
 		var logged *pb.Request
-		logged, err = s.ledger.Admit(request, &ledger.AdmitEnv{Cluster: s.issuer.CA.Cluster, Verifier: proof.NewVerifier(s.issuer.CA), LatestID: func() int64 { return ledger.LatestID(s.now().UnixMilli(), 0) }})
+		logged, err = s.ledger.Admit(request, &ledger.AdmitEnv{Cluster: s.issuer.CA.Cluster, Verifier: proof.NewVerifier(s.issuer.CA), LatestID: func() int64 { return proof.LatestID(s.now().UnixMilli(), 0) }})
 		if logged == nil {
 			logged = request
 		}

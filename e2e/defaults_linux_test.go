@@ -50,7 +50,7 @@ func TestRolloutRefusesAPrefixThatReachesLongerNames(t *testing.T) {
 	rollout(failed, id, "new", "--prefix", "site/1", "--match", "site/*/config").says("also covers")
 	c.holds(want)
 
-	rollout(ok, id, "new", "--prefix", "site/1", "--open-prefix")
+	rollout(ok, id, "new", "--prefix", "site/", "--match", "site/1*/config")
 	revert := []string{"rollouts", "revert", id, "--prefix", "site/1", "--id", sh.newID()}
 	sh.run(failed, revert...).says("also covers")
 	want["site/1/config"], want["site/10/config"] = "new", "new"

@@ -20,6 +20,7 @@ const (
 type unfinished struct {
 	Untold  string // This ID has committed, but the command could not print its verdict.
 	Rollout string // This ID has reached one object of three, and another has had a hotfix since.
+	Planned bool   // That rollout has a plan, as from feature level 2 on.
 }
 
 // commands leaves an intent of commit, an agent's record, half a rollout and a deletion.
@@ -27,7 +28,7 @@ func (a *author) commands() {
 	t, sh := a.t, a.admin()
 	sh.killBeforeVerdict("command/untold", "untold")
 	check(t, local.CopyDir(sh.state, a.Path(fixtureCommandState)))
-	a.Unfinished = &unfinished{Untold: a.admin().run(ok, "log", "command/untold", "--json").verdict("committed").ID, Rollout: sh.newID()}
+	a.Unfinished = &unfinished{Untold: a.admin().run(ok, "log", "command/untold", "--json").verdict("committed").ID, Rollout: sh.newID(), Planned: true}
 
 	site := a.cluster.appliance("agent/config")
 	site.commit("one")
@@ -65,9 +66,15 @@ func (u *unfinished) finish(c cluster) {
 	site.ran("2=two")
 	agent.terminate()
 
-	c.admin().with("new").run(closed, "rollout", "-", "--prefix", "fleet/", "--id", u.Rollout, "--json").
-		reports(map[string]any{"committed": 2, "earlier": 1, "moved_objects": []string{"fleet/2"}})
-	c.admin().run(ok, "rollouts", "revert", u.Rollout, "--prefix", "fleet/", "--id", sh.newID())
+	rollout := []string{"rollout", "-", "--prefix", "fleet/", "--id", u.Rollout, "--json"}
+	c.admin().run(ok, "rollouts", "show", u.Rollout, "--list").says("committed fleet/1", "moved fleet/2", "pending fleet/3")
+	if u.Planned {
+		c.admin().with("new").run(closed, rollout...).reports(map[string]any{"committed": 2, "earlier": 1, "moved_objects": []string{"fleet/2"}})
+	} else {
+		c.admin().with("new").run(failed, rollout...).says("new ID")
+		c.admin().run(ok, "rollouts", "abort", u.Rollout).says("1 committed, 1 closed, 1 moved")
+	}
+	c.admin().run(ok, "rollouts", "revert", u.Rollout, "--id", sh.newID())
 	for object, want := range map[string]string{"fleet/1": "old", "fleet/2": "hotfix", "fleet/3": "old"} {
 		if got := c.admin().run(ok, "get", object).stdout.String(); got != want {
 			c.t.Errorf("after the revert %s holds %q, want %q", object, got, want)

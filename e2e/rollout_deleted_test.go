@@ -20,10 +20,10 @@ func TestRolloutsAndDeletedObjects(t *testing.T) {
 	rollout(ok, id, "--objects", names(t, "s/1", "s/2")).says("1 committed", "skipping 1 deleted object")
 	sh.run(ok, "delete", "s/2")
 	sh.run(ok, "delete", "s/3")
-	rollout(ok, id).says("1 object under", "1 committed")
-	rollout(closed, id, "--objects", all, "--create", "--json").reports(map[string]any{"moved_objects": []string{"s/3"}})
-	c.holds(map[string]string{"s/1": "new", "s/4": "new"})
-	sh.run(ok, "rollouts", "revert", id, "--prefix", "s/", "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 2, "moved": 1})
+	rollout(closed, id, "--objects", all, "--json").reports(map[string]any{"committed": 2, "moved_objects": []string{"s/3"}})
+	rollout(reused, id, "--objects", all, "--create").says("s/1", "a plan never grows")
+	c.holds(map[string]string{"s/4": "new"})
+	sh.run(ok, "rollouts", "revert", id, "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 1, "moved": 1})
 	c.holds(map[string]string{"s/4": "old"})
 
 	// A revert puts a deletion back too, and can itself be reverted.

@@ -64,7 +64,7 @@ func TestWavesStopForAFailureAndAnyMachineCarriesThemOn(t *testing.T) {
 			})
 			c.admin().run(ok, append(show, "--list")...).
 				says(fmt.Sprintf("committed "+l.config+" applied\n", 1), fmt.Sprintf("committed "+l.config+` failed "the check failed`, 2), "3 applied, 1 failed")
-			if got, want := c.admin().run(ok, "rollouts", "list").stdout.String(), fmt.Sprintf("%s  %s  reverts %s\n%[3]s  %[2]s\n", back, l.prefix, id); got != want {
+			if got, want := c.admin().run(ok, "rollouts", "list").stdout.String(), fmt.Sprintf("%s  %s  reverts %s  by admin\n%[3]s  %[2]s  by admin\n", back, l.prefix, id); got != want {
 				t.Errorf("the list is %q, want %q", got, want)
 			}
 		})

@@ -117,8 +117,7 @@ func TestRolloutCountsClosedReusedAndUnknown(t *testing.T) {
 	rollout := []string{"rollout", "-", "--prefix", "site/", "--id", id, "--json"}
 
 	sh.with("two").run(ok, append(rollout, "--objects", file(t, []byte(site(sites-1))))...) // a canary
-	sh.with("other").run(reused, rollout...).says(site(sites - 1)).
-		counted(rolloutCounts{Outcome: "reused", Objects: sites, Reused: 1, Unknown: sites - 1, Unsent: sites - 1})
+	sh.with("other").run(reused, rollout...).says("another plan").counted(rolloutCounts{Outcome: "reused"})
 	sh.with("other").run(reused, append(rollout, "--dry-run")...)
 	if n := c.sitesAt(client, 2); n != 1 {
 		t.Fatalf("%d sites have changed under an ID that was reused", n)
@@ -156,7 +155,7 @@ func TestRolloutRefusesBadInputAndSendsNothing(t *testing.T) {
 	sh.run(usage, rollout("--rate", "NaN")...).says("--rate")
 	sh.run(usage, rollout("--id", "7")...).says("not a UUID")
 	sh.with("").run(failed, "rollout", "-", "--id", sh.newID(), "--prefix", "site/").says("standard input is empty")
-	sh.run(failed, rollout("--prefix", "sight/")...).says("no object starts with sight/")
+	sh.run(failed, rollout("--prefix", "sight/")...).says(`no object starts with "sight/"`)
 	sh.run(failed, rollout("--verdicts", t.TempDir())...).says("nothing was sent")
 	sh.run(failed, list("site/0000\n\nsite/000\n")...).says("line 3", "does not exist")
 	sh.run(failed, list("Name\nsite/0000\n", "--create")...).says("line 1", "does not start with")

@@ -79,29 +79,23 @@ func TestRolloutThatIsRunAgainDoesNotUndoItsRevert(t *testing.T) {
 	}
 }
 
-func TestRolloutKeepsAHotfixBetweenWaves(t *testing.T) {
+func TestRolloutKeepsAHotfixBetweenRuns(t *testing.T) {
 	t.Parallel()
-	for name, prefixes := range map[string][2]string{"same": {"s/", "s/"}, "wider": {"s/eu/", "s/"}, "narrower": {"s/", "s/eu/"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := start(t, local.Options{Nodes: 1})
-			c.commitAll(map[string]string{"s/eu/1": "old", "s/eu/2": "old", "s/eu/3": "old"})
-			id := c.admin().newID()
-			c.admin().with("new").run(ok, "rollout", "-", "--prefix", prefixes[0], "--id", id, "--objects", names(t, "s/eu/1"))
-			c.commitAll(map[string]string{"s/eu/2": "hotfix", "s/eu/4": "created later"})
+	c := start(t, local.Options{Nodes: 1})
+	c.commitAll(map[string]string{"s/eu/1": "old", "s/eu/2": "old", "s/us/1": "old"})
+	rollout := []string{"rollout", "-", "--prefix", "s/", "--id", c.admin().newID(), "--json"}
+	c.admin().with("new").run(ok, append(rollout, "--objects", names(t, "s/eu/1"))...)
+	c.commitAll(map[string]string{"s/eu/2": "hotfix", "s/eu/4": "created later"})
 
-			second := []string{"rollout", "-", "--prefix", prefixes[1], "--id", id, "--json"}
-			c.admin().with("edited").run(reused, second...)
-			c.admin().with("new").run(ok, append(second, "--dry-run")...).reports(map[string]any{"unsent": 1, "moved": 2})
-			c.admin().with("new").run(closed, second...).
-				reports(map[string]any{"committed": 2, "closed": 2, "moved": 2, "moved_objects": []string{"s/eu/2", "s/eu/4"}})
-			c.holds(map[string]string{"s/eu/1": "new", "s/eu/2": "hotfix", "s/eu/3": "new", "s/eu/4": "created later"})
-			if reason := c.admin().run(closed, "lookup", "s/eu/2", id, "--json").verdict("closed").Closure.Reason; reason != "head_moved" {
-				t.Fatalf("the ID was closed as %s", reason)
-			}
-			c.admin().run(ok, "audit", "--json").reports(map[string]any{"objects": 4})
-		})
+	c.admin().with("edited").run(reused, rollout...).reports(map[string]any{"contents_changed": true})
+	c.admin().with("new").run(reused, append(rollout, "--prefix", "s/eu/")...).says(`its prefix is "s/"`)
+	c.admin().with("new").run(ok, append(rollout, "--dry-run")...).reports(map[string]any{"unsent": 1, "moved": 1})
+	c.admin().with("new").run(closed, rollout...).reports(map[string]any{"committed": 2, "closed": 1, "moved_objects": []string{"s/eu/2"}})
+	c.holds(map[string]string{"s/eu/1": "new", "s/eu/2": "hotfix", "s/us/1": "new", "s/eu/4": "created later"})
+	if reason := c.admin().run(closed, "lookup", "s/eu/2", rollout[5], "--json").verdict("closed").Closure.Reason; reason != "head_moved" {
+		t.Fatalf("the ID was closed as %s", reason)
 	}
+	c.admin().run(ok, "audit", "--json").reports(map[string]any{"objects": 4})
 }
 
 func TestOneApplianceCannotStopARollout(t *testing.T) {
@@ -115,8 +109,10 @@ func TestOneApplianceCannotStopARollout(t *testing.T) {
 	sh.run(ok, append(rollout, "--objects", names(t, "fleet/a1/config"))...)
 
 	a1.with("applied").run(ok, "commit", "fleet/a1/ack", "-", "--id", id)
-	a1.with("applied").run(ok, "rollout", "-", "--prefix", "fleet/a1/s", "--open-prefix", "--id", id) // with a record of its own
-	sh.run(reused, rollout...).says("fleet/a1/ack").counted(rolloutCounts{Outcome: "reused", Objects: 4, Committed: 2, Earlier: 1, Reused: 2})
+	a1.with("applied").run(ok, "commit", "fleet/a1/status", "-", "--id", id)
+	a1.with("applied").run(failed, "rollout", "-", "--prefix", "fleet/a1/", "--id", id).says("may not read")
+	a1.run(failed, "rollouts", "abort", id).says("may not read")
+	sh.run(reused, rollout...).says("fleet/a1/status").counted(rolloutCounts{Outcome: "reused", Objects: 3, Committed: 2, Earlier: 1, Reused: 1})
 	c.holds(map[string]string{"fleet/a1/ack": "applied", "fleet/a1/config": "new", "fleet/a1/status": "applied", "fleet/a2/config": "new"})
 
 	sh.run(ok, "rollouts", "revert", id, "--prefix", "fleet/", "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 2})
@@ -180,18 +176,23 @@ func TestAbortClosesTheIDForEveryLaterRun(t *testing.T) {
 	c.commitAll(map[string]string{"site/2": "hotfix"})
 	sh.run(ok, "rollouts", "show", id, "--prefix", "site/", "--list").says("committed site/1", "moved site/2", "pending site/3")
 	sh.run(failed, "rollouts", "show", sh.newID(), "--prefix", "site/").says("no rollout")
+	sh.run(failed, "rollouts", "show", sh.newID()).says("no rollout")
 	sh.run(failed, "rollouts", "abort", id, "--prefix", "sight/").says("no object")
 	sh.run(usage, "rollouts", "abort", id, "--prefix", "").says("--prefix is empty")
 	for range 2 {
-		c.admin().run(ok, "rollouts", "abort", id, "--prefix", "site/", "--json").reports(map[string]any{"committed": 1, "moved": 1, "closed": 1, "pending": 0})
+		c.admin().run(ok, "rollouts", "abort", id, "--json").reports(map[string]any{"committed": 1, "moved": 1, "closed": 1, "pending": 0})
 	}
 	sh.run(closed, "lookup", "site/3", id)
-	sh.run(closed, append(rollout, "--create", "--objects", names(t, "site/3", "site/new"))...)
+	sh.run(closed, rollout...)
+
+	early := sh.newID()
+	sh.run(ok, "rollouts", "abort", early).says("none can begin")
+	sh.run(closed, append(rollout, "--id", early, "--create", "--objects", names(t, "site/3", "site/new"))...)
 	c.holds(map[string]string{"site/1": "new", "site/2": "hotfix", "site/3": "old"})
 }
 
 // The first release kept no record: its rollout was a Put with the ID on each object.
-func TestRolloutWithNoRecordUndoesNothingAndCanBeReverted(t *testing.T) {
+func TestRolloutWithNoRecordCanBeReverted(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	old := map[string]string{"site/1": "own 1", "site/2": "own 2", "site/3": "own 3", "site/4": "own 4"}
@@ -202,30 +203,11 @@ func TestRolloutWithNoRecordUndoesNothingAndCanBeReverted(t *testing.T) {
 		sh.with("bad").run(ok, "commit", canary, "-", "--id", id)
 	}
 	c.commitAll(map[string]string{"site/3": "hotfix"})
-	rollout := []string{"rollout", "-", "--prefix", "site/", "--id", id}
-	sh.with("edited").run(reused, rollout...)
-	sh.with("bad").run(failed, append(rollout, "--objects", names(t, "site/3"))...).says("the ID has committed on some objects", "no record")
+	sh.run(failed, "rollouts", "show", id).says("needs its prefix")
 	sh.run(ok, "rollouts", "revert", id, "--prefix", "site/", "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 2})
-	sh.with("bad").run(closed, rollout...)
+	sh.with("bad").run(closed, "rollout", "-", "--prefix", "site/", "--id", id)
 	old["site/3"] = "hotfix"
 	c.holds(old)
-}
-
-func TestRolloutByAProfileThatMayWriteOnlyPartsOfThePrefix(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	c.commitAll(map[string]string{"site/a/1": "old", "site/b/1": "old", "site/b/2": "old", "site/c/1": "old"})
-	profile := filepath.Join(t.TempDir(), "team.toml")
-	c.admin().run(ok, "enroll", "team", "--write", "site/a/", "--write", "site/b/", "--out", profile)
-	sh := newShell(t, profile)
-	id := sh.newID()
-	rollout := []string{"rollout", file(t, []byte("new")), "--prefix", "site/", "--id", id}
-	sh.run(ok, append(rollout, "--objects", names(t, "site/a/1"))...)
-	c.commitAll(map[string]string{"site/b/2": "hotfix"})
-	sh.run(closed, rollout...)
-	c.holds(map[string]string{"site/a/1": "new", "site/b/1": "new", "site/b/2": "hotfix", "site/c/1": "old"})
-	sh.run(closed, "rollouts", "revert", id, "--prefix", "site/", "--id", sh.newID()).says("2 reverted", `may write only ["site/a/" "site/b/"]`)
-	c.holds(map[string]string{"site/a/1": "old", "site/b/1": "old", "site/b/2": "hotfix", "site/c/1": "old"})
 }
 
 func TestRolloutFromADirectoryToTheObjectsThatMatch(t *testing.T) {
@@ -253,7 +235,7 @@ func TestRolloutFromADirectoryToTheObjectsThatMatch(t *testing.T) {
 	sh.run(ok, append(rollout, "--objects", names(t, "fleet/a/config"))...)
 	sh.run(ok, "rollouts", "show", id, "--prefix", "fleet/", "--json").reports(map[string]any{"objects": 3, "committed": 1, "pending": 2})
 	write("fleet/b/config", "edited")
-	sh.run(reused, rollout...).reports(map[string]any{"committed": 1, "earlier": 1, "contents_changed": true})
+	sh.run(reused, rollout...).reports(map[string]any{"committed": 0, "contents_changed": true}).says("fleet/b/config")
 	write("fleet/b/config", "b1")
 	sh.run(ok, rollout...).reports(map[string]any{"objects": 3, "committed": 3, "earlier": 1})
 	c.holds(map[string]string{"fleet/a/config": "a1", "fleet/a/status": "up", "fleet/b/config": "b1", "fleet/c/config": "c1"})

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -20,8 +21,8 @@ func addOpenPrefixFlag(cmd *cobra.Command, open *bool) {
 // inWord takes the results of decoding a character.
 func inWord(r rune, _ int) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
 
-// checkRevertReach is checkReach for all objects under a prefix. It lists them only if the prefix could be refused.
-func (c *invocation) checkRevertReach(prefix string) error {
+// checkListedReach is checkReach for the objects under a prefix that match. It lists them only if the prefix could be refused.
+func (c *invocation) checkListedReach(prefix, match string) error {
 	if !inWord(utf8.DecodeLastRuneInString(prefix)) {
 		return nil
 	}
@@ -30,12 +31,12 @@ func (c *invocation) checkRevertReach(prefix string) error {
 	if err != nil {
 		return err
 	}
-	return checkReach(prefix, objects)
+	return checkReach(prefix, slices.DeleteFunc(objects, func(name string) bool { return !fleet.Matches(match, name) }))
 }
 
-// checkAbortReach is checkRevertReach, but lets the prefix of one of the rollout's own runs pass, so that nothing delays its abort.
-func (c *invocation) checkAbortReach(q ledgerlock.RolloutQuery) error {
-	err := c.checkRevertReach(q.Prefix)
+// checkQueryReach is checkListedReach for an abort or a revert. The rollout's own prefix always passes.
+func (c *invocation) checkQueryReach(q ledgerlock.RolloutQuery) error {
+	err := c.checkListedReach(q.Prefix, "")
 	if err == nil {
 		return nil
 	}

@@ -39,9 +39,11 @@ func (b *progressBar) show(stage string, done, total int) {
 	if stage != b.stage {
 		b.stage, b.began, b.first = stage, now, done
 	}
-	filled := barWidth * done / max(total, 1)
+	filled := barWidth * min(done, total) / max(total, 1)
 	line := fmt.Sprintf("%s [%s%s] %d/%d", stage, strings.Repeat("#", filled), strings.Repeat(".", barWidth-filled), done, total)
-	if done > b.first && done < total {
+	if done > total { // The total is not known yet.
+		line = fmt.Sprintf("%s %d", stage, done)
+	} else if done > b.first && done < total {
 		left := now.Sub(b.began).Seconds() * float64(total-done) / float64(done-b.first)
 		line += fmt.Sprintf(", %s left", time.Duration(left+1)*time.Second)
 	}

@@ -20,75 +20,110 @@ const (
 	// --verdicts has them all.
 	maxNamed      = 5
 	maxNamedMoved = 100
+
+	outcomePlanned = "planned"
 )
 
+// rolloutFlags belong to rollout, and to rollouts plan.
 type rolloutFlags struct {
+	*clientFlags
 	objectChoice
 	waveFlags
-	id, verdicts string
-	rate         float64
-	dryRun       bool
+	ids                    *idFlags
+	message, verdicts      string
+	rate                   float64
+	dryRun, planOnly, diff bool
 }
 
 func rolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rollout {FILE | --from DIR} --prefix P --id ID",
+		Use:   "rollout {FILE | --from DIR} --prefix P {--id ID | --id-file PATH}",
 		Short: "Commit a file to every object under a prefix",
 		Long: `Commit FILE (- is standard input) to every object under the prefix, under one ID, and count the verdicts.
-Running it again with the same ID, from any machine, finishes the job and repeats nothing. An object that has
-changed since the first run began is left alone: the ID is closed there, and the object is listed.
-It gives up once no object has answered for the length of --timeout. It passes by deleted objects, and agents' reports.
+The first run stores a plan in the cluster, with the head of each object under --prefix that fits --match. It skips
+deleted objects and agents' reports, and with --from the objects that hold their file already. --objects and --list
+narrow only this run. Running it again with the same ID, from any machine, finishes the job and repeats nothing.
+An object that has changed since the plan is left alone: the ID is closed there, and the object is listed.
+It gives up once no object has answered for the length of --timeout.
 
-With --waves it takes the objects in the order of their names, or of --objects. After each wave it waits for the
+With --waves it takes the objects in the order of their names, or of their list. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
 length of --timeout, the silent count as failed. The same command carries a stopped rollout on, from any machine.
-Once one run has had --waves, a run without them is refused.
+A run without --waves takes those of the plan.
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 it stopped for failed or silent
-appliances, 5 the ID belongs to other contents, 4 some object has no proof yet, 3 the ID is closed on some object.
-1 means that this run sent no commit. A dry run exits 0, or 5.`,
+appliances, 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
+some object. 1 means that this run sent no commit. A dry run exits 0, or 5.`,
 	}
-	f, r, flags := addClientFlags(cmd), new(rolloutFlags), cmd.Flags()
-	r.addFlags(cmd)
-	r.addWaveFlags(cmd)
-	flags.StringVar(&r.id, "id", "", "the change's `ID`, from ledgerlock id")
+	r, flags := addRolloutFlags(cmd), cmd.Flags()
 	addRateFlag(cmd, &r.rate)
 	flags.BoolVar(&r.dryRun, "dry-run", false, "say what would be committed, and change nothing")
 	flags.StringVar(&r.verdicts, "verdicts", "", "write each object's verdict and proof to this `file`, one a line")
-	cobra.CheckErr(cmd.MarkFlagRequired("id"))
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if flags.Changed("from") {
-			return arguments()(cmd, args)
-		}
-		return arguments("FILE")(cmd, args)
+	cmd.MarkFlagsOneRequired("id", "id-file")
+	return cmd
+}
+
+func planRolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "plan {FILE | --from DIR} --prefix P",
+		Short: "Store a rollout's plan, to review it and run it later",
+		Long: `Store the plan that rollout would, and commit to none of its objects. Without --id or --id-file it mints an ID.
+It prints the command that runs the plan. That leaves alone any object that changes meanwhile.
+--objects and --list name the objects that --create is to make.
+
+Exit codes: 0 the ID has this plan, 5 it has another, 3 it has been aborted, 1 an error: run it again with the same ID.`,
 	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := parseID(r.id)
-		if err = cmp.Or(err, r.check(cmd, args), checkRate(cmd, r.rate)); err != nil {
-			return err
+	addRolloutFlags(cmd).planOnly = true
+	return cmd
+}
+
+func addRolloutFlags(cmd *cobra.Command) *rolloutFlags {
+	r := &rolloutFlags{clientFlags: addClientFlags(cmd), ids: addIDFlags(cmd, "the rollout's")}
+	r.addFlags(cmd)
+	r.addWaveFlags(cmd)
+	addMessageFlag(cmd, &r.message)
+	cmd.Flags().BoolVar(&r.diff, "diff", false, "in a plan or a dry run, print how each object would change")
+	cmd.RunE = r.execute
+	return r
+}
+
+func addMessageFlag(cmd *cobra.Command, message *string) {
+	cmd.Flags().StringVar(message, "message", "", "store this `text` in the plan, for rollouts list and show")
+}
+
+func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
+	if err := cmp.Or(r.ids.parse(cmd), r.check(cmd, args), checkRate(cmd, r.rate)); err != nil {
+		return err
+	}
+	switch {
+	case r.diff && !r.dryRun && !r.planOnly:
+		return usageErrorf("--diff goes with --dry-run, or with rollouts plan")
+	case r.planOnly && r.namesObjects() && !r.create:
+		return usageErrorf("a plan covers all of --prefix and --match, so it takes --objects and --list only with --create")
+	}
+	plan := ledgerlock.Rollout{Message: r.message, Rate: r.rate, DryRun: r.dryRun, PlanOnly: r.planOnly, Patience: r.timeout, MaxFailed: r.maxFailed}
+	if plan.Waves, err = r.parseWaves(cmd); err != nil {
+		return err
+	}
+	if err := r.read(cmd, args, &plan); err != nil {
+		return err
+	}
+	if r.planOnly {
+		plan.All, plan.Objects, plan.Include = true, nil, append(plan.Include, plan.Objects...)
+	}
+	return r.withClient(cmd, func(c *invocation) error {
+		if plan.ID, err = c.loadID(r.ids); err == nil && plan.ID == (ledgerlock.ID{}) {
+			plan.ID, err = c.NewID(c.ctx)
 		}
-		plan := ledgerlock.Rollout{ID: id, Prefix: r.prefix, Match: r.match, Rate: r.rate, DryRun: r.dryRun, Patience: f.timeout}
-		plan.IncludeReports, plan.IncludeDeleted, plan.MaxFailed = r.objects != "", r.create, r.maxFailed
-		if plan.Waves, err = r.parseWaves(cmd); err != nil {
-			return err
-		}
-		if r.from != "" {
-			plan.ContentsOf = r.contentsOf(cmd)
-		} else if plan.Contents, err = r.contents.read(cmd, args[0]); err != nil {
-			return err
-		}
-		list, err := r.readList(cmd)
 		if err != nil {
 			return err
 		}
-		return f.withClient(cmd, func(c *invocation) error {
-			if plan.Objects, err = r.choose(c, list); err != nil {
-				return fmt.Errorf("nothing was sent: %w", err)
-			}
-			return r.run(c, plan)
-		})
-	}
-	return cmd
+		if err := r.checkReach(c, &plan); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		c.timer.Stop()
+		return r.run(c, plan)
+	})
 }
 
 func addRateFlag(cmd *cobra.Command, rate *float64) {
@@ -110,7 +145,7 @@ type rolloutResult struct {
 	DryRun  bool          `json:"dry_run"`
 	ledgerlock.RolloutCounts
 	MovedObjects []string     `json:"moved_objects"`
-	Waves        *wavesResult `json:"waves,omitzero"`
+	WaveResult   *wavesResult `json:"waves,omitzero"`
 
 	named map[ledgerlock.Outcome][]ledgerlock.Verdict // This holds the first few verdicts of each outcome.
 }
@@ -129,16 +164,24 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 			result.named[v.Outcome] = append(result.named[v.Outcome], v)
 		}
 	}
-	waves := &wavesResult{Of: len(plan.Waves), FailedObjects: []ledgerlock.RolloutStatus{}}
+	waves := &wavesResult{FailedObjects: []ledgerlock.RolloutStatus{}}
 	plan.Reported = waves.add
 	plan.Progress = func(n ledgerlock.RolloutCounts) {
 		switch {
+		case n.Objects == 0:
+			bar.show("planning", n.Planned, 0)
 		case n.Asked < n.Objects || r.dryRun:
 			bar.show("checking", n.Asked, n.Objects)
 		case n.Waiting:
-			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, waves.Of), n.Applied+n.Failed, n.Applied+n.Failed+n.Silent)
+			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, n.Waves), n.Applied+n.Failed, n.Applied+n.Failed+n.Silent)
 		default:
 			bar.show("committing", n.Objects-n.Unsent, n.Objects)
+		}
+	}
+	if printDiff := c.diffPrinter(); r.diff {
+		plan.Compare = func(object string, before, after []byte) {
+			bar.clear()
+			printDiff(object, before, after)
 		}
 	}
 	result.RolloutCounts, err = c.Rollout(c.ctx, plan)
@@ -147,17 +190,24 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 		note(c.cmd, "--verdicts is incomplete, and running this again writes it anew: %v", err)
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
+		return fmt.Errorf("nothing was sent: %w", r.explain(err))
 	}
-	if result.Outcome = result.RolloutCounts.Outcome().String(); waves.Of > 0 && !r.dryRun {
+	switch result.Outcome = result.RolloutCounts.Outcome().String(); {
+	case r.planOnly && !result.ContentsChanged && !result.Aborted:
+		result.Outcome = outcomePlanned
+	case result.Waves > 0 && result.Objects > 0 && !r.rehearses():
 		result.setWaves(waves)
-	} else if waves.Of > 0 {
+	}
+	if len(plan.Waves) > 0 && r.rehearses() && result.Objects > 0 {
 		noteWaves(c.cmd, plan.Waves, result.Objects)
 	}
 	slices.Sort(result.MovedObjects)
 	r.print(c, result)
 	return r.advise(c, result)
 }
+
+// rehearses reports whether the command commits to no object.
+func (r *rolloutFlags) rehearses() bool { return r.dryRun || r.planOnly }
 
 func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish func() error, err error) {
 	if r.verdicts == "" {
@@ -172,15 +222,24 @@ func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish f
 func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 	text := fmt.Sprintf("%s: %s under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
 		n.Outcome, plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
-	if w := n.Waves; w != nil {
+	if w := n.WaveResult; w != nil {
 		text += fmt.Sprintf("; wave %d of %d: %d applied, %d failed, %d silent", w.Wave, w.Of, w.Applied, w.Failed, w.Silent)
 	}
-	if r.dryRun && !n.ContentsChanged {
-		text = fmt.Sprintf("dry run: %s under %s, ID %s: %d to commit, %d committed earlier, %d closed, %d reused, %d to close",
-			plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Unsent, n.Committed, n.Closed, n.Reused, n.Unknown-n.Unsent-n.TooOld-n.Halted)
+	switch title := "dry run"; {
+	case n.ContentsChanged:
+		text = fmt.Sprintf("%s: ID %s belongs to another plan: %s", n.Outcome, n.ID, n.Difference)
+	case r.rehearses():
+		if r.planOnly {
+			title = n.Outcome
+		}
+		text = fmt.Sprintf("%s: %s under %s, ID %s: %d to commit, %d committed earlier, %d closed, %d reused, %d to close",
+			title, plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Unsent, n.Committed, n.Closed, n.Reused, n.Unknown-n.Unsent-n.TooOld-n.Halted)
 		if n.Halted > 0 {
 			text += fmt.Sprintf(", %d on a halted shard", n.Halted)
 		}
+	}
+	if n.Unchanged > 0 {
+		text += fmt.Sprintf("; %d unchanged", n.Unchanged)
 	}
 	if n.TooOld > 0 {
 		text += fmt.Sprintf("; the ID is too old for %d", n.TooOld)
@@ -189,32 +248,43 @@ func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 		note(c.cmd, "%v\n%s", err, text)
 	}
 	if n.Deleted > 0 {
-		note(c.cmd, "skipping %s, which --create would make again", plural(n.Deleted, "deleted object"))
+		note(c.cmd, "skipping %s, which a plan with --create would make again", plural(n.Deleted, "deleted object"))
+	}
+	if n.NoContents > 0 {
+		note(c.cmd, "skipping %s with no file under %s", plural(n.NoContents, "object"), quote(r.from))
 	}
 	if n.Reports > 0 {
 		note(c.cmd, "skipping %s that agents report to", plural(n.Reports, "object"))
 	}
 	for _, object := range n.MovedObjects[:min(n.Moved, maxNamedMoved)] {
-		note(c.cmd, "moved: %q has changed since the rollout began, and is left alone", object)
+		note(c.cmd, "moved: %q has changed since the plan was made, and is left alone", object)
 	}
 	stopped := n.Outcome == outcomeStopped // The objects that it has not reached need no mention.
 	for _, v := range slices.Concat(n.named[ledgerlock.Reused], n.named[ledgerlock.Closed], n.named[ledgerlock.Unknown]) {
-		if r.dryRun && errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
+		if r.rehearses() && errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
 			note(c.cmd, "to commit: %q", v.Object)
 		} else if v.Outcome != ledgerlock.Unknown || !n.ContentsChanged && !stopped {
 			note(c.cmd, "%s", v)
 		}
 	}
-	if r.verdicts == "" && !stopped && (max(n.Reused, n.Closed-n.Moved, n.Unknown) > maxNamed || n.Moved > maxNamedMoved) {
+	switch {
+	case r.verdicts != "" || stopped || n.ContentsChanged || max(n.Reused, n.Closed-n.Moved, n.Unknown) <= maxNamed && n.Moved <= maxNamedMoved:
+	case r.planOnly:
+		note(c.cmd, "and more: rollouts show --list lists every object")
+	default:
 		note(c.cmd, "and more: --verdicts FILE lists every object")
 	}
 }
 
 // advise says what to do next, and returns the exit code.
 func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
-	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), slices.Concat(r.given(c.cmd), givenFlags(c.cmd, "id", "rate", "verdicts", "waves", "max-failed"))...)
-	if n.Waves != nil {
-		n.Waves.mention(c.cmd)
+	flags := append(r.given(c.cmd), "--id", n.ID.String())
+	if !r.planOnly {
+		flags = append(flags, givenFlags(c.cmd, "rate", "verdicts", "waves", "max-failed")...)
+	}
+	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), flags...)
+	if n.WaveResult != nil {
+		n.WaveResult.mention(c.cmd)
 	}
 	if n.TooOld > 0 {
 		note(c.cmd, "the ID is too old to commit on %s, and no run can change that: those that lack the change need a new ID", plural(n.TooOld, "object"))
@@ -224,7 +294,13 @@ func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 		r.adviseStopped(c, n, again)
 		return exitStopped
 	case n.ContentsChanged:
-		note(c.cmd, "the ID belongs to a rollout of other contents, so nothing was sent: a new change needs a new ID, which ledgerlock id makes")
+		note(c.cmd, "nothing was sent, since the ID belongs to another plan: %s. A new change needs a new ID", n.Difference)
+	case r.planOnly && n.Aborted:
+		note(c.cmd, "the ID has been aborted, so no run will commit")
+		return exitClosed
+	case r.planOnly:
+		note(c.cmd, "to run it, with the same contents:\n  %s", again)
+		return nil
 	case r.dryRun && n.Reused == 0:
 		return nil
 	case n.Unknown > n.TooOld && !r.dryRun:

@@ -12,41 +12,42 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
-
-const maxObjectList = 256 << 20
 
 // objectChoice is the flags that choose a rollout's objects and their contents.
 type objectChoice struct {
 	prefix, match, objects, from string
+	list                         listFlags
+	template                     string
 	create, openPrefix           bool
 	contents                     *contentsFlags
-}
 
-func addPrefixFlag(cmd *cobra.Command, prefix *string) {
-	cmd.Flags().StringVar(prefix, "prefix", "", "the `text` that the objects' names start with")
-	cobra.CheckErr(cmd.MarkFlagRequired("prefix"))
-}
-
-func checkPrefix(prefix string) error {
-	if prefix == "" {
-		return usageErrorf("--prefix is empty, which would mean every object in the cluster")
-	}
-	return nil
+	lines []string // These are those of --objects, once it has been read.
 }
 
 func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	addPrefixFlag(cmd, &o.prefix)
+	flags.StringVar(&o.prefix, "prefix", "", "the `text` that the objects' names start with")
+	cobra.CheckErr(cmd.MarkFlagRequired("prefix"))
 	addOpenPrefixFlag(cmd, &o.openPrefix)
-	flags.StringVar(&o.match, "match", "", "only the objects whose whole names match this `pattern`, such as 'fleet/*/config'")
-	flags.StringVar(&o.objects, "objects", "", "only the objects that this `file` names, one a line")
-	flags.BoolVar(&o.create, "create", false, "let --objects name objects that don't exist yet, or are deleted")
+	flags.StringVar(&o.match, "match", "", "plan only the objects whose whole names match this `pattern`, such as 'fleet/*/config'")
+	flags.StringVar(&o.objects, "objects", "", "a `file` that names objects, one a line")
+	flags.StringVar(&o.list.path, "list", "", "a `file` that names appliances, as enroll takes it")
+	flags.StringVar(&o.list.column, "column", "", "the list is a table (CSV or TSV), and the names have this `heading`")
+	flags.StringVar(&o.template, "template", "", "the object of each name in --list: a `pattern` such as 'fleet/{name}/config'")
+	flags.BoolVar(&o.create, "create", false, "create the objects of --objects, --list or --from that don't exist, or are deleted")
 	flags.StringVar(&o.from, "from", "", "in place of FILE, give each object the file of its name under this `directory`")
 	o.contents = addContentsFlags(cmd)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if flags.Changed("from") {
+			return arguments()(cmd, args)
+		}
+		return arguments("FILE")(cmd, args)
+	}
 }
 
 // refuseEmpty refuses a flag that was given with no value, as an unset shell variable leaves it.
@@ -59,26 +60,40 @@ func refuseEmpty(cmd *cobra.Command, names ...string) error {
 	return nil
 }
 
+func (o *objectChoice) namesObjects() bool { return o.objects != "" || o.list.path != "" }
+
 func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
-	if err := refuseEmpty(cmd, "match", "objects", "from"); err != nil {
+	if err := refuseEmpty(cmd, "match", "objects", "from", "list", "column", "template"); err != nil {
 		return err
 	}
+	fromInput := slices.DeleteFunc(slices.Concat(args, []string{o.objects, o.list.path}), func(path string) bool { return path != "-" })
 	switch _, err := path.Match(o.match, ""); {
+	case o.prefix == "":
+		return usageErrorf("--prefix is empty, which would mean every object in the cluster")
 	case err != nil:
 		return usageErrorf("--match %s: %w", quote(o.match), err)
-	case o.create && o.objects == "":
-		return usageErrorf("--create needs --objects")
-	case slices.Contains(args, "-") && o.objects == "-":
-		return usageErrorf("standard input can't be both FILE and --objects")
+	case o.list.path == "" && o.template+o.list.column != "":
+		return usageErrorf("--template and --column go with --list")
+	case o.list.path != "" && !strings.Contains(o.template, enrolment.NamePlace):
+		return usageErrorf("--list needs a --template with %s in it, such as '%s%[1]s/config'", enrolment.NamePlace, o.prefix)
+	case o.create && !o.namesObjects() && o.from == "":
+		return usageErrorf("--create needs --objects, --list or --from")
+	case !o.create && o.objects != "" && o.list.path != "":
+		return usageErrorf("beside --objects, --list only names objects to create, and so needs --create")
+	case len(fromInput) > 1:
+		return usageErrorf("standard input can be only one of FILE, --objects and --list")
 	}
-	return checkPrefix(o.prefix)
+	return nil
 }
 
 // given returns the flags that make the same choice.
 func (o *objectChoice) given(cmd *cobra.Command) []string {
-	flags := givenFlags(cmd, "from", "prefix", "match", "objects")
-	if o.create {
-		flags = append(flags, "--create")
+	flags := givenFlags(cmd, "from", "prefix", "match")
+	if cmd.Name() != "plan" { // A run of a reviewed plan takes all of it.
+		flags = append(flags, givenFlags(cmd, "objects", "list", "column", "template")...)
+		if o.create {
+			flags = append(flags, "--create")
+		}
 	}
 	if o.openPrefix {
 		flags = append(flags, "--open-prefix")
@@ -89,94 +104,107 @@ func (o *objectChoice) given(cmd *cobra.Command) []string {
 	return flags
 }
 
-func (o *objectChoice) readList(cmd *cobra.Command) (string, error) {
-	if o.objects == "" {
-		return "", nil
+// read fills in a rollout's objects and contents. It needs no cluster.
+func (o *objectChoice) read(cmd *cobra.Command, args []string, r *ledgerlock.Rollout) (err error) {
+	r.Prefix, r.Match, r.All = o.prefix, o.match, !o.namesObjects()
+	r.IncludeReports, r.IncludeDeleted, r.OnlyExisting = o.namesObjects(), o.create, !o.create
+	if o.from == "" {
+		r.Contents, err = o.contents.read(cmd, args[0])
+	} else {
+		r.ContentsOf, r.SkipUnchanged = o.contentsOf(cmd), true
+		if r.Include, err = o.addFiles(nil, ""); err == nil && len(r.Include) == 0 {
+			err = codeNotFound.errorf("%s has no file for this rollout: each must have its object's whole name, which starts with %s", quote(o.from), quote(o.prefix))
+		}
 	}
-	list, err := readInput(cmd, o.objects, maxObjectList)
-	return string(profile.Text(list)), err
+	if err == nil && o.list.path != "" {
+		r.Objects, err = o.list.names(cmd, nil)
+		for i, name := range r.Objects {
+			r.Objects[i] = strings.ReplaceAll(o.template, enrolment.NamePlace, name)
+		}
+	}
+	if err == nil && o.objects != "" {
+		r.Include = append(r.Include, r.Objects...)
+		r.Objects, err = o.readObjects(cmd)
+	}
+	return err
 }
 
-// choose returns the objects to change.
-func (o *objectChoice) choose(c *invocation, list string) ([]string, error) {
-	if o.objects != "" {
-		known, err := c.names(c.ListWithDeleted(c.ctx, o.prefix, "")) // A list stays good after one of its objects is deleted.
-		if err != nil {
-			return nil, err
-		}
-		return o.listed(list, known)
-	}
-	existing, err := c.objectsUnder(o.prefix)
-	switch {
-	case err != nil:
+func (o *objectChoice) readObjects(cmd *cobra.Command) ([]string, error) {
+	list, err := readInput(cmd, o.objects, enrolment.MaxList)
+	if err != nil {
 		return nil, err
-	case len(existing) == 0:
-		return nil, codeNotFound.errorf("no object starts with %s", quote(o.prefix))
-	case o.match != "":
-		if existing = slices.DeleteFunc(existing, func(name string) bool { return !fleet.Matches(o.match, name) }); len(existing) == 0 {
-			return nil, codeNotFound.errorf("no object under %s matches %s", quote(o.prefix), quote(o.match))
-		}
-	case o.from != "":
-		if existing, err = o.withFiles(c.cmd, existing); err != nil {
-			return nil, err
-		}
 	}
-	if o.openPrefix {
-		return existing, nil
+	for line := range strings.Lines(string(profile.Text(list))) {
+		o.lines = append(o.lines, strings.TrimSpace(line))
 	}
-	return existing, checkReach(o.prefix, existing)
-}
-
-// listed returns the objects of --objects. A name that was mistyped must not make a new object by accident.
-func (o *objectChoice) listed(list string, existing []string) (chosen []string, err error) {
-	for i, line := range strings.Split(list, "\n") {
-		name := strings.TrimSpace(line)
-		_, exists := slices.BinarySearch(existing, name)
-		switch err = proof.CheckObject(name); {
-		case name == "":
-			continue
-		case err != nil:
-		case !fleet.Matches(o.match, name):
-			err = fmt.Errorf("%s does not match %s", quote(name), quote(o.match))
-		case exists:
-		case !strings.HasPrefix(name, o.prefix):
-			err = fmt.Errorf("%s does not start with %s", quote(name), quote(o.prefix))
-		case name != harmless(name):
-			err = fmt.Errorf("%s has a control character: give one name a line", quote(name))
-		case !o.create:
-			err = codeNotFound.errorf("%s does not exist; --create would make it", quote(name))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", quote(o.objects), i+1, err)
-		}
-		chosen = append(chosen, name)
-	}
-	if len(chosen) == 0 {
+	objects := slices.DeleteFunc(slices.Clone(o.lines), func(name string) bool { return name == "" })
+	if len(objects) == 0 {
 		return nil, fmt.Errorf("%s names no object", quote(o.objects))
 	}
-	return chosen, nil
+	return objects, nil
 }
 
-// withFiles passes by the objects that have no file under --from. If that were an error,
-// any appliance could stop the rollout by making an object.
-func (o *objectChoice) withFiles(cmd *cobra.Command, objects []string) (chosen []string, err error) {
-	var without []string
-	for _, object := range objects {
-		if _, err := o.fileOf(object); errors.Is(err, fs.ErrPermission) {
-			return nil, err
-		} else if err != nil {
-			without = append(without, object)
-		} else {
-			chosen = append(chosen, object)
+// explain adds to a problem with one object where that was named, and how to mend it.
+func (o *objectChoice) explain(err error) error {
+	problem, ok := errors.AsType[*fleet.ObjectError](err)
+	if !ok {
+		return err
+	}
+	if i := slices.Index(o.lines, problem.Object); i >= 0 {
+		err = fmt.Errorf("%s, line %d: %w", quote(o.objects), i+1, err)
+	} else if file, missing := o.fileOf(problem.Object); o.from != "" && missing == nil {
+		err = fmt.Errorf("the file %s: %w", quote(file), err)
+	}
+	if errors.Is(err, ledgerlock.ErrNoObject) {
+		err = fmt.Errorf("%w; --create would make it", err)
+	}
+	return err
+}
+
+// checkReach refuses a prefix that covers more names than were probably meant.
+func (o *objectChoice) checkReach(c *invocation, r *ledgerlock.Rollout) error {
+	if o.openPrefix || !r.All {
+		return nil
+	} else if o.from != "" {
+		return checkReach(o.prefix, r.Include)
+	}
+	return c.checkListedReach(o.prefix, o.match)
+}
+
+// addFiles adds the names of the files in a directory of --from that the plan would cover as objects. It follows links.
+// The directory's name is empty, or ends with a slash.
+func (o *objectChoice) addFiles(names []string, dir string) ([]string, error) {
+	entries, err := os.ReadDir(o.inFrom(filepath.FromSlash(dir)))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, kind := dir+entry.Name(), entry.Type()
+		covered := strings.HasPrefix(name, o.prefix)
+		if !covered && !strings.HasPrefix(o.prefix, name+"/") {
+			continue
+		}
+		if kind&fs.ModeSymlink != 0 {
+			info, err := os.Stat(o.inFrom(filepath.FromSlash(name)))
+			if err != nil {
+				return nil, err
+			}
+			kind = info.Mode()
+		}
+		if kind.IsDir() {
+			if names, err = o.addFiles(names, name+"/"); err != nil {
+				return nil, err
+			}
+		} else if covered && fleet.Matches(o.match, name) {
+			names = append(names, name)
 		}
 	}
-	if len(chosen) == 0 {
-		return nil, codeNotFound.errorf("no object under %s has a file, such as %s", quote(o.prefix), quote(o.from+"/"+without[0]))
-	}
-	if len(without) > 0 {
-		note(cmd, "skipping %s with no file under %s, such as %q", plural(len(without), "object"), quote(o.from), without[0])
-	}
-	return chosen, nil
+	return names, nil
+}
+
+// inFrom always keeps the directory in the path, so that a file named - is not taken for standard input.
+func (o *objectChoice) inFrom(local string) string {
+	return strings.TrimSuffix(o.from, string(filepath.Separator)) + string(filepath.Separator) + local
 }
 
 // fileOf returns the path of an object's file. Appliances choose names too,
@@ -184,14 +212,16 @@ func (o *objectChoice) withFiles(cmd *cobra.Command, objects []string) (chosen [
 func (o *objectChoice) fileOf(object string) (string, error) {
 	local, err := filepath.Localize(object)
 	if err != nil {
-		return "", fmt.Errorf("%q can't be the name of a file under --from", object)
+		return "", fmt.Errorf("%q can't be the name of a file under --from: %w", object, fs.ErrNotExist)
 	}
-	file := filepath.Join(o.from, local)
-	info, err := os.Stat(file)
-	if err == nil && !info.Mode().IsRegular() {
-		err = fmt.Errorf("%s is not a plain file", quote(file))
+	file := o.inFrom(local)
+	switch info, err := os.Stat(file); {
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, fs.ErrNotExist):
+		return "", err
+	case err != nil || !info.Mode().IsRegular():
+		return "", fmt.Errorf("%s is not a plain file: %w", quote(file), fs.ErrNotExist)
 	}
-	return file, err
+	return file, nil
 }
 
 func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byte, error) {
@@ -199,9 +229,6 @@ func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byt
 		file, err := o.fileOf(object)
 		if err != nil {
 			return nil, err
-		}
-		if file == "-" {
-			file = "./-" // This file is not standard input.
 		}
 		return o.contents.read(cmd, file)
 	}

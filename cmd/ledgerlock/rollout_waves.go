@@ -75,7 +75,7 @@ func (w *wavesResult) add(o ledgerlock.RolloutStatus) {
 }
 
 func (n *rolloutResult) setWaves(w *wavesResult) {
-	n.Waves, w.Wave, w.Applied, w.Failed, w.Silent, w.Stopped = w, n.Wave, n.Applied, n.Failed, n.Silent, n.Stopped
+	n.WaveResult, w.Wave, w.Of, w.Applied, w.Failed, w.Silent, w.Stopped = w, n.Wave, n.Waves, n.Applied, n.Failed, n.Silent, n.Stopped
 	if n.Stopped == ledgerlock.StoppedFailed || n.Stopped == ledgerlock.StoppedSilent {
 		n.Outcome = outcomeStopped
 	}
@@ -98,20 +98,15 @@ func failure(o ledgerlock.RolloutStatus) string {
 func (r *rolloutFlags) adviseStopped(c *invocation, n rolloutResult, again string) {
 	switch {
 	case n.Stopped == ledgerlock.StoppedFailed:
-		note(c.cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, r.maxFailed)
+		note(c.cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
 	case n.Applied+n.Failed == 0:
 		note(c.cmd, "stopped, since %s", noReports)
 	default:
-		note(c.cmd, "stopped, since %d failed, %d sent no report for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.timeout, r.maxFailed)
+		note(c.cmd, "stopped, since %d failed, %d sent no report for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.timeout, n.MaxFailed)
 	}
-	id := []string{n.ID.String()}
 	rollouts := func(verb string, flags ...string) string {
-		return suggest(c.cmd, "rollouts", append([]string{verb}, id...), append([]string{"--prefix", r.prefix}, flags...)...)
-	}
-	revert := []string{"--id", "NEW"}
-	if r.openPrefix {
-		revert = append(revert, "--open-prefix")
+		return suggest(c.cmd, "rollouts", []string{verb, n.ID.String()}, flags...)
 	}
 	note(c.cmd, "to see every appliance:\n  %s\nTo undo it, with a new ID for NEW:\n  %s\n"+
-		"To carry on, once they have been mended or with a higher --max-failed:\n  %s", rollouts("show", "--list"), rollouts("revert", revert...), again)
+		"To carry on, once they have been mended or with --waves and a higher --max-failed:\n  %s", rollouts("show", "--list"), rollouts("revert", "--id", "NEW"), again)
 }

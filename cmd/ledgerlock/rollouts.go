@@ -36,11 +36,12 @@ var leftByRevert = map[ledgerlock.RolloutState]string{
 }
 
 func rolloutsCommand() *cobra.Command {
-	return parentCommand("rollouts", "List, show, abort or revert rollouts", listRolloutsCommand(), showRolloutCommand(), abortRolloutCommand(), revertRolloutCommand())
+	return parentCommand("rollouts", "Plan, list, show, abort or revert rollouts",
+		planRolloutCommand(), listRolloutsCommand(), showRolloutCommand(), abortRolloutCommand(), revertRolloutCommand())
 }
 
 func listRolloutsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "Print the IDs and prefixes of the latest rollouts, newest first", Args: cobra.MaximumNArgs(1)}
+	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "Print the IDs, prefixes, authors and messages of the latest rollouts, newest first", Args: cobra.MaximumNArgs(1)}
 	f, limit := addClientFlags(cmd), cmd.Flags().Uint16("limit", 20, "print at most this `number`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
@@ -49,6 +50,12 @@ func listRolloutsCommand() *cobra.Command {
 				text := fmt.Sprintf("%s  %s", recent[i].ID, quote(recent[i].Prefix))
 				if reverts := recent[i].Reverts; reverts != (ledgerlock.ID{}) {
 					text += fmt.Sprint("  reverts ", reverts)
+				}
+				if author := recent[i].Author; author != "" {
+					text += "  by " + quote(author)
+				}
+				if message := recent[i].Message; message != "" {
+					text += fmt.Sprintf("  %q", message)
 				}
 				err = c.list(recent[i], text)
 			}
@@ -60,7 +67,7 @@ func listRolloutsCommand() *cobra.Command {
 
 func showRolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "show ID --prefix P",
+		Use:   "show ID",
 		Short: "Count a rollout's objects, and the appliances that have applied it",
 		Long: `Count the objects where the rollout has committed, where its ID is closed, that have moved (another change
 came first), and that are pending. It changes nothing.
@@ -80,12 +87,12 @@ Reports are found under any name that this profile may read. --list prints each 
 
 func abortRolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "abort ID --prefix P",
+		Use:   "abort ID",
 		Short: "Close a rollout's ID wherever it has not committed",
-		Long: `Close the ID on every object under the prefix where it has not committed, so that no run of the rollout ever does.
+		Long: `Close the ID on every object of the plan where it has not committed, so that no run of the rollout ever does.
+An ID that has no plan yet can't get one afterwards.
 
-Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the profile may write
-only parts of the prefix, and the rollout may go on in the rest.`,
+Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	var openPrefix bool
@@ -93,7 +100,7 @@ only parts of the prefix, and the rollout may go on in the rest.`,
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			if !openPrefix {
-				if err := c.checkAbortReach(q); err != nil {
+				if err := c.checkQueryReach(q); err != nil {
 					return ledgerlock.RolloutReport{}, err
 				}
 			}
@@ -105,34 +112,35 @@ only parts of the prefix, and the rollout may go on in the rest.`,
 
 func revertRolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revert ID --prefix P --id NEW",
+		Use:   "revert ID {--id NEW | --id-file PATH}",
 		Short: "Abort a rollout, and put back each object's own earlier contents",
 		Long: `Abort the rollout. Then commit each object's own contents from before it, under the ID NEW, wherever the rollout's
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
 Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the profile may
-write only parts of the prefix.`,
+contents, 4 some object has no proof yet, 3 some object could not be put back, and is named.`,
 	}
 	r := addReportFlags(cmd, revertStates)
 	var rate float64
 	addRateFlag(cmd, &rate)
 	var openPrefix bool
 	addOpenPrefixFlag(cmd, &openPrefix)
-	newID := cmd.Flags().String("id", "", "the revert's own `ID`, from ledgerlock id")
-	cobra.CheckErr(cmd.MarkFlagRequired("id"))
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		r.revertID, err = parseID(*newID)
-		if err = cmp.Or(err, checkRate(cmd, rate)); err != nil {
+	var message string
+	addMessageFlag(cmd, &message)
+	r.revertIDs = addIDFlags(cmd, "the revert's own")
+	cmd.MarkFlagsOneRequired("id", "id-file")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := cmp.Or(r.revertIDs.parse(cmd), checkRate(cmd, rate)); err != nil {
 			return err
 		}
 		return r.run(args[0], func(c *invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
 			if !openPrefix {
-				if err := c.checkRevertReach(q.Prefix); err != nil {
+				if err := c.checkQueryReach(q); err != nil {
 					return ledgerlock.RolloutReport{}, err
 				}
 			}
-			return c.RevertRollout(c.ctx, q, r.revertID, rate)
+			q.Message = message
+			return c.RevertRollout(c.ctx, q, r.revertIDs.id, rate)
 		})
 	}
 	return cmd
@@ -146,48 +154,52 @@ type reportFlags struct {
 	prefix        string
 	list          bool
 	countsReports bool
-	revertID      ledgerlock.ID // This is zero unless the command is a revert.
+	revertIDs     *idFlags // This is nil unless the command is a revert.
 }
 
 func addReportFlags(cmd *cobra.Command, states []ledgerlock.RolloutState) *reportFlags {
 	r := &reportFlags{clientFlags: addClientFlags(cmd), cmd: cmd, states: states}
-	addPrefixFlag(cmd, &r.prefix)
+	cmd.Flags().StringVar(&r.prefix, "prefix", "", "only the objects whose names start with this `text` (default: all of the rollout)")
 	cmd.Flags().BoolVar(&r.list, "list", false, "print each object with its state, before the counts")
 	cmd.Args = arguments("ID")
 	return r
 }
 
-func (r *reportFlags) reverts() bool { return r.revertID != ledgerlock.ID{} }
+func (r *reportFlags) reverts() bool { return r.revertIDs != nil }
 
 func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)) error {
 	id, err := parseID(idText)
-	if err = cmp.Or(err, checkPrefix(r.prefix)); err != nil {
+	if err = cmp.Or(err, refuseEmpty(r.cmd, "prefix")); err != nil {
 		return err
 	}
-	if id == r.revertID {
-		return usageErrorf("a revert needs an ID of its own, which ledgerlock id makes")
-	}
 	return r.withClient(r.cmd, func(c *invocation) error {
+		if r.reverts() {
+			if own, err := c.loadID(r.revertIDs); err != nil {
+				return err
+			} else if own == id {
+				return usageErrorf("a revert needs an ID of its own, which ledgerlock id makes")
+			}
+		}
 		c.timer.Stop()
-		bar := newProgressBar(r.cmd)
-		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.timeout, Progress: bar.show})
+		out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // Its Flush returns the first error.
+		r.cmd.SetOut(out)
+		defer r.cmd.SetOut(nil)
+		bar, counts, objects := newProgressBar(r.cmd), map[ledgerlock.RolloutState]int{}, 0
+		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.timeout, Progress: bar.show, Each: func(o ledgerlock.RolloutStatus) {
+			objects++
+			r.take(o, counts, bar)
+		}})
 		bar.clear()
 		switch {
 		case errors.Is(err, ledgerlock.ErrIDInUse):
 			note(r.cmd, "%v", err)
 			return exitReused
-		case err != nil && len(report.Objects) == 0 && !errors.Is(err, ledgerlock.ErrPartial):
+		case err != nil && objects == 0:
 			return err
 		case err != nil:
 			note(r.cmd, "%v", err)
-		}
-		counts := map[ledgerlock.RolloutState]int{}
-		for _, o := range report.Objects {
-			counts[o.State]++
-			r.mention(o, counts[o.State])
-			if counts[o.Report]++; o.Report == ledgerlock.RolloutFailed && counts[o.Report] <= maxNamed && !r.list {
-				note(r.cmd, "%s", failure(o))
-			}
+		case objects == 0 && report.Prefix == "" && !r.reverts():
+			note(r.cmd, "no rollout had this ID. It is closed now, so none can begin with it")
 		}
 		if len(report.Others) > 0 {
 			note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", plural(len(report.Others), "object"), report.Others[0])
@@ -195,11 +207,25 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && counts[ledgerlock.RolloutApplied]+counts[ledgerlock.RolloutFailed] == 0 {
 			note(r.cmd, "%s", noReports)
 		}
-		if err := r.printReport(id, report, counts); err != nil {
+		r.printSummary(id, report, objects, counts)
+		if err := out.Flush(); err != nil {
 			note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
 		}
 		return r.exit(counts, err)
 	})
+}
+
+// take counts one object, and prints it if need be.
+func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.RolloutState]int, bar *progressBar) {
+	counts[o.State]++
+	if counts[o.Report]++; counts[o.State] <= maxNamedMoved+1 {
+		bar.clear()
+	}
+	if r.mention(o, counts[o.State]); r.list {
+		_ = r.print(r.cmd, o, statusLine(o))
+	} else if o.Report == ledgerlock.RolloutFailed && counts[o.Report] <= maxNamed {
+		note(r.cmd, "%s", failure(o))
+	}
 }
 
 // mention names the first few objects of each state that needs attention.
@@ -224,14 +250,8 @@ func statusLine(o ledgerlock.RolloutStatus) string {
 	return line
 }
 
-func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutReport, counts map[ledgerlock.RolloutState]int) error {
-	out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // Its Flush returns the first error.
-	r.cmd.SetOut(out)
-	for i := 0; r.list && i < len(report.Objects); i++ {
-		o := report.Objects[i]
-		_ = r.print(r.cmd, o, statusLine(o))
-	}
-	summary := map[string]any{"id": id, "prefix": r.prefix, "aborted": report.Aborted, "objects": len(report.Objects)}
+func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutReport, objects int, counts map[ledgerlock.RolloutState]int) {
+	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "objects": objects}
 	var parts []string
 	for i, state := range r.states {
 		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.
@@ -245,21 +265,26 @@ func (r *reportFlags) printReport(id ledgerlock.ID, report ledgerlock.RolloutRep
 	}
 	title := fmt.Sprint("rollout ", id)
 	if r.reverts() {
-		summary["id"], summary["reverts"] = r.revertID, id
-		title = fmt.Sprintf("revert %s of %s", r.revertID, title)
+		summary["id"], summary["reverts"] = r.revertIDs.id, id
+		title = fmt.Sprintf("revert %s of %s", r.revertIDs.id, title)
 	} else if report.Aborted {
 		title += " (aborted)"
 	}
-	_ = r.print(r.cmd, summary, fmt.Sprintf("%s: %s under %s: %s", title, plural(len(report.Objects), "object"), quote(r.prefix), strings.Join(parts, ", ")))
-	return out.Flush()
+	text := fmt.Sprintf("%s: %s under %s: %s", title, plural(objects, "object"), quote(report.Prefix), strings.Join(parts, ", "))
+	if report.Author != "" {
+		summary["author"], summary["message"] = report.Author, report.Message
+		if text += "; planned by " + quote(report.Author); report.Message != "" {
+			text += fmt.Sprintf(": %q", report.Message)
+		}
+	}
+	_ = r.print(r.cmd, summary, text)
 }
 
 func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) error {
 	has := func(states ...ledgerlock.RolloutState) bool {
 		return slices.ContainsFunc(states, func(s ledgerlock.RolloutState) bool { return counts[s] > 0 })
 	}
-	partial := errors.Is(err, ledgerlock.ErrPartial)
-	unfinished := has(ledgerlock.RolloutUnknown) || err != nil && !partial
+	unfinished := has(ledgerlock.RolloutUnknown) || err != nil
 	if unfinished {
 		note(r.cmd, "to finish, run the same command again")
 	}
@@ -268,7 +293,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 		return exitReused
 	case unfinished:
 		return exitUnknown
-	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed):
+	case r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed):
 		return exitClosed
 	}
 	return nil

@@ -1,6 +1,6 @@
 # A plain deletion under a rollout's ID can pass for a revert's
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the fix for [a revert that brought back an object](regional-revert-undeletes.md).
 
@@ -10,6 +10,6 @@ Status: open
 
 **Attempts.** Passing over every deletion, as the second release did, [skips a revert's](regional-revert-skips-deletion.md) even where no ID is used twice. Going by the history leaves only this case, and that of a history which has been dropped.
 
-**Test.** `scenario.TestARegionalRevertLeavesASecondDeletionWithTheRolloutsID` is expected to fail.
+**Fix.** A revert undoes only what [the plan](../rollout-plan.md) or an old record names, and is refused to a profile that can read neither. Where there is neither, it undoes no deletion.
 
-Known issue: If `delete --id` is given a rollout's ID, a revert by a profile that can't read the rollout's record can bring that object back. That takes an object that had also been deleted two versions earlier, or whose history a retention has dropped. Give each change an ID of its own.
+**Test.** `scenario.TestARevertUndoesOnlyWhatThePlanMade` and `scenario.TestARevertWithoutARecordUndoesNoDeletion`.

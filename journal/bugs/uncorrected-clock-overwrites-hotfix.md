@@ -1,6 +1,6 @@
 # A clock that a node can't correct lets a rollout overwrite a hotfix
 
-Status: open
+Status: fixed
 
 **Found by:** Review of the fix for [one slightly wrong clock](slow-clock-overwrites-hotfix.md).
 
@@ -10,6 +10,6 @@ Status: open
 
 **Attempts.** Correcting by more than is certain would let slow answers move a right clock. A margin before the ID would refuse plain use, and none covers most clocks being wrong. A full fix needs an order between the commits of different shards that reads no clock, and the shards keep none.
 
-**Test.** `scenario.TestAClockThatCannotBeCorrectedLetsNoRolloutReplaceAHotfix` is expected to fail.
+**Fix.** A rollout is now [one stored plan](../rollout-plan.md), and a profile that can't read it is refused. No run compares dates.
 
-Known issue: If a change follows the minting of a rollout's ID by less than the error in a node's time, a later run that can't read the first run's record can replace it. A run can also refuse an object that changed as shortly before the ID. One wrong clock is corrected to within the time that it takes to connect to the other nodes, but not if most clocks are wrong, on a node of an earlier release, or in the moment after a jump forward, a start or a suspension. Run a time service on every host, or use one profile for all runs of an ID.
+**Test.** `TestNoPlanReplacesALaterVersionWhateverTheClocksSay`, in `scenario` and in `e2e`, and `scenario.TestAnIDHasOnePlanInTheWholeCluster`.

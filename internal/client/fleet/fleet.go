@@ -1,18 +1,17 @@
 // Package fleet makes one change to many objects, in waves if need be, counts who has applied it, aborts and reverts it,
 // and audits their histories. The library's root package gives these their public names, and supplies the calls on single objects.
 //
-// No run of a rollout overwrites a later change, because of four rules:
-//   - Before its first commit, a rollout stores every object's head in a record that can only grow (record.go).
-//   - Every attempt, from any machine, expects the lowest head that any record of the ID has for the object (survey.go).
-//   - Whoever adds to a record reads all the ID's records again before acting. So of a run and an abort that race,
-//     at least one sees the other.
-//   - A record that a run can't find may still exist. Unless it has proof that there is none, a run refuses to replace
-//     a head that may be later than the ID (presumed.go).
+// No run of a rollout replaces a version from after its plan, because of three rules:
+//   - An ID has one plan in the whole cluster. It has each object's head, and never changes (plan.go).
+//   - The plan's root commits under the rollout's own ID, before any target does. So once a loss has taken the root,
+//     or an abort has come first, that ID can get no other plan (plan_store.go).
+//   - Every commit, from any machine, expects the head that the plan has (rollout.go).
 package fleet
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -28,31 +27,21 @@ const (
 	MaxBytes = 16 << 20
 	// sealers is how many goroutines read and seal the contents that a rollout hands to the pipeline.
 	sealers = 4
+	// batchSize is how many of a plan's entries are unpacked at a time.
+	batchSize = 32 << 10
 )
 
 // Client is the library's calls on single objects. A call that returns an Answer returns an error only if it sent
 // nothing or, for one that changes nothing, if it got no answer.
 type Client interface {
-	// List yields the names and versions of the objects under a prefix in order, with the deleted and those that hold records.
+	// List yields the names and versions of the objects under a prefix in order, with the deleted and the hidden ones.
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
-	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped.
-	Receipt(ctx context.Context, object string, version proof.Version) (proof.Statement, error)
-	// Now returns the cluster's time, as a new ID would have it.
-	Now(ctx context.Context) (time.Time, error)
-	// Clock returns the cluster's time, once any call has been answered. After a loss it is behind Now for some minutes.
-	Clock() time.Time
-	// LossFloor returns the least date of the IDs that were minted after the latest accepted loss or restore.
-	// It is long ago if there has been none.
-	LossFloor(ctx context.Context) (time.Time, error)
-	// HasNoTrace reports whether every shard has found that it holds no record of the ID and no commit of it, under any prefix.
-	// It is not sure if a shard gave up, which none does for a profile that reads all.
-	// A node of an earlier release can't tell, and may deny the call.
-	// If beforeMillis is set, only what was committed before then counts.
-	HasNoTrace(ctx context.Context, id proof.ID, beforeMillis int64, readsAll bool, answered func()) (absent, sure bool, err error)
-	// Mark closes an ID on an object that holds marks, which the profile's own rights need not cover.
-	Mark(ctx context.Context, object string, id proof.ID) error
+	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. That of a plan's root has its Author.
+	Receipt(ctx context.Context, object string, version proof.Version) (Receipt, error)
+	// Level returns the feature level that the cluster uses, or 0 if the node is too old to say.
+	Level(ctx context.Context) (uint32, error)
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 	MarkerContents(ctx context.Context, report, object string) ([]byte, error)
 	// Lookup returns the ID's verdict, if it has one.
@@ -60,8 +49,8 @@ type Client interface {
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.
 	// With settle, it also drops the intent of an ID that has a verdict.
 	Check(ctx context.Context, object string, id proof.ID, contents []byte, settle bool) (Answer, error)
-	// Create commits an object's first version, under a new ID.
-	Create(ctx context.Context, object string, contents []byte) (Answer, error)
+	// CreateOnce commits an object's first version. Calls with one ID may bring different contents, and all get the first's receipt.
+	CreateOnce(ctx context.Context, object string, id proof.ID, contents []byte) (Answer, error)
 	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
 	// It waits only for room in a pipeline, and calls done exactly once. That must not wait.
 	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte, done func(Answer, error))
@@ -69,6 +58,8 @@ type Client interface {
 	DeleteAt(ctx context.Context, object string, id proof.ID, expected proof.Version, done func(Answer, error))
 	// Resolve returns the ID's verdict, and closes the ID if it has none.
 	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
+	// Settle drops the intent of an ID that is known to have a verdict.
+	Settle(object string, id proof.ID)
 }
 
 // The errors of Client.Read.
@@ -85,6 +76,13 @@ type Head struct {
 	Deleted bool
 }
 
+// Receipt is that of a version.
+type Receipt struct {
+	proof.Statement
+	// Matches reports whether the version has these contents.
+	Matches func(contents []byte) bool
+}
+
 // Answer is what a shard has proven about an ID on one object.
 type Answer struct {
 	// State is Committed, Closed, Reused or Unknown.
@@ -93,6 +91,10 @@ type Answer struct {
 	Version proof.Version
 	// Hash is that of the version that the ID committed.
 	Hash proof.Hash
+	// Deletes is set if that version is a deletion.
+	Deletes bool
+	// Head is the object's version at the time of the answer. Only Lookup, Check and Resolve set it, and no commit relies on it.
+	Head proof.Version
 	// Earlier is set if another run brought the verdict about.
 	Earlier bool
 	// Cause is why the state is Unknown. It is nil if the ID simply has no verdict yet.
@@ -153,7 +155,35 @@ func (f Fleet) withIdleTimeout(ctx context.Context, job func(ctx context.Context
 	return err
 }
 
-// list passes on each object under a prefix, in order, with those that hold records and markers.
+// call makes one call, within the idle time-out.
+func call[T any](ctx context.Context, f Fleet, call func(context.Context) (T, error)) (result T, err error) {
+	err = f.withIdleTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
+		result, err = call(ctx)
+		return err
+	})
+	return result, err
+}
+
+// batches yields the items in order, up to size at a time, and the number that came before them. It reuses the slice.
+func batches[T any](items iter.Seq[T], size int) iter.Seq2[int, []T] {
+	return func(yield func(int, []T) bool) {
+		var batch []T
+		before := 0
+		for item := range items {
+			if batch = append(batch, item); len(batch) == size {
+				if !yield(before, batch) {
+					return
+				}
+				before, batch = before+size, batch[:0]
+			}
+		}
+		if len(batch) > 0 {
+			yield(before, batch)
+		}
+	}
+}
+
+// list passes on each object under a prefix, in order, with the deleted and the hidden ones.
 func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 	return f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
 		for head, err := range f.Client.List(ctx, prefix) {
@@ -165,6 +195,14 @@ func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 		}
 		return nil
 	})
+}
+
+// checkWrite returns an error unless the profile may write every name that starts with a prefix.
+func (f Fleet) checkWrite(prefix string) error {
+	if !f.Identity.CanWrite(prefix) {
+		return fmt.Errorf("%w: %s may not write all that starts with %q", link.ErrDenied, f.Identity, prefix)
+	}
+	return nil
 }
 
 // fatal returns a call's error if the next object would fare no better, as with a full disk or a revoked profile.

@@ -8,62 +8,79 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Begun is a rollout that has a record.
+// Begun is a rollout that has a plan, or an old record.
 type Begun struct {
 	ID     proof.ID `json:"id"`
 	Prefix string   `json:"prefix"`
 	// Reverts is the rollout that this one undoes, if it is a revert.
 	Reverts proof.ID `json:"reverts,omitzero"`
+	// Author and Message are the plan's.
+	Author  string `json:"author,omitzero"`
+	Message string `json:"message,omitzero"`
+}
+
+// candidate is the header of a plan, which may have no root, or else the first segment of an old record.
+type candidate struct {
+	Begun
+	header string
 }
 
 // Recent returns up to limit rollouts under a prefix, by the times in their IDs, newest first.
-// One whose waves named several prefixes comes once for each that no other includes.
+// An old one whose runs named several prefixes comes once for each that no other includes.
 func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []Begun, err error) {
-	var found []*record
-	segments := map[Begun]int{}
+	var found []candidate
 	err = f.list(ctx, prefix, func(head Head) {
-		home, rest, _ := strings.Cut(head.Object, proof.RolloutRecordMark)
-		idText, number, isSegment := strings.Cut(rest, "/")
-		if !isSegment || len(idText) != len(proof.ID{}.String()) {
+		if !proof.IsRolloutRecord(head.Object) {
 			return
 		}
-		if id, err := proof.ParseID(idText); err == nil {
-			if segments[Begun{ID: id, Prefix: home}]++; number == "0" {
-				found = append(found, &record{prefix: home, id: id})
-			}
+		if at, id, page, ok := proof.CutPlanPage(head.Object); ok && page == "0" {
+			found = append(found, candidate{Begun{ID: id, Prefix: at}, head.Object})
+		} else if at, id, segment, ok := proof.CutOldSegment(head.Object); ok && segment == "0" {
+			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}})
 		}
 	})
-	if err != nil {
-		return nil, err
+	slices.SortFunc(found, func(a, b candidate) int {
+		return cmp.Or(bytes.Compare(b.ID[:], a.ID[:]), strings.Compare(a.Prefix, b.Prefix))
+	})
+	for err == nil && len(found) > 0 && len(recent) < limit {
+		batch := found[:min(len(found), limit-len(recent))]
+		found = found[len(batch):]
+		s, genuine := f.sweep(widthFor(proof.MaxContents), nil), make([]bool, len(batch))
+		err = s.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
+			genuine[i], err = f.describe(ctx, &batch[i], s)
+			return err
+		})
+		for i, c := range batch {
+			last := len(recent) - 1
+			if genuine[i] && (last < 0 || recent[last].ID != c.ID || !strings.HasPrefix(c.Prefix, recent[last].Prefix)) {
+				recent = append(recent, c.Begun)
+			}
+		}
 	}
-	slices.SortFunc(found, func(a, b *record) int {
-		return cmp.Or(bytes.Compare(b.id[:], a.id[:]), strings.Compare(a.prefix, b.prefix))
-	})
-	err = f.withIdleTimeout(ctx, func(ctx context.Context, answered func()) error {
-		for _, r := range found {
-			if len(recent) >= limit {
-				break
-			}
-			if slices.ContainsFunc(recent, func(wider Begun) bool { return wider.ID == r.id && strings.HasPrefix(r.prefix, wider.Prefix) }) {
-				continue
-			}
-			// A record that names no change holds only the heads of a narrower rollout's neighbours, or an abort.
-			r.entries = map[string]entry{}
-			for n := 1; n <= segments[Begun{ID: r.id, Prefix: r.prefix}] && r.change == (change{}); n++ {
-				if err := r.read(ctx, f.Client, n, answered); errors.Is(err, errBadRecord) {
-					break
-				} else if err != nil {
-					return err
-				}
-			}
-			if r.entries = nil; r.change != (change{}) {
-				recent = append(recent, Begun{r.id, r.prefix, r.change.Reverts})
-			}
-		}
-		return nil
-	})
 	return recent, err
+}
+
+// describe fills a candidate in, and reports whether it is a rollout.
+func (f Fleet) describe(ctx context.Context, c *candidate, s *sweep) (bool, error) {
+	if c.header == "" {
+		r := newRecord(c.Prefix, c.ID)
+		err := r.read(ctx, f.Client, func() bool { return r.change != change{} }, s.answered)
+		if c.Reverts = r.change.Reverts; errors.Is(err, errBadRecord) {
+			return false, nil
+		}
+		return r.change != change{}, err
+	}
+	p, err := f.readHeader(ctx, c.ID)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, link.ErrDenied) || errors.As(err, new(*brokenPlan)) || err == nil && p.name+"0" != c.header {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	c.Reverts, c.Message = p.Change.Reverts, p.Message
+	c.Author, err = f.author(ctx, c.ID)
+	return true, err
 }

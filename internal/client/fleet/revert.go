@@ -5,156 +5,188 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
+// A revert's plan only names the rollout that it undoes. Each of its commits expects the version that the rollout made,
+// which is a fact that no later run can see differently. So a revert is safe even where its plan can't be stored:
+// over a quota, which the revert itself may mend, and before an upgrade has been finished.
+
 // ErrIDInUse means that a revert's own ID belongs to another change.
 var ErrIDInUse = errors.New("the ID belongs to another rollout")
 
+// revert is one run of a revert.
+type revert struct {
+	Fleet
+	Query
+	undone *part
+	plan   *plan
+
+	// These are what the abort has found. There is a step for each object that is to be reported, in order.
+	chosen  []bool // There is one for each entry of the part. It is set if the object has a step.
+	steps   []step
+	unknown map[int]error // These are keyed by the step.
+}
+
+// step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
+type step struct{ version, head proof.Version }
+
 // Revert aborts a rollout, and then commits each object's own earlier contents on the rollout's version, under a new ID.
-// It reports on the objects where the rollout had committed. A revert is a rollout too, with a record of its own.
+// It reports on the objects where the rollout had committed.
 func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (Report, error) {
 	if id == q.ID {
 		return Report{}, errors.New("a revert needs an ID of its own")
 	}
-	if err := checkRate(rate); err != nil {
+	if err := cmp.Or(checkRate(rate), checkMessage(q.Message)); err != nil {
 		return Report{}, err
 	}
-	s, err := f.newSurvey(id, q.Prefix)
-	if err == nil { // The trusted records tell whether the ID is in use. The listing can wait until the revert has stored its own.
-		err = s.readRecords(ctx, slices.Concat(s.homes, s.above()), nil)
+	r := &revert{Fleet: f, Query: q, unknown: map[int]error{}}
+	stored, unplanned := f.loadPlan(ctx, id, f.Client.Lookup)
+	if unplanned == nil && stored.Change.Reverts != q.ID {
+		return Report{}, fmt.Errorf("%w: %s", ErrIDInUse, id)
+	} else if unplanned != nil && !errors.Is(unplanned, errNoPlan) {
+		return Report{}, unplanned
 	}
-	if err != nil {
+	var err error
+	if r.undone, err = f.open(ctx, q, f.Client.Resolve); err != nil {
 		return Report{}, err
 	}
-	c, inUse := change{Reverts: q.ID}, fmt.Errorf("%w: %s", ErrIDInUse, id)
-	if s.contradicted(c, nil) {
-		return Report{}, inUse
-	}
-	report, err := f.abortToRevert(ctx, q)
-	abortAgain := lacksOnlyQuota(err)
-	if err != nil && !abortAgain {
+	r.plan = &plan{header: header{Change: change{Reverts: q.ID}, Message: q.Message}, id: id, prefix: r.undone.under, pages: new(pages)}
+	if err := r.adopt(stored, unplanned); err != nil {
 		return Report{}, err
 	}
-	var entries []entry
-	var at []int // This holds each entry's place in the report.
-	for i, o := range report.Objects {
-		if o.State == Committed {
-			entries, at = append(entries, entry{Object: o.Object, Start: o.Version}), append(at, i)
+	report := Report{Prefix: r.undone.under, Aborted: true}
+	if report.Others, err = r.abort(ctx); err != nil {
+		return Report{}, err
+	}
+	if err := r.store(ctx); err != nil {
+		return Report{}, err
+	}
+	if err := r.revertAll(ctx, rate, q.collect(&report)); err != nil {
+		return report, err
+	}
+	return report, r.store(ctx) // There may be room for the plan by now.
+}
+
+// adopt takes the result of loading or storing the revert's plan.
+func (r *revert) adopt(stored *plan, err error) error {
+	switch {
+	case errors.Is(err, errAbortedFirst):
+		r.plan.aborted = true
+	case errors.Is(err, errNoPlan), errors.Is(err, errNoLevel), errors.Is(err, link.ErrTooOld), errors.Is(err, link.ErrOverQuota):
+	case err != nil:
+		return err
+	case stored.Change != r.plan.Change || !strings.HasPrefix(r.undone.under, stored.prefix):
+		return fmt.Errorf("%w: %s, under %q", ErrIDInUse, stored.id, stored.prefix)
+	default:
+		r.plan = stored
+	}
+	return nil
+}
+
+// store stores the revert's plan, unless that has been done or the cluster can't take it.
+func (r *revert) store(ctx context.Context) error {
+	if r.plan.name != "" || r.plan.aborted {
+		return nil
+	}
+	if err := r.checkLevel(ctx); err != nil {
+		return r.adopt(nil, err)
+	}
+	return r.adopt(r.storePlan(ctx, r.plan))
+}
+
+// abort aborts the rollout, and notes the steps. It returns the objects on which the ID has committed something else.
+func (r *revert) abort(ctx context.Context) (others []string, err error) {
+	if err := r.markAborted(ctx, r.undone); err != nil {
+		return nil, err
+	}
+	old, unrecorded := r.undone.old, ""
+	began := old == nil || old.isRecorded()
+	err = r.closeAll(ctx, r.undone, r.Query, func(s Status) {
+		// A head keeps its receipt for good, so where the ID is too old to tell, the rollout's version is not the head.
+		chosen := s.State == Committed || s.State == Unknown
+		if r.chosen = append(r.chosen, chosen); s.State == Unknown {
+			r.unknown[len(r.steps)] = s.Cause
 		}
-	}
-	// A revert's commits are safe without its record, and may be what makes room for that.
-	err = s.store(ctx, s.homes, c, "", entries)
-	storeAgain := errors.Is(err, link.ErrOverQuota)
-	if storeAgain {
-		err = s.refresh(ctx)
-	}
-	if err != nil {
-		return Report{}, err
-	} else if s.contradicted(c, nil) {
-		return Report{}, inUse
-	}
-	sweep := f.contentsSweep(q.ticker("reverting", len(entries)))
-	sweep.rate = rate
-	err = sweep.runPipelined(ctx, len(entries), func(ctx context.Context, i int, done func(error)) {
-		s.revert(ctx, entries[i], sweep, func(status Status) {
-			report.Objects[at[i]] = status
-			done(fatal(status.Cause))
-		})
+		if chosen {
+			r.steps = append(r.steps, step{s.Version, s.head})
+		} else if s.State == Reused {
+			others = append(others, s.Object)
+		}
+		began = began || chosen || s.State == TooOld
+		if old != nil && (s.State == Committed || s.State == Reused) && len(old.runsOver(s.Object)) == 0 {
+			unrecorded = s.Object
+		}
 	})
-	for i, o := range report.Objects {
-		if o.State == Committed { // The sweep stopped before this object.
-			report.Objects[i] = Status{Object: o.Object, State: Unknown, Cause: err}
-		}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("nothing was reverted, since the abort did not finish: %w", err)
+	case unrecorded != "" && !r.Identity.CanRead(""):
+		return nil, fmt.Errorf("%w: the rollout has been aborted under %q, but nothing was reverted: %s can read no plan or record that says what the ID made on %q, "+
+			"so this needs a profile that may read every object", link.ErrDenied, r.undone.under, r.Identity, unrecorded)
+	case !began:
+		return nil, r.undone.noRollout()
 	}
-	if err == nil && storeAgain {
-		err = s.store(ctx, s.homes, c, "", entries)
-	}
-	if err == nil && abortAgain {
-		if _, err = f.Abort(ctx, q); err == nil {
-			report.Aborted = true
-		}
-	}
-	return report, cmp.Or(err, s.checkWhole())
+	return others, nil
 }
 
-// lacksOnlyQuota reports whether an abort has closed the ID everywhere, and needs some quota to record that.
-func lacksOnlyQuota(err error) bool {
-	return errors.Is(err, errAbortUnrecorded) && errors.Is(err, link.ErrOverQuota)
-}
-
-// abortToRevert aborts a rollout, and reports on the objects where it has committed, or may have.
-func (f Fleet) abortToRevert(ctx context.Context, q Query) (Report, error) {
-	s, err := f.survey(ctx, q.ID, q.Prefix)
-	if err != nil {
-		return Report{}, err
-	}
-	report, err := s.abort(ctx, q)
-	if err != nil && !lacksOnlyQuota(err) {
-		return Report{}, fmt.Errorf("nothing was reverted, since the abort did not finish: %w", err)
-	}
-	began := slices.ContainsFunc(report.Objects, func(o Status) bool { return o.State == TooOld })
-	for _, r := range s.records {
-		began = began || r.change != change{}
-	}
-	for _, o := range report.Objects {
-		if o.State == Reused {
-			report.Others = append(report.Others, o.Object)
+func (r *revert) revertAll(ctx context.Context, rate float64, each func(Status)) error {
+	place := -1
+	entries := filter(r.undone.entries, func(entry) bool { place++; return r.chosen[place] })
+	return r.sweepEntries(ctx, entries, rate, r.ticker("reverting", len(r.steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
+		if cause, ok := r.unknown[i]; ok {
+			done(Status{Object: e.Object, State: Unknown, Cause: cause})
+			return
 		}
-	}
-	// A head keeps its receipt for good, so where the ID is too old to tell, the rollout's version is not the head.
-	report.Objects = slices.DeleteFunc(report.Objects, func(o Status) bool { return o.State != Committed && o.State != Unknown })
-	if !began && len(report.Objects) == 0 {
-		return Report{}, s.noRollout()
-	}
-	return report, err
+		r.revert(ctx, e.Object, r.steps[i], s, done)
+	})
 }
 
-// revert takes the revert's ID to its verdict on one object, whose entry starts from the version that is to be undone.
-func (s *survey) revert(ctx context.Context, e entry, sweep *sweep, done func(Status)) {
+// revert takes the revert's ID to its verdict on one object.
+func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, done func(Status)) {
 	var earlier []byte
 	var err error
 	var obstacle State // This says why the ID is to be closed instead.
 	switch {
-	case s.aborted(e.Object):
+	case r.plan.aborted:
 		obstacle = Closed
-	case e.Start == 1:
+	case at.version == 1:
 		obstacle = Created
 	default:
-		if earlier, err = s.Client.Read(ctx, e.Object, e.Start-1); errors.Is(err, ErrDropped) {
+		if earlier, err = r.Client.Read(ctx, object, at.version-1); errors.Is(err, ErrDropped) {
 			obstacle, err = Dropped, nil
 		} else if errors.Is(err, link.ErrDamaged) {
 			obstacle, err = Damaged, nil
 		}
 	}
-	sweep.holds(earlier)
-	answered := func(a Answer, err error) { done(revertStatus(e, s.head(e.Object), obstacle, a, err)) }
+	s.holds(earlier)
+	answered := func(a Answer, err error) { done(revertStatus(object, at, obstacle, a, err)) }
 	switch {
 	case obstacle != "":
-		answered(s.Client.Resolve(ctx, e.Object, s.id))
+		answered(r.Client.Resolve(ctx, object, r.plan.id))
 	case errors.Is(err, ErrDeleted):
-		s.Client.DeleteAt(ctx, e.Object, s.id, e.Start, answered)
+		r.Client.DeleteAt(ctx, object, r.plan.id, at.version, answered)
 	case err != nil:
 		answered(Answer{}, err)
 	default:
-		s.Client.PutAt(ctx, e.Object, s.id, e.Start, earlier, answered)
+		r.Client.PutAt(ctx, object, r.plan.id, at.version, earlier, answered)
 	}
 }
 
-// revertStatus takes the listed head too, since a closure has the head as of the run that made it.
-func revertStatus(e entry, head proof.Version, obstacle State, a Answer, err error) Status {
+// revertStatus goes by the step's head too, since a closure has the head as of the run that made it.
+func revertStatus(object string, at step, obstacle State, a Answer, err error) Status {
 	switch cause := cmp.Or(err, a.Cause); {
 	case cause != nil:
-		return Status{Object: e.Object, State: Unknown, Cause: cause}
-	case a.State == Committed && a.Version == e.Start+1 && e.Start > 1:
-		return Status{Object: e.Object, State: Reverted, Version: a.Version}
+		return Status{Object: object, State: Unknown, Cause: cause}
+	case a.State == Committed && a.Version == at.version+1 && at.version > 1:
+		return Status{Object: object, State: Reverted, Version: a.Version}
 	case a.State != Closed:
-		return Status{Object: e.Object, State: Reused}
-	case max(a.Version, head) > e.Start:
-		return Status{Object: e.Object, State: Moved}
+		return Status{Object: object, State: Reused}
+	case max(a.Version, at.head) > at.version:
+		return Status{Object: object, State: Moved}
 	}
-	return Status{Object: e.Object, State: cmp.Or(obstacle, Closed)}
+	return Status{Object: object, State: cmp.Or(obstacle, Closed)}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// The record says only that a rollout has waves. Where a run stands follows from how many objects have committed, and whether it may
+// The plan says only which waves a rollout has. Where a run stands follows from how many objects have committed, and whether it may
 // go on follows from their reports. So a run on any machine takes up the same wave, and stops for the same failures.
 
 const (
@@ -26,8 +27,8 @@ const (
 // Wave is how many of a rollout's objects have the change when the wave ends, with those of the waves before.
 // One field is set.
 type Wave struct {
-	Percent float64
-	Objects int
+	Percent float64 `json:"percent,omitzero"`
+	Objects int     `json:"objects,omitzero"`
 }
 
 // Size returns the wave's number of objects. A share is rounded up, so that no wave is empty.
@@ -85,11 +86,25 @@ const (
 // errStopped is the cause for the objects that a stopped rollout has not reached.
 var errStopped = errors.New("the rollout has stopped before this object")
 
+var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so this one must too, or it could pass appliances that have failed: " +
+	"a single wave of 100% takes all the rest, within the limit on failures")
+
+// checkWavesKept refuses a run without waves after one that brought waves of its own, which the plan lacks.
+func (r *run) checkWavesKept(ctx context.Context) error {
+	if len(r.Waves) > 0 || r.plan.isNew || r.plan.aborted || r.left == 0 {
+		return nil
+	}
+	marked, err := r.hasMark(ctx, r.plan.name+wavesMark, r.ID)
+	if marked {
+		return errNeedsWaves
+	}
+	return err
+}
+
 // waves is a run that commits in waves.
 type waves struct {
 	*run
 	tally    *tally
-	earlier  []Status // These are the committed objects that only other runs name.
 	statuses []Status // These are all the committed objects, as of the last count.
 	reports  int      // This counts those of them of which an agent has been heard.
 }
@@ -101,28 +116,49 @@ func (r *run) commitInWaves(ctx context.Context) error {
 		r.counts.Stopped = StopUnfinished
 	}
 	for _, s := range w.statuses {
-		r.plan.Reported(s)
+		r.Reported(s)
 	}
 	return err
 }
 
-func (w *waves) commitAll(ctx context.Context) (err error) {
-	if w.earlier, err = w.earlierWaves(ctx); err != nil {
+func (w *waves) commitAll(ctx context.Context) error {
+	if len(w.plan.Waves) == 0 && !w.plan.aborted {
+		if err := w.setMark(ctx, w.plan.name+wavesMark, w.ID); err != nil {
+			return err
+		}
+	}
+	if err := w.addOtherRuns(ctx); err != nil {
 		return fmt.Errorf("finding the earlier waves: %w", err)
 	}
 	for {
-		if w.reached()+len(w.earlier) > 0 {
+		if w.reached()+len(w.committed) > 0 {
 			if err := w.await(ctx); err != nil {
 				return err
 			}
 		}
-		if len(w.rest()) == 0 {
+		if w.left == 0 {
 			return nil
 		}
-		if err := w.commitUpTo(ctx, w.plan.Waves[w.waveOf(w.reached()+1)].Size(len(w.plan.Objects))); err != nil {
+		if err := w.commitUpTo(ctx, w.Waves[w.waveOf(w.reached()+1)].Size(w.counts.Objects)); err != nil {
 			return err
 		}
 	}
+}
+
+// addOtherRuns finds the objects of the plan that have committed, and that this run does not name. Their reports count too.
+func (w *waves) addOtherRuns(ctx context.Context) error {
+	if w.All || w.plan.isNew {
+		return nil
+	}
+	named := slices.Sorted(slices.Values(w.Objects))
+	others := filter(w.plan.targets(), func(e entry) bool { return !contains(named, e.Object) })
+	var unknown error
+	err := w.newJudge(w.plan).askAll(ctx, others, w.Client.Lookup, nil, func(s Status) {
+		if unknown = cmp.Or(unknown, s.Cause); s.State == Committed {
+			w.committed = append(w.committed, s)
+		}
+	})
+	return cmp.Or(err, unknown)
 }
 
 // reached counts the objects that have the change, or may have it. One that has moved is no canary, and does not count.
@@ -130,21 +166,20 @@ func (w *waves) reached() int { return w.counts.Committed + w.counts.Unknown - w
 
 // waveOf returns the index of the first wave that has so many objects.
 func (w *waves) waveOf(objects int) int {
-	return slices.IndexFunc(w.plan.Waves, func(wave Wave) bool { return wave.Size(len(w.plan.Objects)) >= objects })
+	return slices.IndexFunc(w.Waves, func(wave Wave) bool { return wave.Size(w.counts.Objects) >= objects })
 }
 
 func (w *waves) commitUpTo(ctx context.Context, size int) error {
 	w.counts.Wave = w.waveOf(size) + 1
 	batch := size
-	if w.plan.Rate > 0 {
-		batch = int(min(math.Ceil(w.plan.Rate*checkEvery.Seconds()), float64(size)))
+	if w.Rate > 0 {
+		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
 	}
-	for rest := w.rest(); ; {
-		n := min(size-w.reached(), batch, len(rest))
-		if err := w.commitSome(ctx, rest[:n]); err != nil {
+	for {
+		if err := w.commitNext(ctx, min(size-w.reached(), batch)); err != nil {
 			return err
 		}
-		if rest = rest[n:]; len(rest) == 0 || w.reached() >= size {
+		if w.left == 0 || w.reached() >= size {
 			return nil
 		}
 		if _, err := w.count(ctx); err != nil {
@@ -170,7 +205,7 @@ func (w *waves) await(ctx context.Context) error {
 			heard, news = now, sum
 		}
 		if awaited == 0 || w.IdleTimeout > 0 && began-heard > w.IdleTimeout {
-			if w.reports == 0 || c.Failed+awaited > w.plan.MaxFailed {
+			if w.reports == 0 || c.Failed+awaited > w.MaxFailed {
 				c.Stopped = StopSilent
 				return errStopped
 			}
@@ -186,12 +221,8 @@ func (w *waves) await(ctx context.Context) error {
 // None is to come for a deleted object, or from an agent that has skipped to a later version and reported on that.
 // A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
 func (w *waves) count(ctx context.Context) (awaited int, err error) {
-	statuses := slices.Clone(w.earlier)
-	for i, a := range w.answers {
-		if a.State == Committed {
-			statuses = append(statuses, Status{Object: w.plan.Objects[i], State: Committed, Version: a.Version, hash: a.Hash})
-		}
-	}
+	slices.SortFunc(w.committed, func(a, b Status) int { return strings.Compare(a.Object, b.Object) })
+	statuses := w.committed
 	if err := w.tally.count(ctx, statuses, nil); err != nil {
 		return 0, fmt.Errorf("reading the reports: %w", err)
 	}
@@ -208,7 +239,7 @@ func (w *waves) count(ctx context.Context) (awaited int, err error) {
 	c := &w.counts
 	w.statuses, c.Applied, c.Failed, c.Silent = statuses, byReport[Applied], byReport[Failed], byReport[Silent]
 	w.progress(0)
-	if c.Failed > w.plan.MaxFailed {
+	if c.Failed > w.MaxFailed {
 		c.Stopped = StopFailed
 		return awaited, errStopped
 	}

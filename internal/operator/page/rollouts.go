@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -41,6 +42,8 @@ type rolloutView struct {
 	Recent  []ledgerlock.BegunRollout
 
 	Shown    choice // Its ID is empty if there is no rollout to show.
+	Author   string
+	Message  string
 	Aborted  bool
 	Objects  int
 	Counts   map[string]int // These are by state, and by report.
@@ -117,6 +120,7 @@ func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
 	if err != nil {
 		return err
 	}
+	v.Shown.Prefix, v.Author, v.Message = cmp.Or(report.Prefix, v.Shown.Prefix), report.Author, report.Message
 	v.Aborted, v.Objects = report.Aborted, len(report.Objects)
 	for _, o := range report.Objects {
 		v.Counts[string(o.State)]++

@@ -143,7 +143,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}
-	return c.checkRevocation(call) && c.admitList(call)
+	return c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call)
 }
 
 // Replying returns what a call held of its name's quota, and notes which keys the client now knows of.

@@ -3,8 +3,6 @@ package access
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -54,21 +52,10 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	if err := proof.CheckObject(request.Object); err != nil {
 		return pb.Reply_INVALID, err
 	}
-	if !allowed && !marksRollout(who, request) {
+	if !allowed && !mayUseRoot(who, request, act == "write") {
 		return pb.Reply_DENIED, fmt.Errorf("%s may not %s %q", who, act, request.Object)
 	}
 	return pb.Reply_OK, nil
-}
-
-// marksRollout reports whether a client that may write something sets a rollout's mark, or asks for one that bears on it.
-func marksRollout(who pki.Identity, request *pb.Request) bool {
-	if who.Role != pki.Client || len(who.Write) == 0 || request.TurnToken != 0 {
-		return false
-	}
-	if prefix, ok := strings.CutSuffix(request.Object, proof.RolloutAborts); ok {
-		return request.GetLookup() != nil && slices.ContainsFunc(who.Write, func(own string) bool { return strings.HasPrefix(own, prefix) })
-	}
-	return request.Object == proof.RolloutWaves && (request.GetResolve() != nil || request.GetLookup() != nil)
 }
 
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.
@@ -93,11 +80,6 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 		return pb.Reply_INVALID, fmt.Errorf("a prefix has at most %d bytes", proof.MaxObjectName)
 	case list.GetFirst() > list.GetLast():
 		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
-	case len(list.GetSearchRollout()) > 0 && len(list.GetPrefix()) > 0:
-		// With that prefix the answer has no names, from a leader of any release.
-		if string(list.GetPrefix()) != proof.NoPrefix || len(who.Write) == 0 && !who.CanRead("") {
-			return pb.Reply_DENIED, fmt.Errorf("%s may not make that search for a rollout", who)
-		}
 	case !who.CanRead(string(list.GetPrefix())):
 		return pb.Reply_DENIED, fmt.Errorf("%s may not list %q", who, list.GetPrefix())
 	}

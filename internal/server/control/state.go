@@ -51,7 +51,7 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (re
 	state.Map = cmp.Or(state.Map, call.FirstMap)
 	if call.Change != nil && state.Map != nil {
 		old := state.Map
-		state.Map, refusal = Changed(old, call.Change)
+		state.Map, refusal = Changed(old, withPlanFloor(old, call.Change, timeMillis))
 		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
 	revise(state, call, keyring, version)

@@ -11,16 +11,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// A new ID may be dated up to maxIDLead ahead of the leader's clock. After an accepted loss the floor is further ahead
-// than that, and IDs have only floorRoom above it: the floor of another loss must pass them all, even if it
-// starts from a backup that knows nothing of this one.
-const maxIDLead, floorRoom = 10 * time.Minute, time.Second
-
-// LatestID is the latest date of a new ID, given a clock and the least date, all in milliseconds.
-func LatestID(clock, earliest int64) int64 {
-	return max(clock+maxIDLead.Milliseconds(), earliest+floorRoom.Milliseconds())
-}
-
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
 
@@ -34,7 +24,7 @@ var errReplaced = errors.New("the client has keys from a later restore of this c
 type AdmitEnv struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
-	LatestID func() int64 // This returns the latest date that an ID may have. See the function LatestID.
+	LatestID func() int64 // This returns the latest date that an ID may have. See proof.LatestID.
 }
 
 // Admit checks a request, since a client may send anything, and returns the form in which it enters
@@ -201,5 +191,5 @@ func (l *Ledger) checkID(object string, encoded []byte, env *AdmitEnv) error {
 	if record, err := l.store.ByID(object, id); err != nil || record.Kind != 0 {
 		return nil // If the store has failed, Apply will find that.
 	}
-	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), maxIDLead)
+	return fmt.Errorf("the ID is dated %s, over %s ahead of the authority's clock", id.Time().UTC().Format(time.RFC3339), proof.MaxIDLead)
 }

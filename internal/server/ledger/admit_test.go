@@ -50,7 +50,7 @@ func TestVerdictIsGivenWhateverTheLeadersClockSays(t *testing.T) {
 	request := s.commit(tx{id: 1, by: "1a", replacing: "0-"})
 	s.want(request, "v1 under key 1")
 	behind := *gate
-	behind.LatestID = func() int64 { return LatestID(now.AddDate(-1, 0, 0).UnixMilli(), 0) }
+	behind.LatestID = func() int64 { return proof.LatestID(now.AddDate(-1, 0, 0).UnixMilli(), 0) }
 	must.Get(s.Admit(request, &behind))
 	must.Get(s.Admit(resolve(1), &behind))
 }

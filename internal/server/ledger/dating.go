@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A restored cluster can't know what other restores of its backup have decided, or under which keys. So its first
@@ -36,5 +37,5 @@ func Dated(epoch uint32) *pb.Release {
 
 // FloorPast is above every ID that a node could have admitted, given the latest clock and least date for IDs.
 func FloorPast(clock, earliest int64) int64 {
-	return LatestID(clock+clockSlack.Milliseconds(), earliest) + 1
+	return proof.LatestID(clock+clockSlack.Milliseconds(), earliest) + 1
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 func TestASecondFloorPassesWhatTheFirstEpochAdmitted(t *testing.T) {
@@ -11,7 +13,7 @@ func TestASecondFloorPassesWhatTheFirstEpochAdmitted(t *testing.T) {
 		for _, first := range []int64{FloorPast(start, 0), dated.FloorMs} {
 			for _, later := range []time.Duration{Spacing, time.Minute, 15 * time.Minute, time.Hour} {
 				now := start + later.Milliseconds()
-				admitted, again := LatestID(now, first), Dated(EpochAt(now))
+				admitted, again := proof.LatestID(now, first), Dated(EpochAt(now))
 				if admitted < first {
 					t.Errorf("after %v, no ID is above the floor", later)
 				}

@@ -24,7 +24,7 @@ const object = "config"
 var (
 	now    = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	signer = must.Get(must.Get(pki.NewIssuer(now)).Issue(pki.Identity{Role: pki.Signer, Name: "node-1"}, now))
-	gate   = &AdmitEnv{Cluster: signer.CA.Cluster, Verifier: proof.NewVerifier(signer.CA), LatestID: func() int64 { return LatestID(now.UnixMilli(), 0) }}
+	gate   = &AdmitEnv{Cluster: signer.CA.Cluster, Verifier: proof.NewVerifier(signer.CA), LatestID: func() int64 { return proof.LatestID(now.UnixMilli(), 0) }}
 	roots  = seal.RootKeys{{1}}
 )
 

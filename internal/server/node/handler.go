@@ -78,6 +78,7 @@ func (n *node) pong(from *access.Client, c *frontend.Call) {
 	if c.Request.GetPing().GetWantsPadding() && from.Who.Role == pki.Node {
 		reply.Padding = make([]byte, pb.PingPadding)
 	}
+	reply.LevelInUse = n.Map().LevelInUse()
 	if from.Untimed {
 		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
 			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)

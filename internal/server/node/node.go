@@ -236,6 +236,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)
 	n.clients.FollowMap(latest)
+	n.clients.AnnouncePlanFloor(old, latest)
 	n.mapChanged.Notify()
 	n.cluster.FollowMap(latest)
 	if old == n.config.Map {

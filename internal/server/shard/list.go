@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -35,7 +33,7 @@ func (g *Shard) list(c *frontend.Call) {
 }
 
 func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
-	switch listing, err := g.readListing(c, l); {
+	switch listing, err := l.List(c.Request.GetList()); {
 	case err != nil:
 		g.ReadFailed(c, err)
 	case !g.LeadsWith(l):
@@ -45,16 +43,4 @@ func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
 	default:
 		c.Answer(&pb.Reply{Listing: listing})
 	}
-}
-
-// longestSearch bounds the time for which one call reads a shard's names.
-const longestSearch = 2 * time.Second
-
-func (g *Shard) readListing(c *frontend.Call, l *ledger.Ledger) (*pb.Listing, error) {
-	list := c.Request.GetList()
-	if len(list.SearchRollout) == 0 {
-		return l.List(list)
-	}
-	end := g.set.Runtime.Elapsed() + longestSearch
-	return l.SearchRollout(list, func() bool { return g.set.Runtime.Elapsed() < end && !c.Withdrawn() })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // maxClockStep bounds the time that a shard's clock loses when all its replicas restart.
@@ -84,10 +85,10 @@ func isNews(call, has *pb.Retention) bool {
 // Earliest is the least date for a new ID, in milliseconds.
 func (s *Set) Earliest() int64 { return s.earliest.Load() }
 
-// FollowMap raises that date to the floor of the latest loss that was accepted.
+// FollowMap raises that date to the floor of the latest loss that was accepted, and to that of the rollouts' plans.
 func (s *Set) FollowMap(latest *pb.ClusterMap) {
 	_, floor := control.LatestLoss(latest)
-	s.noteEarliest(floor)
+	s.noteEarliest(max(floor, control.PlanFloor(latest)))
 }
 
 func (s *Set) noteEarliest(millis int64) {
@@ -97,7 +98,7 @@ func (s *Set) noteEarliest(millis int64) {
 }
 
 func (s *Set) latestID() int64 {
-	return ledger.LatestID(s.Clock.Now().UnixMilli(), s.earliest.Load())
+	return proof.LatestID(s.Clock.Now().UnixMilli(), s.earliest.Load())
 }
 
 // release returns the call that lets a new epoch serve, if this node leads it and the map allows it.

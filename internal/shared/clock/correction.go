@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A rollout compares dates from different nodes, so an error within the tolerance matters too. Such an error may be
+// A restored cluster takes its date from one node, so an error within the tolerance matters too. Such an error may be
 // no larger than that of a reading. So a clock is corrected only by as much as most clocks, its own among them,
 // are certainly ahead of it or behind it. A slow answer or a pause makes a reading less certain, and never wrong.
 

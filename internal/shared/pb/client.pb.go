@@ -1770,10 +1770,11 @@ type Reply struct {
 	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
 	CiphertextKept bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
 	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
-	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, and with TOO_OLD
+	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
 	Padding        []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
 	Missing        *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                                      // with DAMAGED: not even the receipts of these are left
 	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	LevelInUse     uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
 	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
 	ClusterStatus  *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
@@ -1964,6 +1965,13 @@ func (x *Reply) GetListing() *Listing {
 		return x.Listing
 	}
 	return nil
+}
+
+func (x *Reply) GetLevelInUse() uint32 {
+	if x != nil {
+		return x.LevelInUse
+	}
+	return 0
 }
 
 func (x *Reply) GetTakesDeletions() bool {
@@ -2536,7 +2544,7 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\xb5\v\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\xd8\v\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2560,7 +2568,9 @@ const file_client_proto_rawDesc = "" +
 	"earliestMs\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12/\n" +
 	"\amissing\x18\xf2\x02 \x01(\v2\x14.ledgerlock.VersionsR\amissing\x12-\n" +
-	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12(\n" +
+	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12!\n" +
+	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
+	"levelInUse\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
 	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +

@@ -658,6 +658,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.EarliestMs = m.EarliestMs
 	r.Missing = m.Missing.CloneVT()
 	r.Listing = m.Listing.CloneVT()
+	r.LevelInUse = m.LevelInUse
 	r.TakesDeletions = m.TakesDeletions
 	r.Followed = m.Followed.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
@@ -2101,6 +2102,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Missing.EqualVT(that.Missing) {
+		return false
+	}
+	if this.LevelInUse != that.LevelInUse {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
@@ -4018,6 +4022,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.LevelInUse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelInUse))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Missing != nil {
 		size, err := m.Missing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5532,6 +5543,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Missing != nil {
 		l = m.Missing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LevelInUse != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelInUse))
 	}
 	l = len(m.Padding)
 	if l > 0 {
@@ -10143,6 +10157,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
@@ -15487,6 +15520,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)

@@ -40,6 +40,14 @@ func (m *ClusterMap) UseLevel(level uint32) *MapChange {
 	return m.setLevel(levelInUse, level)
 }
 
+// UsesLevel reports whether the change puts a level in use, or a higher one.
+func (c *MapChange) UsesLevel(level uint32) bool {
+	return slices.ContainsFunc(c.Values, func(v *Value) bool {
+		used, _ := binary.Uvarint(v.Data)
+		return v.Name == levelInUse && used >= uint64(level)
+	})
+}
+
 // LevelValues are those of a map that uses a level from the start, in order.
 func LevelValues(level uint32) []*Value {
 	data := binary.AppendUvarint(nil, uint64(level))

@@ -31,13 +31,8 @@ type List struct {
 	After          string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`   // only names above this one, bytewise
 	First          uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // only objects whose hashes are in this range, both ends included
 	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
-	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the objects that hold the records of rollouts
+	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the hidden objects, which hold the plans of rollouts and mark reports
 	Deleted        bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // also the objects whose heads are deletions
-	// A rollout's ID. The call then lists nothing, and asks whether any object holds a record of that rollout, or a commit of the ID.
-	// Any writer may ask. The prefix must be the byte 0xff, which no name has, so a leader that lacks this field lists nothing too.
-	// A client that may read every object may give an empty prefix instead. A long search then goes in pages, and is not cut short.
-	SearchRollout  []byte `protobuf:"bytes,171,opt,name=search_rollout,json=searchRollout,proto3" json:"search_rollout,omitempty"`
-	SearchBeforeMs int64  `protobuf:"varint,172,opt,name=search_before_ms,json=searchBeforeMs,proto3" json:"search_before_ms,omitempty"` // If this is set, the search counts only what was committed before that time.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -114,28 +109,12 @@ func (x *List) GetDeleted() bool {
 	return false
 }
 
-func (x *List) GetSearchRollout() []byte {
-	if x != nil {
-		return x.SearchRollout
-	}
-	return nil
-}
-
-func (x *List) GetSearchBeforeMs() int64 {
-	if x != nil {
-		return x.SearchBeforeMs
-	}
-	return 0
-}
-
 // Listing answers a List. It is not signed.
 type Listing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`                                     // by rising name; there may be none, even if more follow
-	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`                                         // where the shard's part of the range ends. The rest needs a List of its own.
-	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                           // `after` for the next page of this part; empty if there is none
-	RolloutAbsent bool                   `protobuf:"varint,171,opt,name=rollout_absent,json=rolloutAbsent,proto3" json:"rollout_absent,omitempty"` // answers search_rollout: this part, or this page of it, has neither. It is unset if the search was cut short.
-	RolloutFound  bool                   `protobuf:"varint,172,opt,name=rollout_found,json=rolloutFound,proto3" json:"rollout_found,omitempty"`    // answers search_rollout: this part has one or the other
+	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // by rising name; there may be none, even if more follow
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`     // where the shard's part of the range ends. The rest needs a List of its own.
+	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // `after` for the next page of this part; empty if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,20 +168,6 @@ func (x *Listing) GetNext() string {
 		return x.Next
 	}
 	return ""
-}
-
-func (x *Listing) GetRolloutAbsent() bool {
-	if x != nil {
-		return x.RolloutAbsent
-	}
-	return false
-}
-
-func (x *Listing) GetRolloutFound() bool {
-	if x != nil {
-		return x.RolloutFound
-	}
-	return false
 }
 
 // Watch is held by the node that receives it, without a time limit, while the object's head is the given one.
@@ -610,28 +575,24 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\xf6\x01\n" +
+	"ledgerlock\"\xb3\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12&\n" +
-	"\x0esearch_rollout\x18\xab\x01 \x01(\fR\rsearchRollout\x12)\n" +
-	"\x10search_before_ms\x18\xac\x01 \x01(\x03R\x0esearchBeforeMs\"\xb7\x02\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xf9\x01\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\x12&\n" +
-	"\x0erollout_absent\x18\xab\x01 \x01(\bR\rrolloutAbsent\x12$\n" +
-	"\rrollout_found\x18\xac\x01 \x01(\bR\frolloutFound\x1a\x80\x01\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x1a\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\"\x83\x01\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x83\x01\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +

@@ -31,16 +31,10 @@ func (m *List) CloneVT() *List {
 	r.Last = m.Last
 	r.RolloutRecords = m.RolloutRecords
 	r.Deleted = m.Deleted
-	r.SearchBeforeMs = m.SearchBeforeMs
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Prefix = tmpBytes
-	}
-	if rhs := m.SearchRollout; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SearchRollout = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -85,8 +79,6 @@ func (m *Listing) CloneVT() *Listing {
 	r := new(Listing)
 	r.Last = m.Last
 	r.Next = m.Next
-	r.RolloutAbsent = m.RolloutAbsent
-	r.RolloutFound = m.RolloutFound
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listing_Entry, len(rhs))
 		for k, v := range rhs {
@@ -248,12 +240,6 @@ func (this *List) EqualVT(that *List) bool {
 	if this.Deleted != that.Deleted {
 		return false
 	}
-	if string(this.SearchRollout) != string(that.SearchRollout) {
-		return false
-	}
-	if this.SearchBeforeMs != that.SearchBeforeMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -322,12 +308,6 @@ func (this *Listing) EqualVT(that *Listing) bool {
 		return false
 	}
 	if this.Next != that.Next {
-		return false
-	}
-	if this.RolloutAbsent != that.RolloutAbsent {
-		return false
-	}
-	if this.RolloutFound != that.RolloutFound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -527,22 +507,6 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SearchBeforeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SearchBeforeMs))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe0
-	}
-	if len(m.SearchRollout) > 0 {
-		i -= len(m.SearchRollout)
-		copy(dAtA[i:], m.SearchRollout)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SearchRollout)))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xda
-	}
 	if m.Deleted {
 		i--
 		if m.Deleted {
@@ -694,30 +658,6 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RolloutFound {
-		i--
-		if m.RolloutFound {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.RolloutAbsent {
-		i--
-		if m.RolloutAbsent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd8
 	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
@@ -1093,13 +1033,6 @@ func (m *List) SizeVT() (n int) {
 	if m.Deleted {
 		n += 3
 	}
-	l = len(m.SearchRollout)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SearchBeforeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SearchBeforeMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1149,12 +1082,6 @@ func (m *Listing) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RolloutAbsent {
-		n += 3
-	}
-	if m.RolloutFound {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1430,59 +1357,6 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
-		case 171:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SearchRollout", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SearchRollout = append(m.SearchRollout[:0], dAtA[iNdEx:postIndex]...)
-			if m.SearchRollout == nil {
-				m.SearchRollout = []byte{}
-			}
-			iNdEx = postIndex
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SearchBeforeMs", wireType)
-			}
-			m.SearchBeforeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SearchBeforeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1785,46 +1659,6 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Next = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolloutAbsent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolloutAbsent = bool(v != 0)
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolloutFound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolloutFound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2740,56 +2574,6 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
-		case 171:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SearchRollout", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SearchRollout = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SearchBeforeMs", wireType)
-			}
-			m.SearchBeforeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SearchBeforeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3097,46 +2881,6 @@ func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Next = stringValue
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolloutAbsent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolloutAbsent = bool(v != 0)
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolloutFound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolloutFound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,24 +1,71 @@
 package proof
 
-import "strings"
-
-// RolloutRecordMark follows a rollout's prefix in the names of the objects that hold its record. It starts with a control
-// character, which no enrolled name has. So the rights to one appliance's part of that prefix never cover the record.
-const RolloutRecordMark = "\x1frollout/"
-
-// These objects never have a version. A rollout closes its ID on one to tell the profiles that can't read its record.
-const (
-	// RolloutWaves says that some run has had waves. Any writer may resolve and look up IDs on it.
-	RolloutWaves = RolloutRecordMark + "waves"
-	// RolloutAborts follows a prefix under which the rollout has been aborted. A writer of any part of that may look up IDs on it.
-	RolloutAborts = RolloutRecordMark + "aborts"
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"strings"
 )
 
-// IsRolloutRecord reports whether an object is part of a rollout's record, which listings pass by.
+// RolloutRecordMark is in the name of every object that holds a rollout's plan, or marks an agent's report. It starts with
+// a control character, which no enrolled name has. So the rights to one appliance's part of a prefix never cover
+// a name in which the mark follows that prefix.
+const RolloutRecordMark = "\x1frollout/"
+
+const (
+	rootMark = RolloutRecordMark + "root/"
+	planMark = RolloutRecordMark + "plan/"
+	// planNonce is the number of random bytes that follow the ID in a plan's name.
+	planNonce = 8
+	// MaxPlanPrefix leaves room for the rest of a page's name: the mark, the ID and the nonce in base 64, a slash and the number.
+	MaxPlanPrefix = MaxObjectName - len(planMark) - (len(ID{})+planNonce)*4/3 - 1 - 9
+)
+
+// IsRolloutRecord reports whether an object has that mark. Listings skip those that do.
 func IsRolloutRecord(object string) bool { return strings.Contains(object, RolloutRecordMark) }
 
-// RolloutSegmentMark stands between the prefix and the number in the name of each segment of a rollout's record.
-func RolloutSegmentMark(id ID) string { return RolloutRecordMark + id.String() + "/" }
+// PlanRoot names the object that says where an ID's plan is. The name depends on the ID alone, so a cluster has only one.
+func PlanRoot(id ID) string { return rootMark + id.String() }
 
-// NoPrefix is a prefix of no object, since names are UTF-8.
-const NoPrefix = "\xff"
+// IsPlanRoot reports whether an object is the root of a plan, and for which ID.
+func IsPlanRoot(object string) (ID, bool) {
+	text, ok := strings.CutPrefix(object, rootMark)
+	if !ok {
+		return ID{}, false
+	}
+	id, err := ParseID(text)
+	return id, err == nil && text == id.String()
+}
+
+// NewPlanName returns what the names of a new plan's pages start with. No two calls return the same.
+func NewPlanName(prefix string, id ID) string {
+	name := append(id[:], make([]byte, planNonce)...)
+	rand.Read(name[len(id):])
+	return prefix + planMark + base64.RawURLEncoding.EncodeToString(name) + "/"
+}
+
+// CutPlanPage takes apart the name of a plan's page. The plan's name is all but the page's.
+func CutPlanPage(object string) (prefix string, id ID, page string, ok bool) {
+	prefix, rest, _ := strings.Cut(object, planMark)
+	encoded, page, _ := strings.Cut(rest, "/")
+	name, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || len(name) != len(id)+planNonce {
+		return "", ID{}, "", false
+	}
+	return prefix, ID(name), page, true
+}
+
+// OldRecordName is what the names of a record's segments start with. Before feature level 2, a rollout had records in place of a plan.
+func OldRecordName(prefix string, id ID) string {
+	return prefix + RolloutRecordMark + id.String() + "/"
+}
+
+// CutOldSegment takes apart the name of such a segment.
+func CutOldSegment(object string) (prefix string, id ID, segment string, ok bool) {
+	prefix, rest, found := strings.Cut(object, RolloutRecordMark)
+	if !found {
+		return "", ID{}, "", false
+	}
+	text, segment, found := strings.Cut(rest, "/")
+	id, err := ParseID(text)
+	return prefix, id, segment, found && err == nil && text == id.String()
+}

@@ -90,6 +90,9 @@ func TestRolloutDoesNotMixItsContentsWithAKilledRunsIntents(t *testing.T) {
 	plan, disk := c.rolloutPlan(4), c.NewDisk("state")
 	first := c.newClientOn(applianceID, disk)
 	get(first, func(ctx context.Context) (ledgerlock.Head, error) { return first.Head(ctx, plan.Objects[0]) })
+	planned := plan
+	planned.PlanOnly = true
+	must.Get(first.rollout(planned).wait())
 	c.holdPipes(func(p *machine.Pipe) bool { return p.From == first.process })
 	begin(first, func(ctx context.Context) (ledgerlock.Verdict, error) {
 		return first.Put(ctx, plan.Objects[0], []byte("other"), withID(plan.ID))
@@ -106,7 +109,7 @@ func TestRolloutCommitsNowhereUnderAnIDThatIsReused(t *testing.T) {
 	plan := c.rolloutPlan(4)
 	canary := ledgerlock.Rollout{ID: plan.ID, Objects: plan.Objects[3:], Contents: []byte("other")}
 	must.Equal(t, must.Get(c.newClient().rollout(canary).wait()).Committed, 1)
-	must.Equal(t, must.Get(c.newClient().rollout(plan).wait()).Reused, 1)
+	must.Equal(t, must.Get(c.newClient().rollout(plan).wait()).Outcome(), ledgerlock.Reused)
 	c.audits(1, plan.Objects...)
 }
 

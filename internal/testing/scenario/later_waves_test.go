@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -25,31 +26,31 @@ func (w *waveRig) stopAtAFailedCanary() {
 	w.ends(running, "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
 }
 
+func TestARunWithoutWavesTakesThoseOfThePlan(t *testing.T) {
+	w := newWaveRig(t, 4)
+	w.stopAtAFailedCanary()
+	w.plan.Waves = nil
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
+}
+
 func TestARolloutThatHasHadWavesKeepsThem(t *testing.T) {
-	for _, prefix := range []string{object, object + "0"} {
-		w := newWaveRig(t, 4)
-		rest := w.plan
-		rest.Waves = nil
-		if w.plan.Prefix = prefix; prefix != object {
-			w.plan.Objects = w.plan.Objects[:1]
-		}
-		w.stopAtAFailedCanary()
-		_, err := w.newClient().rollout(rest).wait()
-		must.Fail(t, err, "went in waves")
-		w.plan = rest
-		must.Equal(t, w.committed(), 1)
-	}
+	w := newWaveRig(t, 4)
+	rest := w.plan
+	rest.Waves, rest.PlanOnly = nil, true
+	must.Get(w.newClient().rollout(rest).wait())
+	w.stopAtAFailedCanary()
+	rest.PlanOnly = false
+	_, err := w.newClient().rollout(rest).wait()
+	must.Fail(t, err, "went in waves")
+	must.Equal(t, w.committed(), 1)
 }
 
 func TestWavesCountTheCanariesOfOtherRuns(t *testing.T) {
 	w := newWaveRig(t, 4)
 	w.stopAtAFailedCanary()
-	for _, prefix := range []string{object, object + "3"} {
-		other := w.plan
-		other.Prefix, other.Objects = prefix, w.plan.Objects[3:]
-		n := must.Get(w.newClient().rollout(other).wait())
-		must.Equal(t, fmt.Sprint(n.Committed, n.Failed, " ", n.Stopped), "0 1 failed")
-	}
+	w.plan.Objects = w.plan.Objects[3:]
+	n := must.Get(w.newClient().rollout(w.plan).wait())
+	must.Equal(t, fmt.Sprint(n.Committed, n.Failed, " ", n.Stopped), "0 1 failed")
 }
 
 func TestAHotfixDoesNotExcuseASilentCanary(t *testing.T) {
@@ -133,9 +134,14 @@ func TestWavesKeepToTheRate(t *testing.T) {
 
 func TestADryRunDoesNotPromiseCommitsUnderAnIDThatIsTooOld(t *testing.T) {
 	c := newCluster(t, retaining)
-	plan := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object}, Contents: []byte("v1"), DryRun: true}
+	unplanned := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object}, Contents: []byte("v1"), DryRun: true}
 	c.fill(1, 5)
+	planned := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object}, Contents: []byte("v1"), PlanOnly: true}
+	must.Get(c.newClient().rollout(planned).wait())
 	c.RunFor(4 * keepHistory)
-	n := must.Get(c.newClient().rollout(plan).wait())
+	_, err := c.newClient().rollout(unplanned).wait()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrTooOld), true)
+	planned.PlanOnly, planned.DryRun = false, true
+	n := must.Get(c.newClient().rollout(planned).wait())
 	must.Equal(t, fmt.Sprint(n.Unknown, n.TooOld, n.Unsent), "1 1 0")
 }

@@ -11,32 +11,18 @@ import (
 )
 
 func TestARolloutThatIsOverItsQuotaCanBeAbortedAndReverted(t *testing.T) {
-	for _, prefix := range []string{"site/", "site/us/"} { // The second has no record of its own.
-		r := newRegions(t)
-		r.setQuota("", admin.Quota{Live: roomForFive})
-		deployer, large := r.writerOf("site/"), strings.Repeat("x", 2*block)
-		r.commits(deployer, r.plan(large, "site/", "site/us/1"), 1)
-		r.setQuota("", admin.Quota{Live: block})
-		r.overQuota(begin(deployer, func(ctx context.Context) (ledgerlock.Verdict, error) {
-			return deployer.Put(ctx, "site/small", []byte("x"))
-		}), "live bytes")
+	r := newRegions(t)
+	r.setQuota("", admin.Quota{Live: roomForFive})
+	deployer, large := r.writerOf("site/"), strings.Repeat("x", 2*block)
+	r.commits(deployer, r.plan(large, "site/", "site/us/1"), 1)
+	r.setQuota("", admin.Quota{Live: 2 * block})
+	r.overQuota(begin(deployer, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return deployer.Put(ctx, "site/small", []byte("x"))
+	}), "live bytes")
 
-		report, err := r.abort(deployer, prefix)
-		must.Equal(t, strings.HasSuffix(states(report), "committed closed"), true)
-		if must.Equal(t, report.Aborted, prefix == "site/"); !report.Aborted {
-			must.Fail(t, err, "until the abort is recorded")
-		} else {
-			must.Equal(t, err, nil)
-			r.commits(r.admin, r.plan(large, "site/", "site/us/absent"), 0)
-		}
-		report, err = r.revert(deployer, prefix)
-		must.Equal(t, err, nil)
-		must.Equal(t, states(report)+" "+r.contentsOf("site/us/1"), "reverted old")
-		r.commits(r.admin, r.plan(large, "site/", "site/us/absent2"), 0)
-		must.Equal(t, len(get(r.admin, func(ctx context.Context) ([]ledgerlock.BegunRollout, error) {
-			return r.admin.RecentRollouts(ctx, "", 9)
-		})), 2)
-	}
+	must.Equal(t, states(must.Get(r.abort(deployer, ""))), "closed closed closed committed closed")
+	must.Equal(t, states(must.Get(r.revert(deployer, "")))+" "+r.contentsOf("site/us/1"), "reverted old")
+	must.Equal(t, len(r.recent(r.admin)), 2) // The revert has made room for its plan.
 }
 
 func TestARolloutThatHasFilledTheDisksCanBeAborted(t *testing.T) {
@@ -50,5 +36,4 @@ func TestARolloutThatHasFilledTheDisksCanBeAborted(t *testing.T) {
 	must.Equal(t, states(report), "committed closed")
 	r.leave(diskSize/2, r.nodes...)
 	must.Equal(t, must.Get(waiting.wait()).Closed, 1)
-	r.commits(r.admin, r.plan("bad", "site/", "site/us/absent"), 0)
 }

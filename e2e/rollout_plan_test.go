@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// tree is a directory for --from.
+type tree struct {
+	t   *testing.T
+	dir string
+}
+
+func newTree(t *testing.T, files map[string]string) tree {
+	d := tree{t, t.TempDir()}
+	for name, text := range files {
+		d.write(name, text)
+	}
+	return d
+}
+
+func (d tree) write(name, text string) {
+	check(d.t, os.MkdirAll(filepath.Dir(filepath.Join(d.dir, name)), 0o700))
+	check(d.t, os.WriteFile(filepath.Join(d.dir, name), []byte(text), 0o600))
+}
+
+func TestAPlanIsReviewedAndRunLater(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	state := map[string]string{"s/1": "a\nb\n", "s/2": "a\nb\n", "s/3": "\x00", "s/4": "a\n\x1b[2J\n"}
+	c.commitAll(state)
+	sh, contents := c.admin(), file(t, []byte("a\nc\n"))
+	sh.run(usage, "rollout", contents, "--prefix", "s/", "--id", sh.newID(), "--diff").says("--dry-run")
+	sh.run(usage, "rollouts", "plan", contents, "--prefix", "s/", "--objects", names(t, "s/1")).says("--create")
+	planned := sh.run(ok, "rollouts", "plan", contents, "--prefix", "s/", "--diff", "--message", "Use c", "--create", "--objects", names(t, "s/5")).
+		says("change s/1\n@@ -1,2 +1,2 @@\n a\n-b\n+c\n", "change s/2: as s/1\n", "change s/3\nbinary: 1 bytes", "create s/5\n", "planned: 5 objects", "5 to commit")
+	if planned.said("\x1b") {
+		t.Errorf("the diff acts on a terminal: %s", planned)
+	}
+	c.holds(state)
+	id := regexp.MustCompile(`--id (\S+)`).FindStringSubmatch(planned.stderr.String())[1]
+	sh.run(ok, "rollouts", "list").says(id + `  s/  by admin  "Use c"`)
+	sh.run(ok, "rollouts", "show", id, "--json").reports(map[string]any{"prefix": "s/", "pending": 5, "author": "admin", "message": "Use c"})
+
+	c.commitAll(map[string]string{"s/2": "hotfix", "s/6": "created later"})
+	rollout := []string{"rollout", contents, "--prefix", "s/", "--id", id, "--json"}
+	if dry := c.admin().run(ok, append(rollout, "--dry-run", "--diff")...).reports(map[string]any{"unsent": 4, "moved": 1}).
+		says(`{"object":"s/1","diff":"@@`); dry.said(`{"object":"s/2"`) {
+		t.Errorf("the diff has an object that would not change: %s", dry)
+	}
+	sh.with("other").run(reused, "rollouts", "plan", "-", "--prefix", "s/", "--id", id).says("other contents")
+	c.admin().run(closed, rollout...).reports(map[string]any{"committed": 4, "moved_objects": []string{"s/2"}})
+	c.holds(map[string]string{"s/1": "a\nc\n", "s/2": "hotfix", "s/3": "a\nc\n", "s/4": "a\nc\n", "s/5": "a\nc\n", "s/6": "created later"})
+}
+
+func TestRolloutFromADirectoryIsASafeApply(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	c.commitAll(map[string]string{"s/1": "same", "s/2": "old", "s/no-file": "old"})
+	sh, d := c.admin(), newTree(t, map[string]string{"s/1": "same", "s/2": "new", "s/new/config": "first", "README": "no object"})
+	idFile := filepath.Join(t.TempDir(), "id")
+	apply := []string{"rollout", "--from", d.dir, "--prefix", "s/", "--id-file", idFile, "--json"}
+	sh.run(failed, apply...).says("nothing was sent", filepath.Join(d.dir, "s/new/config"), "--create")
+	sh.run(ok, append(apply, "--create")...).reports(map[string]any{"objects": 2, "committed": 2, "unchanged": 1}).says("skipping 1 object with no file")
+	sh.isAt("s/1", 1)
+
+	c.commitAll(map[string]string{"s/1": "hotfix"})
+	c.admin().run(ok, apply...).reports(map[string]any{"earlier": 2, "unchanged": 1})
+	want := map[string]string{"s/1": "hotfix", "s/2": "new", "s/new/config": "first", "s/no-file": "old"}
+	c.holds(want)
+	for name, text := range map[string]string{"s/1": "edited", "s/no-file": "added", "s/later": "added"} {
+		other := newTree(t, map[string]string{"s/1": "same", "s/2": "new", "s/new/config": "first"})
+		other.write(name, text)
+		sh.run(reused, append(apply, "--from", other.dir, "--create")...).says(name)
+	}
+	sh.run(reused, append(apply, "--from", newTree(t, map[string]string{"s/1": "same"}).dir)...).says("this run has none")
+	c.holds(want)
+
+	d.write("s/1", "hotfix")
+	check(t, os.Remove(idFile))
+	sh.run(ok, apply...).reports(map[string]any{"outcome": "committed", "objects": 0, "unchanged": 3})
+	sh.run(ok, "rollouts", "revert", strings.TrimSpace(textOf(idFile)), "--id-file", idFile+"-back").says("0 reverted")
+	sh.run(ok, "delete", "s/2")
+	sh.run(ok, append(apply, "--id-file", idFile+"-next")...).says("skipping 1 deleted object", "--create")
+}
+
+func TestRolloutTakesTheListThatEnrollTakes(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	sh := c.admin()
+	rollout := func(code int, id string, flags ...string) *command {
+		t.Helper()
+		return sh.with("first").run(code, append([]string{"rollout", "-", "--prefix", "fleet/", "--id", id}, flags...)...)
+	}
+	list := []string{"--list", file(t, []byte("\ufeff# east quay\r\na1\r\na2 \r\n\r\na3\r\n")), "--template", "fleet/{name}/config"}
+	for _, name := range []string{"fleet//config", "fleet/a2 /config", "fleet/ a2/config", "fleet/a2/"} {
+		rollout(failed, sh.newID(), "--create", "--objects", names(t, "fleet/a1/config", name)).says("line 2", "empty part")
+	}
+	rollout(usage, sh.newID(), list[:2]...).says("--template")
+	rollout(failed, sh.newID(), list...).says("fleet/a1/config", "--create")
+	c.holds(map[string]string{})
+
+	id := sh.newID()
+	rollout(ok, id, append(list, "--create", "--objects", names(t, "fleet/a2/config"))...).says("1 committed")
+	rollout(reused, id, "--create", "--objects", names(t, "fleet/a4/config")).says("a plan never grows")
+	rollout(ok, id, list...).says("3 committed (1 earlier)")
+	rollout(ok, sh.newID(), "--create", "--list", file(t, []byte("Site,Name\nx,a4\n")), "--column", "Name", "--template", "fleet/{name}/config")
+	c.holds(map[string]string{"fleet/a1/config": "first", "fleet/a2/config": "first", "fleet/a3/config": "first", "fleet/a4/config": "first"})
+}
+
+// The previous release's command begins a rollout, and the cluster is upgraded under it.
+func TestARolloutOfThePreviousReleaseAcrossTheUpgrade(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
+	sh := newShell(t, filepath.Join(dir, "admin.toml"))
+	old := newShell(t, sh.profile).using(released)
+	old.run(ok, "init", "--dir", dir, "--nodes", "1")
+	install(t, released, installed)
+	c := launchBinary(t, dir, installed)
+	old.run(ok, "status", "--wait", patience.String(), "--strict")
+	c.commitAll(map[string]string{"s/1": "old", "s/2": "old", "t/1": "old"})
+	profile := filepath.Join(t.TempDir(), "team.toml")
+	old.run(ok, "enroll", "team", "--write", "s/", "--out", profile)
+	team, id, contents := newShell(t, profile), old.newID(), file(t, []byte("new"))
+	rollout := func(id, prefix string) []string { return []string{"rollout", contents, "--prefix", prefix, "--id", id} }
+	old.run(ok, append(rollout(id, "s/"), "--objects", names(t, "s/1"))...)
+	beforeLevel := func() {
+		for _, sh := range []shell{sh, team} {
+			sh.run(failed, rollout(id, "s/")...).says("finish-upgrade")
+			sh.run(ok, "rollouts", "show", id).says("1 committed", "1 pending")
+			sh.run(failed, "rollouts", "abort", sh.newID()).says("no rollout")
+		}
+	}
+	beforeLevel()
+	install(t, must(local.Binary()), installed)
+	for _, name := range c.Machines() {
+		check(t, c.Stop(name))
+		check(t, c.Restart(name))
+		sh.run(ok, "status", "--wait", patience.String(), "--strict")
+	}
+	beforeLevel()
+	old.run(ok, rollout(old.newID(), "t/")...)
+
+	sh.run(ok, "finish-upgrade", "--timeout", patience.String())
+	team.run(failed, rollout(id, "s/")...).says("before the upgrade", "new ID")
+	old.run(failed, rollout(old.newID(), "s/")...).says("newer release")
+	team.run(ok, "rollouts", "revert", id, "--id", team.newID()).says("1 reverted")
+	old.run(closed, rollout(id, "s/")...)
+	c.holds(map[string]string{"s/1": "old", "s/2": "old", "t/1": "new"})
+	team.run(ok, rollout(team.newID(), "s/")...).says("2 committed")
+}

@@ -1,0 +1,210 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Status is the state of a rollout on one object.
+type Status struct {
+	Object string `json:"object"`
+	State  State  `json:"state"`
+	// Version is the one that the ID committed, if it did.
+	Version proof.Version `json:"version,omitzero"`
+	// Cause is why the state is unknown.
+	Cause error `json:"-"`
+	// Report is what the object's appliance says of that version: Applied, Failed or Silent. Only Show and waves set it.
+	Report State `json:"report,omitzero"`
+	// ReportObject is where it says so, and Error why it failed. That is the appliance's own text.
+	ReportObject string `json:"report_object,omitzero"`
+	Error        string `json:"error,omitzero"`
+
+	hash    proof.Hash    // This is that of the version.
+	head    proof.Version // This was the object's head when it was asked.
+	deleted bool          // The object was deleted when the reports were counted.
+	heard   bool          // An agent of the object had reported on that version, or on a later one.
+	lagging bool          // An agent of the object had reported only on earlier ones, or on none.
+}
+
+// outside is the state of an object that had to be asked, but that the rollout is not meant for. No report has it.
+const outside State = "outside"
+
+// judge tells the state of a rollout on an object from the ID's verdict there.
+type judge struct {
+	Fleet
+	plan   *plan
+	undone *judge // This judges the rollout that a revert undoes.
+	// shared is contents that many objects got, once one of them has been read.
+	shared atomic.Pointer[sharedContents]
+}
+
+type sharedContents struct {
+	digest   proof.Hash
+	contents []byte
+}
+
+func (f Fleet) newJudge(p *plan) *judge {
+	j := &judge{Fleet: f, plan: p}
+	if p.undoes != nil {
+		j.undone = f.newJudge(p.undoes)
+	}
+	return j
+}
+
+// askAll makes a call for each entry, and passes on the states in order. After an error, those that got no answer are Unknown.
+func (j *judge) askAll(ctx context.Context, entries iter.Seq[entry], how idCall, tick func(done int), each func(Status)) error {
+	return j.sweepEntries(ctx, entries, 0, tick, each, func(ctx context.Context, _ int, e entry, s *sweep, done func(Status)) {
+		done(j.status(ctx, e, how, s))
+	})
+}
+
+// sweepEntries does a job for each entry, which gets the entry's place, and passes on the states in order.
+func (f Fleet) sweepEntries(ctx context.Context, entries iter.Seq[entry], rate float64, tick func(done int), each func(Status),
+	job func(ctx context.Context, place int, e entry, s *sweep, done func(Status)),
+) (err error) {
+	last := &sweep{}
+	for before, batch := range batches(entries, batchSize) {
+		statuses, s := make([]Status, len(batch)), f.contentsSweep(nil)
+		if s.rate, s.due = rate, last.due; tick != nil {
+			s.onTick = func(done int) { tick(before + done) }
+		}
+		if last = s; err == nil {
+			err = s.runPipelined(ctx, len(batch), func(ctx context.Context, i int, done func(error)) {
+				job(ctx, before+i, batch[i], s, func(status Status) {
+					statuses[i] = status
+					done(fatal(status.Cause))
+				})
+			})
+		}
+		for i, status := range statuses {
+			if status.State == "" {
+				status = Status{Object: batch[i].Object, State: Unknown, Cause: err}
+			}
+			each(status)
+		}
+	}
+	return err
+}
+
+func (j *judge) status(ctx context.Context, e entry, how idCall, s *sweep) Status {
+	a, err := how(ctx, e.Object, j.plan.id)
+	switch err = cmp.Or(err, a.Cause); {
+	case errors.Is(err, link.ErrTooOld):
+		return Status{Object: e.Object, State: TooOld}
+	case err != nil:
+		return Status{Object: e.Object, State: Unknown, Cause: err}
+	case a.State == Committed:
+		if own, err := j.isOwn(ctx, e, a, s); err != nil {
+			return Status{Object: e.Object, State: Unknown, Cause: err}
+		} else if !own {
+			return Status{Object: e.Object, State: Reused}
+		}
+		return Status{Object: e.Object, State: Committed, Version: a.Version, hash: a.Hash, head: a.Head}
+	case j.plan.old != nil && !j.plan.old.aimsAt(e.Object):
+		return Status{Object: e.Object, State: outside}
+	case j.undone != nil: // A revert starts from the version that it undoes.
+		undone := j.undone.status(ctx, e, j.Client.Lookup, s)
+		if undone.State == Unknown {
+			return undone
+		} else if undone.State != Committed {
+			return Status{Object: e.Object, State: outside}
+		}
+		e.Start = undone.Version
+	}
+	switch {
+	case a.State == Closed && a.Version > e.Start, a.State == Unknown && a.Head > e.Start:
+		return Status{Object: e.Object, State: Moved}
+	case a.State == Closed:
+		return Status{Object: e.Object, State: Closed}
+	}
+	return Status{Object: e.Object, State: Pending}
+}
+
+// isOwn reports whether a commit with the ID is the planned one, since any writer of an object may use the ID there.
+func (j *judge) isOwn(ctx context.Context, e entry, a Answer, s *sweep) (bool, error) {
+	switch p := j.plan; {
+	case p.old != nil:
+		return j.isRecorded(ctx, e.Object, a, s)
+	case p.Change.Reverts != proof.ID{}:
+		return j.isRevertOf(ctx, p.Change.Reverts, e.Object, a, s)
+	case a.Version != e.Start+1:
+		return false, nil
+	default:
+		return j.hasDigest(ctx, e.Object, a, cmp.Or(e.Digest, p.Change.Digest), s)
+	}
+}
+
+// isRecorded is isOwn for a rollout without a plan. Where it has no record either, it made every version with its ID but a deletion.
+func (j *judge) isRecorded(ctx context.Context, object string, a Answer, s *sweep) (own bool, err error) {
+	runs := j.plan.old.runsOver(object)
+	if len(runs) == 0 {
+		return !a.Deletes, nil
+	}
+	for _, r := range runs {
+		if digest := cmp.Or(r.change.Digest, r.entries[object].Digest); !digest.IsZero() {
+			own, err = j.hasDigest(ctx, object, a, digest, s)
+		} else if r.change.Reverts != (proof.ID{}) {
+			own, err = j.isRevertOf(ctx, r.change.Reverts, object, a, s)
+		}
+		if own || err != nil {
+			break
+		}
+	}
+	return own, err
+}
+
+// hasDigest reports whether a commit's contents have a digest, as far as the cluster still has them.
+func (j *judge) hasDigest(ctx context.Context, object string, a Answer, digest proof.Hash, s *sweep) (bool, error) {
+	if shared := j.shared.Load(); shared != nil && shared.digest == digest {
+		return a.Verdict.Matches(shared.contents), nil
+	}
+	if a.Deletes {
+		return false, nil
+	}
+	contents, err := j.Client.Read(ctx, object, a.Version)
+	if isGone(err) {
+		return true, nil
+	}
+	own := err == nil && sha256.Sum256(contents) == digest
+	if own && digest == j.plan.Change.Digest || own && j.plan.old != nil {
+		j.shared.Store(&sharedContents{digest, bytes.Clone(contents)})
+	}
+	if j.plan.Change.Digest.IsZero() {
+		s.holds(contents)
+	}
+	return own, err
+}
+
+// isRevertOf reports whether a commit follows a version of a rollout, and repeats the one before that, as far as the cluster still has them.
+func (j *judge) isRevertOf(ctx context.Context, undone proof.ID, object string, a Answer, s *sweep) (bool, error) {
+	if a.Version <= 2 {
+		return false, nil
+	}
+	replaced, err := j.Client.Receipt(ctx, object, a.Version-1)
+	if err != nil || replaced.ID != undone {
+		return isGone(err), unlessGone(err)
+	}
+	earlier, err := j.Client.Read(ctx, object, a.Version-2)
+	if s.holds(earlier); errors.Is(err, ErrDeleted) {
+		return a.Deletes, nil
+	}
+	return isGone(err) || err == nil && a.Verdict.Matches(earlier), unlessGone(err)
+}
+
+// isGone reports whether an error says that no replica has a version's contents any more.
+func isGone(err error) bool { return errors.Is(err, ErrDropped) || errors.Is(err, link.ErrDamaged) }
+
+func unlessGone(err error) error {
+	if isGone(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,176 @@
+package fleet
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A plan is a header, and pages with an entry for each object. All of them are JSON in gzip. The pages stay packed
+// in memory, at a few bytes an object, and are unpacked one at a time.
+
+const (
+	// planFormat numbers the format of a root, a header and a page. Format 1 is that of the old records.
+	planFormat = 2
+	// maxUnpacked bounds a page before it is compressed, so that it fits an object however badly it compresses.
+	maxUnpacked = proof.MaxContents - 4<<10
+	// maxMessage bounds a plan's message, in bytes.
+	maxMessage = 4 << 10
+)
+
+// change is what a rollout commits. One field is set.
+type change struct {
+	// Digest is the SHA-256 of the contents that every object gets.
+	Digest proof.Hash `json:"digest,omitzero"`
+	// PerObject means that each object gets the contents that its entry names.
+	PerObject bool `json:"per_object,omitzero"`
+	// Reverts is the rollout whose objects each get their own earlier contents.
+	Reverts proof.ID `json:"reverts,omitzero"`
+}
+
+// header is what a plan says of all its objects. A revert's has no pages, since it shares those of the rollout that it undoes.
+type header struct {
+	Change    change `json:"change"`
+	Match     string `json:"match,omitzero"`
+	Waves     []Wave `json:"waves,omitzero"`
+	MaxFailed int    `json:"max_failed,omitzero"`
+	Message   string `json:"message,omitzero"`
+	Pages     int    `json:"pages"`
+}
+
+// entry is what a plan says about one object.
+type entry struct {
+	Object string `json:"object"`
+	// Start is the only version on which the rollout may commit. It is 0 if the rollout creates the object.
+	Start proof.Version `json:"start"`
+	// Digest is the SHA-256 of the object's own contents, if the change is PerObject.
+	Digest proof.Hash `json:"digest,omitzero"`
+	Skip   skip       `json:"skip,omitzero"`
+}
+
+// skip is why a rollout never commits to an object. It is empty for a target.
+type skip string
+
+const (
+	skipUnchanged  skip = "unchanged"
+	skipDeleted    skip = "deleted"
+	skipReport     skip = "report"
+	skipNoContents skip = "no_contents"
+	// skipLater is never stored. A run has named an object that was made after the plan.
+	skipLater skip = "later"
+)
+
+// plan is a rollout as every run, and every call about it, sees it.
+type plan struct {
+	header
+	id     proof.ID
+	prefix string
+	// name starts the names of its pages and marks. It is empty unless the plan is stored.
+	name  string
+	pages *pages
+
+	// isNew means that this process has just stored the plan, so that no earlier run exists.
+	isNew bool
+	// aborted means that the ID is to be closed wherever it has not committed.
+	aborted bool
+	// undoes is the rollout that a revert undoes, once that has been opened.
+	undoes *plan
+	// old is set for a rollout without a stored plan, whose pages were made from a listing.
+	old *oldRollout
+}
+
+// targets yields the entries on which the ID may commit, in the order of their names.
+func (p *plan) targets() iter.Seq[entry] {
+	return filter(p.pages.all(), func(e entry) bool { return e.Skip == "" })
+}
+
+// pages holds entries in the order of their names. A page leaves the prefix out of those, so it can't speak for any
+// object that its writer may not write.
+type pages struct {
+	prefix string
+	packed [][]byte
+	open   []json.RawMessage // These entries are in no page yet.
+	size   int               // This is their size.
+}
+
+func (p *pages) add(e entry) {
+	e.Object = strings.TrimPrefix(e.Object, p.prefix)
+	encoded, _ := json.Marshal(e) // An entry has no field that can fail to encode.
+	if p.size+len(encoded) > maxUnpacked-1<<10 {
+		p.flush()
+	}
+	p.open, p.size = append(p.open, encoded), p.size+len(encoded)+len(",")
+}
+
+// flush ends a page. It comes after the last add.
+func (p *pages) flush() {
+	if len(p.open) > 0 {
+		p.packed = append(p.packed, pack(p.open))
+	}
+	p.open, p.size = nil, 0
+}
+
+func (p *pages) all() iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for _, packed := range p.packed {
+			entries, _ := unpack[[]entry](packed) // Each page was checked when it was read.
+			for _, e := range entries {
+				if e.Object = p.prefix + e.Object; !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+type envelope[T any] struct {
+	Format int `json:"format"`
+	Body   T   `json:"body"`
+}
+
+func pack[T any](body T) []byte {
+	var data bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&data, gzip.BestSpeed) // Neither the level, a Buffer nor these types can cause an error.
+	_ = json.NewEncoder(w).Encode(envelope[T]{planFormat, body})
+	_ = w.Close()
+	return data.Bytes()
+}
+
+func unpack[T any](data []byte) (T, error) {
+	var e envelope[T]
+	err := decode(data, &e)
+	if e.Format > planFormat || err == nil && e.Format != planFormat {
+		err = fmt.Errorf("it has format %d, and this release reads format %d", e.Format, planFormat)
+	}
+	return e.Body, err
+}
+
+func decode(data []byte, into any) error {
+	r, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	return json.NewDecoder(io.LimitReader(r, maxUnpacked)).Decode(into)
+}
+
+func filter[T any](items iter.Seq[T], keep func(T) bool) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for item := range items {
+			if keep(item) && !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+func contains(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
+}

@@ -1,0 +1,195 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A plan is stored in hidden objects, each of which has one version, so that no retention drops it.
+//
+// The header is page 0. The pages lie under the rollout's prefix, so only a writer of the whole prefix can make them,
+// and only a reader of it can read them. Their name is random, so machines that plan at once don't meet.
+// The root comes last, and holds only that name. Its own name depends on the ID alone, so one of those machines wins.
+//
+// A mark is the ID's closure on an object beside the pages. Setting one needs neither quota nor disk space.
+
+// The marks of a plan.
+const (
+	abortMark = "aborted"
+	wavesMark = "waves"
+)
+
+const (
+	// planLevel is the feature level at which nodes know a plan's root.
+	planLevel = 2
+	// maxPages is room for about a hundred million objects.
+	maxPages = 10_000
+)
+
+var (
+	// errNoPlan means that the ID has no plan. If that is for good, the error also matches errAbortedFirst or link.ErrTooOld.
+	errNoPlan       = errors.New("the ID has no plan")
+	errAbortedFirst = errors.New("it was aborted first")
+	errNoLevel      = errors.New(`a rollout needs feature level 2: upgrade every machine, run "ledgerlock finish-upgrade", and take a new ID`)
+)
+
+// brokenPlan is the error for a plan whose root is there, but not all of its pages.
+type brokenPlan struct {
+	prefix string
+	cause  error
+}
+
+func (b *brokenPlan) Error() string {
+	return fmt.Sprintf("a part of the rollout's plan is lost or unreadable, so it can only be shown, aborted or reverted: %v", b.cause)
+}
+
+// idCall is Client.Lookup or Client.Resolve.
+type idCall func(ctx context.Context, object string, id proof.ID) (Answer, error)
+
+// ask makes such a call, within the idle time-out. It returns an error if there was no answer.
+func (f Fleet) ask(ctx context.Context, how idCall, object string, id proof.ID) (Answer, error) {
+	return call(ctx, f, func(ctx context.Context) (Answer, error) {
+		a, err := how(ctx, object, id)
+		return a, cmp.Or(err, a.Cause)
+	})
+}
+
+// loadPlan reads an ID's whole plan. If how is Resolve, an ID without a plan can't get one afterwards.
+func (f Fleet) loadPlan(ctx context.Context, id proof.ID, how idCall) (*plan, error) {
+	if _, err := proof.IDOf(id[:]); err != nil {
+		return nil, err
+	}
+	a, err := f.ask(ctx, how, proof.PlanRoot(id), id)
+	if errors.Is(err, link.ErrDenied) && f.checkLevel(ctx) == errNoLevel { //nolint:errorlint // An older node knows no roots.
+		return nil, errNoPlan
+	}
+	return f.planAt(ctx, id, a, err)
+}
+
+// planAt reads the plan, given the answer for the ID on its root.
+func (f Fleet) planAt(ctx context.Context, id proof.ID, a Answer, err error) (*plan, error) {
+	switch {
+	case errors.Is(err, link.ErrTooOld):
+		return nil, fmt.Errorf("%w, and can get none, so a rollout needs a new ID: %w", errNoPlan, err)
+	case err != nil:
+		return nil, fmt.Errorf("the rollout's plan: %w", err)
+	case a.State == Closed:
+		return nil, fmt.Errorf("%w: %w", errNoPlan, errAbortedFirst)
+	case a.State == Unknown:
+		return nil, errNoPlan
+	}
+	f.Client.Settle(proof.PlanRoot(id), id) // A run that was killed may have left this intent.
+	p, err := call(ctx, f, func(ctx context.Context) (*plan, error) { return f.readHeader(ctx, id) })
+	if err != nil {
+		return nil, err
+	}
+	p.pages = &pages{prefix: p.prefix, packed: make([][]byte, p.Pages)}
+	err = f.sweep(widthFor(proof.MaxContents), nil).run(ctx, p.Pages+1, func(ctx context.Context, i int) (err error) {
+		if i == p.Pages {
+			p.aborted, err = f.hasMark(ctx, p.name+abortMark, id)
+		} else {
+			p.pages.packed[i], _, err = readPage[[]entry](ctx, f.Client, p, i+1)
+		}
+		return err
+	})
+	return p, err
+}
+
+// readHeader reads a plan's root and header. It returns ErrNotFound if there is no root.
+func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
+	data, err := f.Client.Read(ctx, proof.PlanRoot(id), 1)
+	if err != nil && !errors.Is(err, link.ErrDamaged) {
+		return nil, fmt.Errorf("reading the rollout's plan: %w", err)
+	}
+	name, problem := unpack[string](data)
+	prefix, named, page, ok := proof.CutPlanPage(name)
+	if !ok || named != id || page != "" {
+		problem = cmp.Or(problem, errors.New("its root names no plan of this ID"))
+	}
+	if err = cmp.Or(err, problem); err != nil {
+		return nil, &brokenPlan{cause: err}
+	}
+	if !f.Identity.CanRead(prefix) {
+		return nil, fmt.Errorf("%w: the ID belongs to a rollout under %q, whose plan %s may not read: a rollout of its own needs a new ID",
+			link.ErrDenied, prefix, f.Identity)
+	}
+	p := &plan{id: id, prefix: prefix, name: name}
+	if _, p.header, err = readPage[header](ctx, f.Client, p, 0); err != nil {
+		return nil, err
+	}
+	if p.Pages < 0 || p.Pages > maxPages || checkWaves(p.Waves, p.MaxFailed) != nil {
+		return nil, &brokenPlan{prefix, errors.New("its header is malformed")}
+	}
+	return p, nil
+}
+
+func readPage[T any](ctx context.Context, client Client, p *plan, number int) (packed []byte, body T, err error) {
+	switch packed, err = client.Read(ctx, p.name+strconv.Itoa(number), 1); {
+	case err == nil:
+		body, err = unpack[T](packed)
+	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDropped) && !errors.Is(err, ErrDeleted) && !errors.Is(err, link.ErrDamaged):
+		return nil, body, fmt.Errorf("reading the rollout's plan: %w", err)
+	}
+	if err != nil {
+		return nil, body, &brokenPlan{p.prefix, fmt.Errorf("page %d: %w", number, err)}
+	}
+	return packed, body, nil
+}
+
+func (f Fleet) checkLevel(ctx context.Context) error {
+	level, err := call(ctx, f, f.Client.Level)
+	if err == nil && level < planLevel {
+		return errNoLevel
+	}
+	return err
+}
+
+// storePlan returns the ID's one plan. That is the draft, unless another has been stored first.
+func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
+	name := proof.NewPlanName(draft.prefix, draft.id)
+	if draft.Pages = len(draft.pages.packed); draft.Pages > maxPages {
+		return nil, fmt.Errorf("the plan would have %d pages, and the limit is %d", draft.Pages, maxPages)
+	}
+	all := append([][]byte{pack(draft.header)}, draft.pages.packed...)
+	err := f.sweep(widthFor(proof.MaxContents), nil).runPipelined(ctx, len(all), func(ctx context.Context, i int, done func(error)) {
+		f.Client.PutAt(ctx, name+strconv.Itoa(i), draft.id, 0, all[i], func(a Answer, err error) {
+			if err == nil && a.State != Committed {
+				err = cmp.Or(a.Cause, fmt.Errorf("the ID is %s on page %d", a.State, i))
+			}
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("storing the rollout's plan: %w", err)
+	}
+	root := pack(name)
+	a, err := call(ctx, f, func(ctx context.Context) (Answer, error) {
+		a, err := f.Client.CreateOnce(ctx, proof.PlanRoot(draft.id), draft.id, root)
+		if a.State == Unknown {
+			err = cmp.Or(err, a.Cause)
+		}
+		return a, err
+	})
+	if err != nil || a.State != Committed || !a.Verdict.Matches(root) {
+		return f.planAt(ctx, draft.id, a, err)
+	}
+	draft.name, draft.isNew = name, true
+	return draft, nil
+}
+
+// setMark closes an ID on a mark's object. An ID that is too old for that object's shard goes without.
+func (f Fleet) setMark(ctx context.Context, object string, id proof.ID) error {
+	_, err := f.ask(ctx, f.Client.Resolve, object, id)
+	return fatal(err)
+}
+
+func (f Fleet) hasMark(ctx context.Context, object string, id proof.ID) (bool, error) {
+	a, err := f.ask(ctx, f.Client.Lookup, object, id)
+	return a.State == Closed, fatal(err)
+}

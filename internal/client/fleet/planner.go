@@ -1,0 +1,222 @@
+package fleet
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// ErrNoObject means that a rollout finds no object to change, or lacks one that it must not create.
+var ErrNoObject = errors.New("no object")
+
+// ObjectError is a problem with one of the objects that a rollout was given by name.
+type ObjectError struct {
+	Object string
+	Err    error
+}
+
+func (e *ObjectError) Error() string { return fmt.Sprintf("%q: %v", e.Object, e.Err) }
+func (e *ObjectError) Unwrap() error { return e.Err }
+
+// planner makes the draft of a plan from today's heads.
+type planner struct {
+	Fleet
+	Rollout
+	named, included []string // These are Objects and Include, sorted.
+}
+
+// draft returns a plan that has not been stored.
+func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
+	if err := f.checkWrite(spec.Prefix); err != nil {
+		return nil, fmt.Errorf("%w, so it may make no plan there", err)
+	}
+	if err := f.checkLevel(ctx); err != nil {
+		return nil, err
+	}
+	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include))}
+	entries, err := p.listEntries(ctx)
+	if err == nil && spec.ContentsOf != nil {
+		entries, err = p.addDigests(ctx, entries)
+	}
+	h := header{Change: spec.change(), Match: spec.Match, Waves: spec.Waves, MaxFailed: spec.MaxFailed, Message: spec.Message}
+	return &plan{header: h, id: spec.ID, prefix: spec.Prefix, pages: entries}, err
+}
+
+// listEntries makes an entry for each object that matches, and for each name that the rollout is to create.
+func (p planner) listEntries(ctx context.Context) (*pages, error) {
+	entries, listed := &pages{prefix: p.Prefix}, 0
+	wanted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.named, p.included))))
+	var problem error
+	create := func(object string) {
+		if err := p.checkCreation(object); err != nil && problem == nil {
+			problem = &ObjectError{object, err}
+		}
+		entries.add(entry{Object: object})
+	}
+	err := p.listObjects(ctx, p.Prefix, func(head Head, isReport bool) {
+		for ; len(wanted) > 0 && wanted[0] <= head.Object; wanted = wanted[1:] {
+			if wanted[0] != head.Object {
+				create(wanted[0])
+			}
+		}
+		if listed++; listed%batchSize == 0 {
+			p.Progress(Counts{Planned: listed})
+		}
+		if Matches(p.Match, head.Object) {
+			entries.add(entry{Object: head.Object, Start: head.Version, Skip: p.skipOf(head, isReport)})
+		}
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range wanted {
+		create(object)
+	}
+	switch entries.flush(); {
+	case len(entries.packed) > 0:
+		return entries, problem
+	case listed > 0:
+		return nil, fmt.Errorf("%w under %q matches %q", ErrNoObject, p.Prefix, p.Match)
+	}
+	return nil, fmt.Errorf("%w starts with %q", ErrNoObject, p.Prefix)
+}
+
+func (p planner) skipOf(head Head, isReport bool) skip {
+	switch {
+	case head.Deleted && (!p.IncludeDeleted || !p.wants(head.Object)):
+		return skipDeleted
+	case isReport && (!p.IncludeReports || !contains(p.named, head.Object)):
+		return skipReport
+	}
+	return ""
+}
+
+func (p planner) wants(object string) bool {
+	return contains(p.named, object) || contains(p.included, object)
+}
+
+// checkCreation refuses the names that a slip in a list makes, such as a blank line or a stray space.
+func (p planner) checkCreation(object string) error {
+	if strings.ContainsFunc(object, unicode.IsControl) {
+		return errors.New("the name has a control character: give one name a line")
+	}
+	if p.OnlyExisting {
+		return errMissing
+	}
+	for part := range strings.SplitSeq(object, "/") {
+		if part == "" || part != strings.TrimSpace(part) {
+			return errors.New("a rollout creates no name with an empty part, or with a space at the edge of a part")
+		}
+	}
+	return nil
+}
+
+var errMissing = fmt.Errorf("it does not exist, so there is %w", ErrNoObject)
+
+// listObjects passes on the ordinary objects under a prefix in order, and whether an agent reports to each.
+// If hidden is set, it gets the names of the other objects.
+func (f Fleet) listObjects(ctx context.Context, prefix string, each func(head Head, isReport bool), hidden func(object string)) error {
+	type pending struct {
+		Head
+		isReport bool
+	}
+	// A marker's name is its report's, and then a control character. So an object waits until the listing is past such names.
+	var queue []pending
+	mayBeMarked := func(object, at string) bool {
+		rest, ok := strings.CutPrefix(at, object)
+		return ok && rest < " "
+	}
+	err := f.list(ctx, prefix, func(head Head) {
+		for len(queue) > 0 && !mayBeMarked(queue[0].Object, head.Object) {
+			each(queue[0].Head, queue[0].isReport)
+			queue = queue[1:]
+		}
+		if !proof.IsRolloutRecord(head.Object) {
+			queue = append(queue, pending{Head: head})
+		} else if report, _, ok := cutMarker(head.Object); ok {
+			if i, found := slices.BinarySearchFunc(queue, report, func(p pending, name string) int { return strings.Compare(p.Object, name) }); found {
+				queue[i].isReport = true
+			}
+		} else if hidden != nil {
+			hidden(head.Object)
+		}
+	})
+	for _, p := range queue {
+		each(p.Head, p.isReport)
+	}
+	return err
+}
+
+// addDigests gives each target the digest of its own contents, or the reason to skip it.
+func (p planner) addDigests(ctx context.Context, listed *pages) (*pages, error) {
+	entries := &pages{prefix: p.Prefix}
+	for before, batch := range batches(listed.all(), batchSize) {
+		s := p.contentsSweep(func(done int) { p.Progress(Counts{Planned: before + done}) })
+		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return p.addDigest(ctx, &batch[i], s) }); err != nil {
+			return nil, err
+		}
+		for _, e := range batch {
+			entries.add(e)
+		}
+	}
+	entries.flush()
+	return entries, nil
+}
+
+func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
+	if e.Skip != "" {
+		return nil
+	}
+	contents, err := p.contentsOf(e.Object)
+	if err != nil {
+		// If that were an error for every object, any appliance could stop the rollout by making one.
+		if mayLack := !p.All || p.Match == "" && errors.Is(err, fs.ErrNotExist); mayLack && !p.wants(e.Object) {
+			e.Skip = skipNoContents
+			return nil
+		}
+		return err
+	}
+	s.holds(contents)
+	if e.Digest = sha256.Sum256(contents); !p.SkipUnchanged || e.Start == 0 {
+		return nil
+	}
+	receipt, err := p.Client.Receipt(ctx, e.Object, e.Start)
+	if err == nil && receipt.Matches(contents) {
+		e.Skip = skipUnchanged
+	} else if errors.Is(err, ErrDropped) { // The object has moved since the listing, as the run will find.
+		return nil
+	}
+	return err
+}
+
+// DefaultPrefix is the prefix of a rollout that names none: the top directory of its objects' names, if they share one,
+// or else as much of them as the profile may write. It is as wide as that so that it covers the objects of later runs.
+func (f Fleet) DefaultPrefix(objects []string) string {
+	common := commonPrefix(objects)
+	common = common[:min(len(common), proof.MaxPlanPrefix)]
+	top := common[:strings.IndexByte(common, '/')+1]
+	for end := len(top); end <= len(common); end++ {
+		if f.Identity.CanWrite(common[:end]) {
+			return common[:end]
+		}
+	}
+	return top
+}
+
+func commonPrefix(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	first, last, n := slices.Min(names), slices.Max(names), 0
+	for n < len(first) && first[n] == last[n] {
+		n++
+	}
+	return strings.ToValidUTF8(first[:n], "") // It may end within a character.
+}

@@ -1,0 +1,164 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// This file compares what a run is asked to do with the plan, and chooses the run's targets from it.
+
+// difference is the error for a run that asks for something that the ID's plan does not have.
+type difference string
+
+func (d difference) Error() string { return "the ID belongs to another plan: " + string(d) }
+
+func differs(format string, args ...any) error { return difference(fmt.Sprintf(format, args...)) }
+
+// compareHeader returns a difference unless the plan is for the run's prefix, pattern and kind of contents.
+func (r *run) compareHeader() error {
+	switch p := r.plan; {
+	case p.Change.Reverts != proof.ID{}:
+		return differs("it reverts %s", p.Change.Reverts)
+	case p.prefix != r.Prefix:
+		return differs("its prefix is %q", p.prefix)
+	case p.Match != r.Match && p.Match == "":
+		return differs("it has no pattern to match")
+	case p.Match != r.Match:
+		return differs("it has only the objects that match %q", p.Match)
+	case p.Change != r.change():
+		return differs("it has other contents")
+	}
+	return nil
+}
+
+// compareContents returns a difference unless each object's own contents are the planned ones.
+// A run of some objects need not have contents for the others.
+func (r *run) compareContents(ctx context.Context) error {
+	if !r.plan.Change.PerObject {
+		return nil
+	}
+	named := slices.Sorted(slices.Values(r.Objects))
+	withDigests := filter(r.plan.pages.all(), func(e entry) bool { return !e.Digest.IsZero() })
+	for before, batch := range batches(withDigests, batchSize) {
+		s := r.sweep(widthFor(proof.MaxContents), func(done int) { r.Progress(Counts{Planned: before + done}) })
+		err := s.run(ctx, len(batch), func(_ context.Context, i int) error {
+			switch contents, err := r.contentsOf(batch[i].Object); {
+			case err == nil && sha256.Sum256(contents) != batch[i].Digest:
+				return differs("it has other contents for %q", batch[i].Object)
+			case err == nil || !r.All && !contains(named, batch[i].Object):
+				return nil
+			case errors.Is(err, fs.ErrNotExist):
+				return differs("it has contents for %q, and this run has none", batch[i].Object)
+			default:
+				return err
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseTargets sets the run's targets and counts. They are those of the plan, or else the objects that the run names.
+func (r *run) chooseTargets(ctx context.Context) error {
+	r.counts = Counts{}
+	named, err := r.findNamed()
+	if err != nil {
+		return err
+	}
+	if r.All {
+		r.targets = r.plan.targets()
+		err = r.checkWrite(r.Prefix)
+	} else {
+		r.targets, err = r.chooseNamed(ctx, named)
+	}
+	if c := r.counts; err == nil && c.Objects+c.Unchanged == 0 {
+		err = fmt.Errorf("%w under %q is left to change: %d are deleted, %d are agents' reports, and %d have no contents in this rollout",
+			ErrNoObject, r.Prefix, c.Deleted, c.Reports, c.NoContents)
+	}
+	return err
+}
+
+// findNamed goes through the plan once. It returns the entry of each of Objects, and checks that the plan has all of Include.
+// In a run of the whole plan it counts the entries.
+func (r *run) findNamed() ([]entry, error) {
+	named, places := make([]entry, len(r.Objects)), make([]int, len(r.Objects))
+	for i, object := range r.Objects {
+		named[i], places[i] = entry{Object: object, Skip: skipLater}, i
+	}
+	slices.SortFunc(places, func(a, b int) int { return cmp.Compare(r.Objects[a], r.Objects[b]) })
+	included := slices.Compact(slices.Sorted(slices.Values(r.Include)))
+	for e := range r.plan.pages.all() {
+		if r.All {
+			r.countEntry(e)
+		}
+		for ; len(places) > 0 && r.Objects[places[0]] <= e.Object; places = places[1:] {
+			if r.Objects[places[0]] == e.Object {
+				named[places[0]] = e
+			}
+		}
+		if len(included) > 0 && included[0] == e.Object && e.Skip != skipNoContents && (e.Skip != skipDeleted || !r.IncludeDeleted) {
+			included = included[1:]
+		}
+	}
+	if len(included) > 0 {
+		return nil, lacks(included[0])
+	}
+	return named, nil
+}
+
+func lacks(object string) error {
+	return differs("it neither changes nor creates %q, and a plan never grows", object)
+}
+
+func (r *run) countEntry(e entry) {
+	switch c := &r.counts; e.Skip {
+	case skipUnchanged:
+		c.Unchanged++
+	case skipDeleted:
+		c.Deleted++
+	case skipReport:
+		c.Reports++
+	case skipNoContents:
+		c.NoContents++
+	case "", skipLater:
+		c.Objects++
+	}
+}
+
+// chooseNamed returns those of the named objects that are to get a verdict, in the order in which they were named.
+// One that was made after the plan is among them, and counts as moved.
+func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], error) {
+	var later []string
+	for _, e := range named {
+		switch {
+		case e.Skip == skipNoContents, e.Skip == skipDeleted && r.IncludeDeleted, e.Skip == skipReport && r.IncludeReports:
+			return nil, lacks(e.Object)
+		case e.Skip == skipLater:
+			later = append(later, e.Object)
+		}
+		if err := r.checkWrite(e.Object); err != nil {
+			return nil, err
+		}
+		r.countEntry(e)
+	}
+	err := r.sweep(maxCalls, nil).run(ctx, len(later), func(ctx context.Context, i int) error {
+		switch a, err := r.Client.Lookup(ctx, later[i], r.ID); {
+		case err != nil || a.Head > 0:
+			return fatal(err)
+		case r.OnlyExisting:
+			return &ObjectError{later[i], errMissing}
+		}
+		return lacks(later[i])
+	})
+	return slices.Values(slices.DeleteFunc(named, func(e entry) bool { return e.Skip != "" && e.Skip != skipLater })), err
+}
