@@ -2,23 +2,23 @@ package admin
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"strings"
+	"iter"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Holder is a name that has been enrolled or revoked.
+// Holder is a name that has been enrolled or revoked, or has connected.
 type Holder struct {
 	Name string `json:"name"`
-	// Role is client, admin or operator. It is empty, like the rights, for a revoked name that the register lacks.
+	// Role is client, admin or operator. It is empty, like the rights, if the name's enrolment is not on record.
 	Role    string    `json:"role,omitempty"`
 	Read    []string  `json:"read,omitempty"`
 	Write   []string  `json:"write,omitempty"`
 	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
+	// Connected is set for a name without a Role, if a certificate with that name has connected.
+	Connected bool `json:"connected,omitempty"`
 	// Revoked means that the name has been revoked, and not readmitted since.
 	Revoked bool `json:"revoked"`
 	// MaybeRevoked is set in its place if the first release may have enrolled the name again, which left no record. Revoke it again to be sure.
@@ -26,26 +26,85 @@ type Holder struct {
 	RevokedAt    time.Time `json:"revoked_at,omitzero"` // RevokedAt is when the name was last revoked, even if it has been readmitted.
 }
 
-// Clients lists the enrolled and the revoked names that start with a prefix, in order.
-// A name that only the first release has enrolled is missing until it is enrolled again, or revoked.
-func (c *Client) Clients(ctx context.Context, prefix string) ([]Holder, error) {
+func holderOf(e register.Entry) Holder {
+	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
+	if e.Revoked != 0 {
+		h.RevokedAt, h.MaybeRevoked = time.Unix(int64(e.Revoked), 0).UTC(), e.Role == "" && e.Unsure
+		h.Revoked = e.Revoked > e.Enrolled && !h.MaybeRevoked
+	}
+	return h
+}
+
+// Holders yields the register's names that start with a prefix, in order, and ends after an error. It asks for a page at a time,
+// so it takes little memory, and may or may not show a change that is made meanwhile.
+// A name that only the first release has enrolled is missing until it connects, or is enrolled again or revoked.
+func (c *Client) Holders(ctx context.Context, prefix string) iter.Seq2[Holder, error] {
+	return func(yield func(Holder, error) bool) {
+		for e, err := range c.pool.Entries(ctx, prefix, false) {
+			if !yield(holderOf(e), err) {
+				return
+			}
+		}
+	}
+}
+
+// Clients returns all that Holders yields.
+func (c *Client) Clients(ctx context.Context, prefix string) (all []Holder, _ error) {
+	for h, err := range c.Holders(ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, h)
+	}
+	return all, nil
+}
+
+// LookUp returns a Holder for each name. It has only the name if the register lacks that.
+func (c *Client) LookUp(ctx context.Context, names ...string) ([]Holder, error) {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
 	if err != nil {
 		return nil, err
 	}
-	all := map[string]Holder{}
-	for _, id := range register.All(m) {
-		all[id.Name] = Holder{Name: id.Name, Role: string(id.Role), Read: id.Read, Write: id.Write, Expires: id.Expires, Revoked: m.Revoked(id.Name) > id.Enrolled}
+	known, err := c.pool.LookUp(ctx, m, names)
+	if err != nil {
+		return nil, err
 	}
-	for _, v := range m.ValuesUnder(pb.RevokedPrefix) {
-		name := strings.TrimPrefix(v.Name, pb.RevokedPrefix)
-		holder, enrolled := all[name]
-		holder.Name, holder.RevokedAt = name, time.Unix(int64(m.Revoked(name)), 0).UTC()
-		if !enrolled {
-			holder.Revoked, holder.MaybeRevoked = m.RevokedOnRecord(name), !m.RevokedOnRecord(name)
-		}
-		all[name] = holder
+	holders := make([]Holder, len(names))
+	for i, name := range names {
+		holders[i] = holderOf(known.Lookup(name))
 	}
-	maps.DeleteFunc(all, func(name string, _ Holder) bool { return !strings.HasPrefix(name, prefix) })
-	return slices.SortedFunc(maps.Values(all), func(a, b Holder) int { return strings.Compare(a.Name, b.Name) }), nil
+	return holders, nil
+}
+
+// Access is the state of the cluster's access: its register, revocations, quotas, retentions and root key.
+type Access struct {
+	// Number rises with each change. It is 0 until the first, and until an upgrade is finished.
+	Number uint64 `json:"number"`
+	// Unconfirmed means that the cluster was restored, and may lack changes. It serves only its first admin until ConfirmAccess.
+	Unconfirmed bool `json:"unconfirmed"`
+}
+
+// Access returns that state. It needs the control group.
+func (c *Client) Access(ctx context.Context) (Access, error) {
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	return Access{m.GetAccess().GetNumber(), m.GetAccess().GetUnconfirmed()}, err
+}
+
+// ConfirmAccess states that a restored cluster lacks no change of access, and so lets it serve its clients. It fails unless the state
+// still has the number with which the admin has checked it. On a cluster that needs no confirmation it does nothing.
+func (c *Client) ConfirmAccess(ctx context.Context, number uint64) error {
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil || !m.Access.GetUnconfirmed() {
+		return err
+	}
+	if err := c.awaitRevocations(ctx, m); err != nil { // An interrupted revocation is listed, and may not be in force yet.
+		return err
+	}
+	if _, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Confirm{Confirm: number}}); err != nil {
+		return err
+	}
+	if m, err = c.pool.ChangeMap(ctx, new(pb.MapChange)); err != nil {
+		return err
+	}
+	return c.awaitRevocations(ctx, m)
 }

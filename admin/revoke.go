@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Revocations maps the names that have ever been revoked to the number of their last revocation.
@@ -17,14 +17,12 @@ type Revocations map[string]uint64
 
 // Revocations lists the revoked names, with those that have been enrolled again since.
 func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return nil, err
-	}
 	all := Revocations{}
-	for _, v := range m.ValuesUnder(pb.RevokedPrefix) {
-		name := strings.TrimPrefix(v.Name, pb.RevokedPrefix)
-		all[name] = m.Revoked(name)
+	for e, err := range c.pool.Entries(ctx, "", true) {
+		if err != nil {
+			return nil, err
+		}
+		all[e.Name] = e.Revoked
 	}
 	return all, nil
 }
@@ -70,49 +68,79 @@ var ErrNotRevocable = errors.New("can't be revoked")
 // RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
 func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	for len(names) > 0 && err == nil {
-		// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
-		now := c.pool.Clock()
-		change := &pb.MapChange{IfVersion: new(m.Version)}
-		for size, room := 0, m.RoomForNames(); len(change.Values) < len(names) && size < revokeAtOnce; {
-			name := names[len(change.Values)]
-			v := m.Revocation(name, now.Unix())
-			change.Values, size = append(change.Values, v), size+v.SizeVT()+4
-			if m.Revoked(name) == 0 {
-				if room -= v.SizeVT() + 4; room < 0 {
-					return fmt.Errorf("cannot revoke the last %d names: the revocations would be over the limit of the cluster's map", len(names))
-				}
-			}
+	for err == nil && len(names) > 0 {
+		if m.LevelInUse() < register.Level {
+			m, names, err = c.revokeInMap(ctx, m, names)
+		} else if err = c.revokeInLog(ctx, m, names); err == nil {
+			m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
+			break
 		}
-		var after *pb.ClusterMap
-		if after, err = c.pool.ChangeMap(ctx, change); err == nil {
-			names = names[len(change.Values):]
-		} else if after, _ = c.pool.ChangeMap(ctx, new(pb.MapChange)); after.GetVersion() > m.Version {
-			err = nil // Another change got in first, or the first copy of this one did.
-		}
-		m = after
 	}
 	if err != nil {
 		return err
 	}
+	if err := c.awaitRevocations(ctx, m); err != nil {
+		return fmt.Errorf("the revocation is recorded, and spreads by itself, but %w", err)
+	}
+	return nil
+}
+
+// revokeInLog gives each revocation its number here, so a copy of the request that arrives late ends no later certificate.
+func (c *Client) revokeInLog(ctx context.Context, m *pb.ClusterMap, names []string) error {
+	known, err := c.pool.LookUp(ctx, m, names)
+	if err != nil {
+		return err
+	}
+	now := c.pool.Clock().Unix()
+	_, err = c.pool.Record(ctx, func(yield func(register.Entry) bool) {
+		for _, name := range names {
+			if !yield(known.Lookup(name).Revoking(now)) {
+				return
+			}
+		}
+	})
+	return err
+}
+
+// revokeInMap tries one change of a map from before register.Level. It returns the next map, and the names that are left.
+func (c *Client) revokeInMap(ctx context.Context, m *pb.ClusterMap, names []string) (next *pb.ClusterMap, left []string, err error) {
+	// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
+	now, change := c.pool.Clock(), &pb.MapChange{IfVersion: new(m.Version)}
+	for size, room := 0, m.RoomForNames(); len(change.Values) < len(names) && size < register.MaxChange; {
+		name := names[len(change.Values)]
+		v := m.Revocation(name, now.Unix())
+		change.Values, size = append(change.Values, v), size+v.SizeVT()+4
+		if m.Revoked(name) == 0 {
+			if room -= v.SizeVT() + 4; room < 0 {
+				return nil, nil, errors.New(`the cluster's map has no room for more revocations: upgrade every machine and run "ledgerlock finish-upgrade", which ends that limit`)
+			}
+		}
+	}
+	if next, err = c.pool.ChangeMap(ctx, change); err == nil {
+		return next, names[len(change.Values):], nil
+	}
+	if next, _ = c.pool.ChangeMap(ctx, new(pb.MapChange)); next.GetVersion() > m.Version {
+		return next, names, nil // Another change got in first, or the first copy of this one did.
+	}
+	return nil, nil, err
+}
+
+// awaitRevocations waits until every shard turns back a request that was not checked against a map's revocations,
+// and every node that is well has those.
+func (c *Client) awaitRevocations(ctx context.Context, m *pb.ClusterMap) error {
 	var goal *pb.KeyringStatus
-	err = c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
+	return c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
 		if goal == nil {
 			goal = s.Keyring
 		}
 		if goal == nil || s.Keyring.GetInstalledRevision() < goal.Revision {
 			return errors.New("some shard has not committed it")
 		}
-		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool { return n.Problem == "" && n.MapVersion < m.Version }); i >= 0 {
+		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool {
+			return n.Problem == "" && (n.MapVersion < m.Version || n.AccessNumber < m.Access.GetNumber())
+		}); i >= 0 {
 			return fmt.Errorf("%s has not heard of it", pb.ByID(s.Map.Nodes, s.Nodes[i].Id).GetName())
 		}
 		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("the revocation is recorded, and spreads by itself, but %w", err)
-	}
-	return nil
 }
-
-// revokeAtOnce is about the size of one change. Each sends the whole map to every node.
-const revokeAtOnce = 64 << 10

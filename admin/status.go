@@ -26,6 +26,8 @@ type Status struct {
 
 	BrokenLinks []BrokenLink `json:"broken_links,omitempty"`
 	Removals    []Removal    `json:"unfinished_removals,omitempty"`
+	// AccessUnconfirmed is set while a restored cluster serves only its first admin. See ConfirmAccess.
+	AccessUnconfirmed bool `json:"access_unconfirmed,omitempty"`
 }
 
 // NodeStatus is one node.
@@ -164,6 +166,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}}
 	s.Level = m.GetMap().LevelInUse()
 	s.UpgradeUnfinished = s.Level < pb.Level
+	s.AccessUnconfirmed = m.GetMap().GetAccess().GetUnconfirmed()
 	if m.GetRotatedMs() != 0 {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}

@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -23,31 +20,6 @@ func TestEnrollingAListAgainRevivesNoNarrowedProfile(t *testing.T) {
 	admin.run(failed, "enroll", "--list", names(t, "a1", "a2"), "--write", "{name}/", "--out", dir).says("fewer rights")
 	admin.run(failed, "enroll", "a1", "--write", "a1/", "--out", kept, "--readmit").says("fewer rights")
 	wide.run(failed, "get", "a1/x").says("which ends this profile")
-}
-
-func TestRevocationsLeaveRoomToReplaceAnAnchor(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1, Anchors: 3})
-	admin := c.admin()
-	resizer := must(deploy.NewResizer(admin.profile))
-	defer resizer.Close()
-	for i := range 32 { // This stands for earlier revocations, which leave 100 KiB.
-		must(resizer.Change(patient(t), &pb.MapChange{Values: []*pb.Value{{Name: fmt.Sprint("filler/", i), Data: make([]byte, (4<<20-100<<10)/32)}}}))
-	}
-	for count := 2048; count > 0; count /= 2 {
-		var list strings.Builder
-		for i := range count {
-			fmt.Fprintf(&list, "%04d-%059d\n", count, i)
-		}
-		admin.with(list.String()).spawn("revoke", "--list", "-").code()
-	}
-	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
-		admin.spawn("revoke", name).code()
-	}
-	admin.run(failed, "revoke", "one-more").says("over the limit")
-	check(t, c.Kill("anchor-2"))
-	eventually(t, "the anchor is missed", func() bool { return admin.spawn("status", "--strict").code() == failed })
-	admin.run(ok, "anchor", "replace", "anchor-2", "--timeout", patience.String())
 }
 
 func TestStatusNamesANodeWhoseCertificateHasExpired(t *testing.T) {

@@ -22,13 +22,6 @@ func (c *command) succeeded() error {
 	return fmt.Errorf("exit code 0: %s", c)
 }
 
-func TestMisspellingANameOfTheFirstReleaseFails(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	c.unrecorded("stolen", "stolen/")
-	known.Issue(t, "revoke-accepts-misspelt-name", c.admin().spawn("revoke", "stoeln").succeeded())
-}
-
 func TestAGatewaysKeptTokenIsNoUseToWhoeverTookItsPort(t *testing.T) {
 	t.Parallel()
 	admin, tokenFile := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "token")

@@ -70,7 +70,7 @@ func TestRevokeRefusesWhatItCannotShutOut(t *testing.T) {
 	namesake.isRevoked("a/config")
 	admin.commits("a/config")
 
-	admin.run(ok, "revoke", "a11", "--unregistered").says("never heard of")
+	admin.run(failed, "revoke", "a11").says("never heard of")
 	if revoked := admin.run(ok, "revoke", "a1"); revoked.said("never heard of") {
 		t.Errorf("an enrolled name is unknown: %s", revoked)
 	}

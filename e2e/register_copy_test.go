@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,8 +38,9 @@ func TestAChangeThatTheAdminsCopyCannotTakeFails(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	admin := c.admin()
 	a1 := admin.enroll("a1", "--write", "a1/")
-	// No file can be made under this name, as on a full disk.
-	obstacle := filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".tmp")
+	// The copy of the access log can't be made again under this name, as on a full disk.
+	obstacle := filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".access.tmp")
+	check(t, os.Remove(strings.TrimSuffix(obstacle, ".tmp")))
 	check(t, os.MkdirAll(filepath.Join(obstacle, "inside"), 0o700))
 	for _, change := range [][]string{{"revoke", "a1"}, {"retention", "--history", "30d"}, {"quota", "--live", "5MiB"}} {
 		admin.run(failed, change...).says("the change is in force", "cannot bring ca.register up to date")
@@ -60,7 +62,7 @@ func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	c.admin().run(ok, "quota", "--live", "5MiB") // This gives the map something to note.
-	for _, args := range [][]string{{"shard", "list"}, {"status"}, {"keys", "root", "status"}} {
+	for _, args := range [][]string{{"shard", "list"}, {"status"}, {"keys", "root", "status"}, {"clients"}} {
 		root.run(ok, args...)
 	}
 	files := 0

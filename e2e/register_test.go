@@ -36,13 +36,8 @@ func TestRestoreKeepsLaterRevocations(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 
 	restored := admin.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
-	moved := func(holder shell) shell {
-		p := must(profile.Load(holder.profile))
-		p.Addresses = restored.AdminProfile().Addresses
-		return newShell(t, file(t, p.Marshal()))
-	}
-	moved(stolen).isRevoked("a1/config")
-	moved(honest).commits("a2/config")
-	moved(readmitted).commits("a1/config")
+	stolen.at(restored).isRevoked("a1/config")
+	honest.at(restored).commits("a2/config")
+	readmitted.at(restored).commits("a1/config")
 	restored.admin().cannotEnroll("a1", "--read", "a1/", "--readmit").says("would stay valid")
 }

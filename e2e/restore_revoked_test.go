@@ -15,6 +15,7 @@ func TestARestoreKeepsARevocationThatNeverFinished(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 5, Shards: 5})
 	first, backup := c.admin(), t.TempDir()
+	first.enroll("a1", "--write", "a1/")
 	first.run(ok, "backup", "create", backup)
 	status := must(c.client().Admin().Status(patient(t)))
 	var gone []string // These are two of a shard's nodes, of which the control group can spare one.

@@ -13,8 +13,21 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
-// restored confirms a restore into a new directory, and starts it.
+// restored is restoredAsItIs, and then confirms the cluster's access if that is needed.
 func (s shell) restored(args ...string) cluster {
+	s.t.Helper()
+	c := s.restoredAsItIs(args...)
+	c.confirmAccess()
+	return c
+}
+
+func (c cluster) confirmAccess() {
+	admin := c.client().Admin()
+	check(c.t, admin.ConfirmAccess(patient(c.t), must(admin.Access(patient(c.t))).Number))
+}
+
+// restoredAsItIs confirms a restore into a new directory, and starts it.
+func (s shell) restoredAsItIs(args ...string) cluster {
 	s.t.Helper()
 	dir := s.t.TempDir()
 	args = append([]string{"restore", "--dir", dir}, args...)

@@ -71,6 +71,7 @@ func TestOnlyIssuingNeedsTheCAKey(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin, away := c.admin(), filepath.Join(t.TempDir(), "key")
+	admin.enroll("a2", "--write", "a2/")
 	check(t, os.Rename(c.Path(profile.CAKeyFile), away))
 	for _, args := range [][]string{
 		{"status"}, {"keys", "rotate"}, {"shard", "split", "1"}, {"revoke", "a2"}, {"clients"}, {"backup", "create", filepath.Join(t.TempDir(), "backup")},

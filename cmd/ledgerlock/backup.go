@@ -48,6 +48,8 @@ type backupReport struct {
 	Cluster string       `json:"cluster"`
 	Taken   time.Time    `json:"taken"`
 	Parts   []partReport `json:"parts"`
+	// AccessGap says what a salvage lacks of the access log.
+	AccessGap string `json:"access_gap,omitempty"`
 }
 
 type partReport struct {
@@ -93,6 +95,12 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 		}
 		t.row(p.Shard, p.Index, upTo(p.Objects, p.LoggedObjects), upTo(p.Receipts, p.LoggedCommits), p.Closures, p.Bytes,
 			map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
+	}
+	// A salvage takes as much of the access log as is left.
+	if failure := rescue.VerifyAccess(dir, b); errors.Is(failure, rescue.ErrAccessShort) && slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return !p.Current }) {
+		gaps, report.AccessGap = gaps+fmt.Sprintf("MISSING: %v.\n", failure), failure.Error()
+	} else {
+		err = errors.Join(err, failure)
 	}
 	if err != nil {
 		return err

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,48 +15,104 @@ import (
 
 func clientsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "clients [PREFIX]",
+		Use:   "clients [PREFIX | --confirm NUMBER]",
 		Short: "List the enrolled names, with their rights, expiry and revocation",
 		Long: `List the clients, named admins and operators whose names start with PREFIX.
-A name that only the first release has enrolled is missing until it is enrolled again, or revoked.`,
+A name that only the first release has enrolled is missing until it connects, or is enrolled again or revoked.
+
+A restored cluster that may lack a change of access serves only admin.toml. Check this list, the quotas, the retentions
+and the root key, and repeat what is missing. Then run this again, and give the number that it shows to --confirm.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	f := addClientFlags(cmd)
+	confirm := cmd.Flags().Uint64("confirm", 0, "state that a restored cluster's access, as of this `NUMBER`, lacks no change")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		confirming := cmd.Flags().Changed("confirm")
+		if confirming && len(args) > 0 {
+			return usageErrorf("--confirm is about every name, so it takes no prefix")
+		}
 		return f.withClient(cmd, func(c *invocation) error {
+			c.timer.Stop() // The copy has time-outs of its own.
 			unrecorded := c.syncRegister(c.ctx)
-			holders, err := c.Admin().Clients(c.ctx, strings.Join(args, ""))
-			if err != nil {
-				return err
+			c.timer.Reset(c.timeout)
+			access, err := c.Admin().Access(c.ctx)
+			switch {
+			case err != nil:
+				return errors.Join(err, unrecorded)
+			case confirming:
+				return c.confirmAccess(access, *confirm)
 			}
-			if !f.json {
-				return errors.Join(printLine(cmd, "%s", holdersTable(holders)), unrecorded)
+			if err = c.listHolders(strings.Join(args, "")); err == nil && access.Unconfirmed {
+				note(cmd, "this cluster was restored, may lack changes of access, and serves only admin.toml. Check this list, `quota`, `retention` and `keys root status`, "+
+					"and repeat what is missing. If nothing is, run: ledgerlock clients --confirm %d", access.Number)
 			}
-			for _, holder := range holders {
-				if err := printJSON(cmd, holder); err != nil {
-					return err
-				}
-			}
-			return unrecorded
+			return errors.Join(err, unrecorded)
 		})
 	}
 	return cmd
 }
 
-func holdersTable(holders []admin.Holder) string {
-	var table table
-	table.row("NAME", "EXPIRES", "REVOKED", "RIGHTS")
+func (c *invocation) confirmAccess(access admin.Access, number uint64) error {
+	if !access.Unconfirmed {
+		return c.print(c.cmd, map[string]any{"confirmed": false}, "The cluster's access needs no confirmation.")
+	}
+	if number != access.Number {
+		return fmt.Errorf("nothing is confirmed, since the last change of access has the number %d, not %d: check `ledgerlock clients` again", access.Number, number)
+	}
+	if err := c.syncRegisterAfterChange(c.Admin().ConfirmAccess(c.ctx, number)); err != nil {
+		return err
+	}
+	return c.print(c.cmd, map[string]any{"confirmed": true}, "Confirmed. The cluster serves its clients.")
+}
+
+// listHolders prints the names as they come, a page at a time. Each page has the time-out.
+func (c *invocation) listHolders(prefix string) error {
+	const rowsAtOnce = 10_000 // The columns line up within so many.
+	var page []admin.Holder
+	first := true
+	flush := func() error {
+		c.timer.Stop() // A slow reader is no fault of the cluster's.
+		defer c.timer.Reset(c.timeout)
+		_, err := c.cmd.OutOrStdout().Write(formatHolders(page, c.json, first))
+		page, first = page[:0], false
+		return err
+	}
+	for h, err := range c.Admin().Holders(c.ctx, prefix) {
+		if page = append(page, h); err == nil && len(page) == rowsAtOnce {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+func formatHolders(holders []admin.Holder, asJSON, headings bool) []byte {
+	if asJSON {
+		var lines bytes.Buffer
+		for _, h := range holders {
+			_ = json.NewEncoder(&lines).Encode(h) // A Holder has nothing that can fail to encode.
+		}
+		return lines.Bytes()
+	}
+	var t table
+	if headings {
+		t.row("NAME", "EXPIRES", "REVOKED", "RIGHTS")
+	}
 	for _, h := range holders {
 		expires, revoked, rights := "-", "-", "unknown"
 		if h.Role != "" {
 			expires, rights = date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write}.Rights()
+		} else if h.Connected {
+			rights = "unknown, and it has connected"
 		}
 		if h.Revoked {
 			revoked = date(h.RevokedAt)
 		} else if h.MaybeRevoked {
 			revoked = date(h.RevokedAt) + ", but may have been enrolled again"
 		}
-		table.row(quote(h.Name), expires, revoked, rights)
+		t.row(quote(h.Name), expires, revoked, rights)
 	}
-	return strings.TrimSuffix(table.String(), "\n")
+	return []byte(t.String())
 }

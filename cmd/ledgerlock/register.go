@@ -73,6 +73,13 @@ func (c *invocation) syncRegisterAfterChange(failure error) error {
 	return failure
 }
 
+// noteAccess is syncRegister for a command that succeeds even if the copy can't be written.
+func (c *invocation) noteAccess() {
+	if err := c.syncRegister(c.cmd.Context()); err != nil {
+		note(c.cmd, "%v", err)
+	}
+}
+
 // inForce words the failure to record a change that the cluster has made.
 func inForce(unrecorded error) error {
 	return fmt.Errorf("the change is in force, but this command %w", unrecorded)

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
@@ -88,7 +87,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago, and every later revocation or change of settings that ca.register lacks.",
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
 					"parts": reportParts(r)},
@@ -97,6 +96,9 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			}
 			if err := r.Write(c.ctx, layout.dir, t); err != nil {
 				return err
+			}
+			if r.Access.NeedsConfirmation() && !options.Rehearsal {
+				note(cmd, "%s", confirmationNeeded(r.Access))
 			}
 			return layout.report(cmd, f, t)
 		})
@@ -114,8 +116,7 @@ func describeInherited(r *deploy.Restore) string {
 		text += fmt.Sprintf(" The file also has %s. If one of those was put in use later, name it with --use-root-key.",
 			strings.Join(r.SpareRootKeys, ", "))
 	}
-	text += fmt.Sprintf("\nIt will keep the %s that the backup has, and later ones that %s knows of. Repeat any other as soon as it runs.",
-		plural(len(m.ValuesUnder(pb.RevokedPrefix)), "revocation"), profile.RegisterDir)
+	text += "\n" + describeAccess(r.Access)
 	kept := admin.Retention{
 		Contents: time.Duration(m.Settings.ContentsRetentionMs) * time.Millisecond, History: time.Duration(m.Settings.HistoryRetentionMs) * time.Millisecond,
 	}

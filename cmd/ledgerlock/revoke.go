@@ -11,72 +11,121 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
 func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revoke {NAME | --list FILE}",
+		Use:   "revoke {NAME | --list FILE | --certificate PATH}",
 		Short: "Shut out a client, a named admin or an operator",
 		Long: `Revoke every certificate that has been enrolled under a name. It returns once no shard takes
 a new request from its holder, through any node. To let the name back in, enroll it with --readmit.
 A name that the register lacks is revoked too, but the command then fails, since it may be misspelt.
+--certificate takes the name from a profile or a certificate instead, or from each profile in a directory.
 
 A request that a client has made already may still commit: reconcile its objects to fence it.
 The first admin holds the CA's key, and can't be revoked. To shut out a node, use node remove.`,
 	}
 	f, list := addClientFlags(cmd), addListFlags(cmd)
 	namesake := cmd.Flags().Bool("namesake", false, "revoke a client that has the name of the first admin or of a machine, and only that client")
-	unregistered := cmd.Flags().Bool("unregistered", false, "expect names that the register lacks, such as those that the first release enrolled")
+	certificates := cmd.Flags().StringArray("certificate", nil, "revoke the holder of the profile or certificate at this `path`; may be repeated")
+	cmd.Flags().Bool("unregistered", false, "") // A script that has it must still revoke.
+	cobra.CheckErr(cmd.Flags().MarkDeprecated("unregistered", "and has no effect: use --certificate"))
+	cmd.MarkFlagsMutuallyExclusive("list", "certificate")
+	nameOrList := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(*certificates) > 0 {
+			return arguments()(cmd, args)
+		}
+		return nameOrList(cmd, args)
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.withClient(cmd, func(c *invocation) error {
-			names, err := list.names(cmd, args)
-			if err != nil {
+		return f.withClient(cmd, func(c *invocation) (err error) {
+			var names []string
+			roles := map[string]string{}
+			c.timer.Stop()
+			if len(*certificates) == 0 {
+				names, err = list.names(cmd, args)
+			} else if roles, err = c.holdersOf(*certificates); err == nil {
+				names = slices.Sorted(maps.Keys(roles))
+			}
+			if c.timer.Reset(c.timeout); err != nil {
 				return err
 			}
 			if err := c.checkRevocable(names, *namesake); err != nil {
 				return err
 			}
-			start, done := time.Now(), 0
-			for some := range slices.Chunk(names, 10_000) {
-				c.timer.Reset(c.timeout)
-				if err := c.Admin().RevokeNamesakes(c.ctx, some...); err != nil {
-					return c.syncRegisterAfterChange(fmt.Errorf("%w (%d of %d are in force)", err, done, len(names)))
-				}
-				if done += len(some); done < len(names) {
-					note(cmd, "of %d: %d revoked", len(names), done)
-				}
-			}
+			start := time.Now()
+			unknown, err := c.revoke(names, roles, *namesake)
 			took := time.Since(start).Round(time.Millisecond)
 			c.timer.Stop()
-			unrecorded := c.syncRegister(cmd.Context())
-			c.timer.Reset(c.timeout)
-			roles, unknown, err := c.rolesOf(names)
-			if err != nil && !*unregistered {
-				return fmt.Errorf("the revocation is in force, but its spelling could not be checked: %w", errors.Join(err, unrecorded))
-			}
-			// A client with a reserved name is from before the register, and that name is not misspelt.
-			suspect := func(name string) bool {
-				return !*namesake || !errors.Is(c.Admin().CheckRevocable(c.ctx, name), admin.ErrNotRevocable)
-			}
-			// Until a name has been registered, all are unknown, and failing would tell a misspelling from nothing.
-			if !*unregistered && len(roles) > 0 && slices.ContainsFunc(unknown, suspect) {
+			if err = c.syncRegisterAfterChange(err); len(unknown) > 0 {
 				return errors.Join(codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
-					"Every name has been revoked as it was given. For one that was enrolled offline elsewhere or by the first release, add --unregistered", someOf(unknown)), unrecorded)
-			}
-			if unrecorded != nil {
-				return inForce(unrecorded)
+					"Every name has been revoked as it was given. For one that has not connected since it was enrolled offline or by the first release, use --certificate", someOf(unknown)), err)
+			} else if err != nil {
+				return err
 			}
 			text := fmt.Sprintf("Revoked the %s %s.", cmp.Or(roles[names[0]], "client"), quote(names[0]))
-			if list.path != "" {
-				text = fmt.Sprintf("Revoked %d clients in %s.", done, took)
+			if list.path != "" || len(names) > 1 {
+				text = fmt.Sprintf("Revoked %d clients in %s.", len(names), took)
 			}
-			if len(unknown) > 0 {
-				note(cmd, "the cluster has never heard of %s. Check the spelling, unless it was enrolled offline or by the first release", someOf(unknown))
-			}
-			return f.print(cmd, map[string]any{"revoked": done, "seconds": took.Seconds(), "unknown": len(unknown)}, text)
+			return f.print(cmd, map[string]any{"revoked": len(names), "seconds": took.Seconds(), "unknown": 0}, text)
 		})
 	}
 	return cmd
+}
+
+// revoke revokes all the names, and returns those that may be misspelt. Roles has those of the names that need no check, and gets the others.
+func (c *invocation) revoke(names []string, roles map[string]string, namesake bool) (unknown []string, _ error) {
+	const atOnce = 20_000
+	done := 0
+	for some := range slices.Chunk(names, atOnce) {
+		c.timer.Reset(c.timeout)
+		holders, err := c.Admin().LookUp(c.ctx, some...)
+		if err == nil {
+			err = c.Admin().RevokeNamesakes(c.ctx, some...)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w (%d of %d are known to be in force)", err, done, len(names))
+		}
+		for _, h := range holders {
+			if h.Role != "" {
+				roles[h.Name] = h.Role
+			}
+			// A client with a reserved name is from before the register, and that name is not misspelt.
+			if roles[h.Name] == "" && !h.Connected && (!namesake || !errors.Is(c.Admin().CheckRevocable(c.ctx, h.Name), admin.ErrNotRevocable)) {
+				unknown = append(unknown, h.Name)
+			}
+		}
+		if done += len(some); done < len(names) {
+			note(c.cmd, "of %d: %d revoked", len(names), done)
+		}
+	}
+	return unknown, nil
+}
+
+// holdersOf returns the roles of the holders of the certificates at some paths, by name.
+func (c *invocation) holdersOf(paths []string) (map[string]string, error) {
+	p, err := c.loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	files, err := enrolment.Certificates(paths)
+	if err != nil {
+		return nil, err
+	}
+	roles := map[string]string{}
+	for _, file := range files {
+		who, err := enrolment.HolderIn(file, p.Credentials.CA)
+		if err != nil {
+			return nil, err
+		}
+		if !who.Revocable() {
+			return nil, fmt.Errorf("%s is the certificate of %s, who %w. Nothing has changed", file, who, admin.ErrNotRevocable)
+		}
+		roles[who.Name] = string(who.Role)
+	}
+	return roles, nil
 }
 
 // checkRevocable looks at all names before any is revoked.
@@ -95,21 +144,6 @@ func (c *invocation) checkRevocable(names []string, namesake bool) error {
 		return fmt.Errorf("%w. Nothing has changed. If a client has that name too, --namesake revokes it alone", err)
 	}
 	return err
-}
-
-// rolesOf returns the roles that the register has, and those of the names that it lacks.
-func (c *invocation) rolesOf(names []string) (roles map[string]string, unknown []string, err error) {
-	holders, err := c.Admin().Clients(c.ctx, "")
-	if err != nil {
-		return nil, nil, err
-	}
-	roles = map[string]string{}
-	for _, h := range holders {
-		if h.Role != "" {
-			roles[h.Name] = h.Role
-		}
-	}
-	return roles, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return roles[name] != "" }), nil
 }
 
 func someOf(names []string) string {

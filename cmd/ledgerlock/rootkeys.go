@@ -87,6 +87,7 @@ func rootUseCommand() *cobra.Command {
 				return err
 			}
 			warn(deploy.NoteRootKey(profile, id, time.Now()))
+			c.noteAccess()
 			return f.print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
 		})
 	}

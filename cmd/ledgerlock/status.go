@@ -24,7 +24,9 @@ It exits 0 only if every shard serves and every replica has joined.`,
 	f := addClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
 	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor or a broken link included: use it before stopping a machine")
-	good := func(s *admin.Status) bool { return s.Healthy() && (!*strict || len(s.Problems()) == 0) }
+	good := func(s *admin.Status) bool {
+		return s.Healthy() && (!*strict || len(s.Problems()) == 0 && !s.AccessUnconfirmed)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
 			f.timeout = *wait
@@ -102,6 +104,9 @@ func describeStatus(s *admin.Status) string {
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
 	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
+	if s.AccessUnconfirmed {
+		text += "\n\nThe cluster was restored, and serves only admin.toml until its access is confirmed. Run: ledgerlock clients"
+	}
 	if s.UpgradeUnfinished {
 		text += "\n\nThe upgrade is not finished, so this release's protections are off. Once every machine runs it, run: ledgerlock finish-upgrade"
 	}

@@ -1,8 +1,6 @@
 # With the revocations full, a loss can't be accepted
 
-Status: open
-
-Known issue: If an earlier release filled the map's 4 MiB with revocations, to within about 50 bytes, `accept-loss` refuses for lack of room. Restore the whole cluster instead, which makes room. This release's `revoke` always leaves room.
+Status: fixed
 
 ## Who found it
 
@@ -16,13 +14,13 @@ The map's values were within a few bytes of their limit. `accept-loss` dropped t
 
 A new epoch serves only once the map holds its release, which the control group refused. Each try reported progress, which restarts the time-out.
 
-## Fix
+## The first fix
 
-`revoke` and the register now leave 64 KiB free, so only a map that an earlier release has filled gets here. `accept-loss` then refuses before it changes anything, and a refusal that lasts reaches the time-out.
+`revoke` and the register left 64 KiB free, so only a map that an earlier release had filled got here. `accept-loss` then refused before it changed anything, and a refusal that lasted reached the time-out.
 
-`restore` gives such a map a higher limit, with the setting `spare_room`. Earlier releases would apply entries differently under it, and can't: they refuse a folder whose map has that field, and the control group refuses their `node add`.
+`restore` gave such a map a higher limit, with the setting `spare_room`. Earlier releases would apply entries differently under it, and can't: they refuse a folder whose map has that field, and the control group refuses their `node add`.
 
-## Why the rest can't be fixed
+## Why that left the rest
 
 Every release lets a new epoch serve only once a value holds its release, and refuses any change that leaves the values over 4 MiB. So some value must shrink, or the replicas must apply that change by another rule.
 
@@ -31,10 +29,12 @@ Every release lets a new epoch serve only once a value holds its release, and re
 - Another rule, such as `spare_room` or a release kept outside the values, makes the control group's replicas differ if one of them runs an earlier release, now or after a downgrade.
   Only a new feature level or a folder with that setting shuts such a node out. The first needs an answer from every node, which a loss has often silenced, and the second is what `restore` writes.
 
+## Fix
+
+Feature level 2 is that new level. The change that raises it moves the register and the revocations into the [access log](../access-log.md), and needs no room. A restore does the same to an older backup's map, and never sets `spare_room`.
+A map from the first release may have no room even to record that every node has reached the level, so `finish-upgrade` then records that in the same change.
+Until the upgrade is finished, `accept-loss` still refuses such a map, and says to finish it.
+
 ## Tests
 
-`scenario.TestAFullMapRefusesALossBeforeItsShardIsDropped` and `scenario.TestAMapThatIsFullOfRevocationsIsRestored` failed before. The last step of the first is expected to fail.
-
-## Cost
-
-One more read of the map before a loss is accepted. A cluster that is restored from a full map can't go back to an earlier release.
+`scenario.TestFinishingTheUpgradeMakesRoomForALoss` and `scenario.TestAMapThatIsFullOfRevocationsIsRestored`.

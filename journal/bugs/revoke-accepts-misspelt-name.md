@@ -1,6 +1,6 @@
 # `revoke` exits 0 for a misspelt name
 
-Status: open
+Status: fixed
 
 **Found by:** A reading of the project's own journal.
 
@@ -8,14 +8,15 @@ Status: open
 
 **Cause.** The register lacks the names that the first release enrolled, or that were enrolled offline elsewhere. So an unknown name may be a real one, and the command took it for one.
 
-**Fix.** It still revokes every name, so that no script leaves a real one in, and then fails with `not_found` unless `--unregistered` is given. It also fails if it can't read the register. A guess by spelling was rejected: on a numbered fleet, every name is one letter from another.
+**The first fix.** It revoked every name, so that no script left a real one in, and then failed with `not_found`, unless `--unregistered` was given or the register was empty. A guess by spelling was rejected: on a numbered fleet, every name is one letter from another.
+We made it fail on an empty register too, and took that back, since each `revoke` in a first-release user's script then exited 1, for a real name as for a misspelt one. We argued that the two are the same input.
 
-**Attempt.** We made it fail on an empty register too, and took that back. Each `revoke` in a first-release user's script then exited 1, for a real name as for a misspelt one, and a script that stops at an error would have left its later names in.
+**Fix.** They need not be. A node now records each name that connects while the register lacks it, and `--certificate` takes a name from a certificate that the CA has issued. So exit 0 always means that the name was issued, and any other name is revoked and then fails.
+The record of a connection has no rights. With the certificate's rights it would have ended a second certificate of the first release with the same name and other prefixes, as narrowing does.
+`--unregistered` is still parsed, and does nothing: a script that has it would otherwise stop with a usage error before it had revoked anyone.
 
-**Why the rest can't be fixed.** Nothing records the names that the first release enrolled, so a misspelt one and a real one are the same input. While the register is empty, failing would break every script of that release and catch nothing.
+**What remains.** A slip that spells another real name.
 
-**Tests.** `e2e.TestRevokingAMisspeltNameFails` failed before. `e2e.TestMisspellingANameOfTheFirstReleaseFails` is expected to fail.
+**Tests.** `e2e.TestRevokingAMisspeltNameFails` and `scenario.TestANameIsRegisteredWhenItFirstConnects`.
 
-**Cost.** A script that revokes names which the register lacks needs the flag.
-
-Known issue: `revoke` can't check the spelling of a name that only the first release enrolled. With `--unregistered`, or while the register is empty, it only warns of a misspelling. Enroll those names again, which registers them.
+**Cost.** A script fails, after revoking, for a name that the register lacks and that has not connected since the upgrade was finished.

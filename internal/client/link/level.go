@@ -33,7 +33,12 @@ func (p *Pool) UseLevel(ctx context.Context, level uint32) error {
 		if err := status.CheckLevel(level); err != nil {
 			return err
 		}
-		if change := m.UseLevel(level); change != nil {
+		change := m.UseLevel(level)
+		if change == nil && m.RoomForNames() < 0 && status.Map.GetVersion() == m.Version {
+			// Revocations may have left no room to record the level as reached. Every node has just shown it, and using it makes room.
+			change = &pb.MapChange{IfVersion: new(m.Version), Values: pb.LevelValues(level)}
+		}
+		if change != nil {
 			if _, err := p.ChangeMap(ctx, change); err == nil {
 				return nil
 			}

@@ -109,6 +109,8 @@ type Restore struct {
 	LastSeen *pb.ClusterMap
 	// Noted has the addresses that a status has shown the admin, or that it has moved machines to.
 	Noted *pb.ClusterMap
+	// Access is the newest that is left.
+	Access *rescue.Access
 	// SpareRootKeys are the IDs of the keys in the file that the backup does not need.
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
@@ -121,8 +123,6 @@ type Restore struct {
 	tag          string
 	registrar    *enrolment.Registrar
 	newCluster
-	// setsRetention is set if the admin has named a retention.
-	setsRetention bool
 }
 
 // RestoreOptions are an admin's choices for a restore.
@@ -146,7 +146,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
-	if r.registrar, err = enrolment.OpenRegistrar(admin, nil); err != nil {
+	if r.registrar, err = enrolment.OpenRegistrar(admin, func(string, ...any) {}); err != nil {
 		return nil, err
 	}
 	if r.rootKeys, err = profile.ParseSecret(o.RootKeysPath, folder.ParseRootKeys); err != nil {
@@ -171,7 +171,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		}
 		r.Censuses = append(r.Censuses, census)
 	}
-	if err := r.registrar.CarrySettings(r.Backup.Map); err != nil {
+	if err := r.gatherAccess(); err != nil {
 		return nil, err
 	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {
@@ -181,7 +181,6 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 		return nil, err
 	}
 	settings := r.Backup.Map.Settings
-	r.setsRetention = o.ContentsRetention != nil || o.HistoryRetention != nil
 	if o.Topology != nil {
 		r.takeSettings(o.Topology)
 	}
@@ -200,8 +199,8 @@ func (r *Restore) takeSettings(t *topology.Topology) {
 	s.RotateEveryMs = cmp.Or(t.RotateEvery.Milliseconds(), s.RotateEveryMs)
 	s.ElectionTimeoutMs = cmp.Or(t.ElectionTimeout.Milliseconds(), s.ElectionTimeoutMs)
 	lengthen := func(millis *int64, to topology.Duration) {
-		if longer := enrolment.LongerRetention(*millis, to.Milliseconds()); to.Given() && longer != *millis {
-			*millis, r.setsRetention = longer, true
+		if to.Given() {
+			*millis = pb.LongerRetention(*millis, to.Milliseconds())
 		}
 	}
 	lengthen(&s.ContentsRetentionMs, t.ContentsRetention)
@@ -229,7 +228,7 @@ func (r *Restore) chooseRootKey(admin *profile.Profile, o RestoreOptions) error 
 	if o.UseRootKey != "" && r.rootKeys.Named(o.UseRootKey) == nil { // The argument may be the key itself, so it is not shown.
 		return fmt.Errorf("--use-root-key is not the ID of any key in %s", o.RootKeysPath)
 	}
-	later := r.laterRootKey(admin, o.RootKeysPath)
+	later := r.loggedRootKey(r.laterRootKey(admin, o.RootKeysPath), o.RootKeysPath)
 	if r.Backup.RootKey = cmp.Or(o.UseRootKey, later, r.backedUpKey, r.rootKeys[0].ID()); o.UseRootKey != "" {
 		r.RootKeyDoubt = nil
 	}
@@ -294,8 +293,7 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		r.registrar.CarryOver(c.clusterMap)
-		if err := rescue.MakeRestoredRoom(c.clusterMap); err != nil {
+		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
 			return c, err
 		}
 		for _, shard := range c.clusterMap.Shards[1:] {
@@ -305,15 +303,6 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 				if err = cmp.Or(context.Cause(ctx), err); err != nil {
 					return c, err
 				}
-			}
-		}
-		if c.issuer.CA.Rehearsal() == "" {
-			var chosen *pb.ClusterMap
-			if r.setsRetention {
-				chosen = c.clusterMap
-			}
-			if err := r.registrar.HandOn(ctx, adminPath, chosen); err != nil {
-				return c, err
 			}
 		}
 		// The note comes before the profile, which may be used to restore this backup again. It is dated no later than what it is made from.

@@ -114,11 +114,14 @@ func (e *Enrolment) profile(name string) (*profile.Profile, error) {
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
+	if err := e.Registrar.lookUp(ctx, []string{name}); err != nil {
+		return err
+	}
 	p, err := e.profile(name)
 	if err != nil {
 		return err
 	}
-	if err := e.checkPrefixes([]string{name}); err != nil {
+	if err := e.checkPrefixes(ctx, []string{name}); err != nil {
 		return err
 	}
 	old, err := earlierProfile(path, p)

@@ -18,7 +18,10 @@ const profileSuffix = ".toml"
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
-	if err := cmp.Or(e.checkApart(names), e.checkPrefixes(names)); err != nil {
+	if err := cmp.Or(e.checkApart(names), e.checkPrefixes(ctx, names)); err != nil {
+		return err
+	}
+	if err := e.Registrar.lookUp(ctx, names); err != nil {
 		return err
 	}
 	certificates := make([]pki.Identity, len(names))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // renewable returns the credentials in a certificate that may be renewed. One of the former CA may be a thief's work,
@@ -19,7 +18,12 @@ func (r *Registrar) renewable(ca *pki.CA, der []byte) (*pki.Credentials, error) 
 	if err != nil || !ca.FormerIssued(cert) || id.Role == pki.Anchor {
 		return pki.NewCredentials(ca, der, nil)
 	}
-	entry, known := register.Lookup(r.known, id.Name)
+	all, err := r.wholeCopy()
+	if err != nil {
+		return nil, err
+	}
+	entry := all.Lookup(id.Name)
+	known := entry.Role != ""
 	switch {
 	case id.Role == pki.Node || id.Role == pki.Signer:
 		return nil, fmt.Errorf("a new certificate for %s would shut out the former CA's clients: keys ca retire makes it", id)

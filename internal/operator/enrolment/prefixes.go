@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // A prefix is plain text, so fleet/a1 covers fleet/a10 too. Many prefixes rightly end without a separator, as an
@@ -18,12 +18,14 @@ import (
 var trailingNumber = regexp.MustCompile(`[0-9]*$`)
 
 // checkPrefixes refuses the prefixes that would give these names the objects of other clients, now or later.
-func (e *Enrolment) checkPrefixes(names []string) error {
+func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 	if e.OpenPrefix {
 		return nil
 	}
 	for _, pattern := range slices.Concat(e.Read, e.Write) {
-		if other := e.longerWord(pattern); other != "" {
+		if other, err := e.longerWord(ctx, pattern); err != nil {
+			return err
+		} else if other != "" {
 			return errOpenPrefix(pattern, other)
 		}
 		// In a list, a pattern is about each client only where it has the client's name.
@@ -58,16 +60,9 @@ func endsWithClient(prefix, name string, writes bool) bool {
 }
 
 // longerWord returns an enrolled prefix that goes on with the number or the word with which this one ends, if there is one.
-func (e *Enrolment) longerWord(prefix string) string {
+func (e *Enrolment) longerWord(ctx context.Context, prefix string) (string, error) {
 	if e.Registrar == nil || !proof.CutsWord(prefix, prefix+"0") && !proof.CutsWord(prefix, prefix+"a") {
-		return ""
+		return "", nil
 	}
-	for _, holder := range register.All(e.Registrar.known) {
-		for _, other := range slices.Concat(holder.Read, holder.Write) {
-			if proof.CutsWord(prefix, other) {
-				return other
-			}
-		}
-	}
-	return ""
+	return e.Registrar.cutBy(ctx, prefix)
 }

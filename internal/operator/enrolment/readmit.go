@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // This file decides what a new certificate means for a name's earlier ones. Enrolling never ends a certificate,
@@ -19,9 +18,8 @@ func (e *Enrolment) revocation(name string) (number uint64, stands bool) {
 	if e.Registrar == nil {
 		return 0, false
 	}
-	entry, _ := register.Lookup(e.Registrar.known, name)
-	number = e.Registrar.known.Revoked(name)
-	return number, number > entry.Enrolled
+	entry := e.Registrar.entry(name)
+	return entry.Revoked, entry.Revoked > entry.Enrolled
 }
 
 // online reports whether the revocations are the cluster's own, and up to date.
@@ -48,7 +46,7 @@ func (e *Enrolment) checkNotEnded(p, old *profile.Profile) error {
 	if old == nil || e.Registrar == nil {
 		return nil
 	}
-	if id := &old.Credentials.Identity; !e.revoked(*id) && register.Superseded(e.Registrar.known, id) && p.Credentials.Identity.Covers(*id) {
+	if id := &old.Credentials.Identity; !e.revoked(*id) && e.Registrar.entry(id.Name).Supersedes(id) && p.Credentials.Identity.Covers(*id) {
 		return fmt.Errorf("%q has been given fewer rights, and these would let its ended profile back in: "+
 			"leave it out, or revoke the name first, and then enroll it with --readmit", id.Name)
 	}
@@ -84,8 +82,8 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 		return fmt.Errorf("%q has been revoked: leave it out, or add --readmit to let it back in", id.Name)
 	}
 	var earlier []pki.Identity
-	if entry, ok := register.Lookup(e.Registrar.known, id.Name); ok {
-		earlier = append(earlier, entry)
+	if entry := e.Registrar.entry(id.Name); entry.Role != "" {
+		earlier = append(earlier, entry.Identity)
 	}
 	if old != nil {
 		earlier = append(earlier, old.Credentials.Identity)

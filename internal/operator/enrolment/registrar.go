@@ -3,10 +3,9 @@ package enrolment
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -19,28 +18,36 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-const (
-	// maxRegister leaves most of the map's room for revocations.
-	maxRegister = 1 << 20
-	// maxPush is about the size of one change of the map.
-	maxPush = 64 << 10
-)
+// namesAtOnce is how many names may take one time-out to be looked up or recorded.
+const namesAtOnce = 20_000
 
 // Registrar keeps the cluster's register and the first admin's copy of it in step.
+//
+// The copy is two files. One has the cluster's access log, and only grows (logcopy.go). The other has the entries that are in no
+// access log yet (mapcopy.go): those of certificates that were issued offline, and all of them until an upgrade is finished.
 type Registrar struct {
-	admin    *profile.Profile
-	pool     *link.Pool // This is nil if the cluster is not asked.
-	timeout  time.Duration
-	note     func(format string, args ...any)
-	known    *pb.ClusterMap // This has all that either copy holds. Only its values are set.
-	settings *pb.ClusterMap // These are the latest that the cluster has shown, or nil.
-	unsaved  error          // This is why the admin's copy could not be written at the last change.
+	admin   *profile.Profile
+	pool    *link.Pool // This is nil if the cluster is not asked.
+	timeout time.Duration
+	note    func(format string, args ...any)
+
+	cluster  *pb.ClusterMap  // This is the map of the last exchange, or nil.
+	inLog    *register.Table // This has what the access log says of the names that have been looked up.
+	inMap    *pb.ClusterMap  // This has the entries that are in no access log. Only its values are set.
+	settings *pb.ClusterMap  // These are the latest that the cluster has shown, or nil.
+	unsaved  error           // This is why the admin's copy could not be written at the last change.
+	// wholeCopy reads all of the admin's copy, at most once.
+	wholeCopy func() (*register.Table, error)
 }
 
-// OpenRegistrar reads the admin's copy. Note is told of trouble that need not stop the command.
+// OpenRegistrar opens the admin's copy. Note is told of trouble that need not stop the command.
 func OpenRegistrar(admin *profile.Profile, note func(format string, args ...any)) (*Registrar, error) {
-	r := &Registrar{admin: admin, note: note, known: new(pb.ClusterMap)}
-	return r, r.readCopy()
+	r := &Registrar{admin: admin, note: note, inLog: register.NewTable(), inMap: new(pb.ClusterMap)}
+	r.wholeCopy = sync.OnceValues(func() (*register.Table, error) {
+		all := register.TableOf(r.inMap)
+		return all, r.readLogCopy(func(change *pb.AccessChange, _ []byte, _ *pb.AccessState) { all.Apply(change) })
+	})
+	return r, r.readMapCopy()
 }
 
 // Connect exchanges news with the cluster, now and at each later change. Each exchange may take the time-out.
@@ -57,13 +64,74 @@ func (r *Registrar) Close() {
 	}
 }
 
-func (r *Registrar) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
+// bounded gives a step the time-out.
+func (r *Registrar) bounded(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
+	defer cancel()
+	return step(ctx)
 }
 
-// record adds certificates to both copies.
+// hasLog reports whether the cluster is asked, and has an access log.
+func (r *Registrar) hasLog() bool { return r.cluster.LevelInUse() >= register.Level }
+
+// entry returns what is known of a name that has been looked up. Any goroutine may call it.
+func (r *Registrar) entry(name string) register.Entry {
+	return r.inLog.Lookup(name).Join(register.InMap(r.inMap, name))
+}
+
+// lookUp learns what the access log says of some names: from the cluster, or else from the admin's copy.
+func (r *Registrar) lookUp(ctx context.Context, names []string) error {
+	if r.pool == nil {
+		return r.lookUpInCopy(names)
+	}
+	if !r.hasLog() {
+		return nil
+	}
+	for some := range slices.Chunk(names, namesAtOnce) {
+		err := r.bounded(ctx, func(ctx context.Context) error {
+			found, err := r.pool.LookUp(ctx, r.cluster, some)
+			if err == nil {
+				for e := range found.Entries("", "") {
+					r.inLog.Add(e)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutBy is register.Table.CutBy on all that is known.
+func (r *Registrar) cutBy(ctx context.Context, prefix string) (other string, err error) {
+	if !r.hasLog() {
+		all, err := r.wholeCopy()
+		return all.CutBy(prefix), err
+	}
+	err = r.bounded(ctx, func(ctx context.Context) error {
+		reply, err := r.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CutBy{CutBy: prefix}})
+		other = reply.GetPrefix()
+		return err
+	})
+	return other, err
+}
+
+// record adds certificates, whose names have been looked up, to both copies.
 func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) error {
-	r.known.Values = register.With(r.known.Values, register.Add(r.known, certificates))
+	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool { return r.inLog.Lookup(id.Name).Includes(register.Entry{Identity: id}) })
+	if r.hasLog() {
+		entries := make([]register.Entry, len(certificates))
+		for i, id := range certificates {
+			entries[i].Identity = id
+		}
+		if err := r.send(ctx, entries); err != nil {
+			return err
+		}
+	} else {
+		r.inMap.Values = register.With(r.inMap.Values, register.Add(r.inMap, certificates))
+	}
 	if r.pool != nil {
 		if err := r.exchange(ctx); err != nil {
 			return err
@@ -77,47 +145,41 @@ func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) err
 	return nil
 }
 
+// send adds entries to the cluster's access log.
+func (r *Registrar) send(ctx context.Context, entries []register.Entry) error {
+	for some := range slices.Chunk(entries, namesAtOnce) {
+		err := r.bounded(ctx, func(ctx context.Context) error {
+			_, err := r.pool.Record(ctx, slices.Values(some))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendLacking adds to the cluster's access log those of a table's entries that it lacks.
+func (r *Registrar) sendLacking(ctx context.Context, t *register.Table) error {
+	names := make([]string, 0, t.Len())
+	for e := range t.Entries("", "") {
+		names = append(names, e.Name)
+	}
+	if err := r.lookUp(ctx, names); err != nil {
+		return err
+	}
+	return r.send(ctx, slices.Collect(r.inLog.Lacking(t.Entries("", ""))))
+}
+
 // Unsaved says why the admin's copy lacks what the last exchange has shown, or returns nil.
 func (r *Registrar) Unsaved() error { return r.unsaved }
 
-// exchange gives the cluster what it lacks, and takes what it has.
+// exchange gives the cluster the entries that are in no access log, and takes its map.
 func (r *Registrar) exchange(ctx context.Context) error {
-	ctx, cancel := r.bounded(ctx)
-	defer cancel()
-	m, err := r.pool.ChangeMap(ctx, new(pb.MapChange))
-	for err == nil {
-		missing := register.Missing(m, r.known)
-		change := &pb.MapChange{IfVersion: new(m.Version), Values: fitting(m, missing)}
-		if len(change.Values) == 0 {
-			if len(missing) > 0 {
-				r.note("the cluster's register is full, so only %s knows of the newest names", profile.RegisterDir)
-			}
-			r.settings = settingsOf(m)
-			r.known.Values = register.With(slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return !register.Owns(v) }), missing)
-			return nil
-		}
-		// A refusal comes with the map. If that is newer, another change got in first, or the first copy of this one.
-		if m, err = r.pool.ChangeMap(ctx, change); m.GetVersion() > *change.IfVersion {
-			err = nil
-		}
+	if err := r.bounded(ctx, r.exchangeMaps); err != nil || !r.hasLog() {
+		return err
 	}
-	return err
-}
-
-// fitting returns as many values as one change takes, and the register has room for.
-func fitting(m *pb.ClusterMap, values []*pb.Value) (some []*pb.Value) {
-	room, size := maxRegister-(&pb.ClusterMap{Values: m.ValuesUnder(register.Prefix)}).SizeVT(), 0
-	room = min(room, m.RoomForNames())
-	for _, v := range values {
-		growth := 0
-		if register.IsPage(v) {
-			growth = len(v.Data) - len(m.Value(v.Name))
-		}
-		if size+v.SizeVT() <= maxPush && growth <= max(room, 0) {
-			some, size, room = append(some, v), size+v.SizeVT()+4, room-growth
-		}
-	}
-	return some
+	return r.sendLacking(ctx, register.TableOf(r.inMap))
 }
 
 // copyPath is empty for any profile but the first admin's file.
@@ -128,29 +190,12 @@ func (r *Registrar) copyPath() string {
 	return filepath.Join(filepath.Dir(r.admin.Path), profile.RegisterDir, r.admin.Credentials.CA.FileTag())
 }
 
-func (r *Registrar) readCopy() error {
-	const maxCopy = 64 << 20
-	path, saved := r.copyPath(), new(pb.ClusterMap)
-	data, err := profile.ReadFile(path, maxCopy)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := register.Unpack(data, saved); err != nil {
-		return fmt.Errorf("%s is damaged (%w): delete it, and the cluster's copy will replace it", path, err)
-	}
-	r.known.Values = register.With(r.known.Values, register.Missing(r.known, saved))
-	return nil
-}
-
-// writeCopy keeps what other commands have written meanwhile.
-func (r *Registrar) writeCopy(ctx context.Context) error {
-	path := r.copyPath()
-	if path == "" || len(r.known.Values) == 0 && r.settings == nil {
+// withCopy writes to the admin's copy, if there is one, under its lock.
+func (r *Registrar) withCopy(ctx context.Context, write func(host.Dir) error) error {
+	if r.copyPath() == "" {
 		return nil
 	}
-	dir, err := host.OpenUsersDir(filepath.Dir(path))
+	dir, err := host.OpenUsersDir(filepath.Dir(r.copyPath()))
 	if err != nil {
 		return err
 	}
@@ -162,42 +207,52 @@ func (r *Registrar) writeCopy(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	if err := r.readCopy(); err != nil {
-		return err
-	}
-	name := filepath.Base(path)
-	return errors.Join(host.WriteUsersFile(dir, name, name+".tmp", register.Pack(r.known)), r.writeSettings(dir))
+	return write(dir)
 }
 
-// CarryOver adds to a restored cluster's map the revocations and entries that are newer than its backup.
-func (r *Registrar) CarryOver(m *pb.ClusterMap) {
-	for some := fitting(m, register.Missing(m, r.known)); len(some) > 0; some = fitting(m, register.Missing(m, r.known)) {
-		m.Values = register.With(m.Values, some)
+// writeCopy keeps what other commands have written meanwhile.
+func (r *Registrar) writeCopy(ctx context.Context) error {
+	if len(r.inMap.Values) == 0 && r.settings == nil {
+		return nil
 	}
+	return r.withCopy(ctx, func(dir host.Dir) error {
+		if !r.hasLog() {
+			return errors.Join(r.writeMapCopy(dir), r.writeSettings(dir))
+		}
+		if err := r.updateLogCopy(ctx, dir); err != nil {
+			return err
+		}
+		return errors.Join(r.dropMapCopy(dir), r.writeSettings(dir))
+	})
 }
 
-// HandOn puts the admin's copy, with its settings, beside a restored cluster's profile, which may be used for the next restore.
-// Chosen is that cluster's map if the admin has given it other settings, or else nil.
-func (r *Registrar) HandOn(ctx context.Context, adminPath string, chosen *pb.ClusterMap) (err error) {
-	heir := Registrar{admin: &profile.Profile{Path: adminPath, Credentials: r.admin.Credentials}, known: r.known}
+// HandOn puts a restored cluster's access log beside its profile, which may be used for the next restore.
+// The machines that were last seen go with it, since they must not run beside that either.
+func (r *Registrar) HandOn(ctx context.Context, adminPath string, changes [][]byte) (err error) {
+	heir := Registrar{admin: &profile.Profile{Path: adminPath, Credentials: r.admin.Credentials}}
 	if heir.settings, err = r.readSettings(); err != nil {
 		return err
 	}
-	if old := heir.settings; chosen != nil { // The old machines must still not run beside the next restore.
-		heir.settings = settingsOf(chosen)
-		heir.settings.Nodes, heir.settings.Anchors = slices.Concat(old.Nodes, chosen.Nodes), slices.Concat(old.Anchors, chosen.Anchors)
-	}
-	return heir.writeCopy(ctx)
+	return heir.withCopy(ctx, func(dir host.Dir) error {
+		return errors.Join(register.WriteFile(dir, heir.logName(), changes), heir.writeSettings(dir))
+	})
 }
 
 // renewed notes the new expiry of those certificates whose names have an entry.
 func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) error {
-	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool {
-		entry, ok := register.Lookup(r.known, id.Name)
-		return !ok || !id.Revocable() || id.Enrolled != entry.Enrolled || !entry.Covers(id)
-	})
+	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool { return !id.Revocable() })
 	if len(certificates) == 0 {
 		return nil
 	}
-	return r.record(ctx, certificates)
+	names := make([]string, len(certificates))
+	for i, id := range certificates {
+		names[i] = id.Name
+	}
+	if err := r.lookUp(ctx, names); err != nil {
+		return err
+	}
+	return r.record(ctx, slices.DeleteFunc(certificates, func(id pki.Identity) bool {
+		entry := r.entry(id.Name)
+		return entry.Role == "" || id.Enrolled != entry.Enrolled || !entry.Covers(id)
+	}))
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Beside its copy of the register, the first admin keeps the settings, quotas and addresses of the newest map that it has seen,
-// since a backup can't know of later ones.
+// Beside its copy of the register, the first admin keeps the machines of the newest map that it has seen, since a backup can't know
+// of later ones. With them go the settings and quotas, which count only for a cluster that has no access log yet.
 
 const settingsSuffix = ".settings"
 
@@ -28,11 +28,11 @@ func settingsOf(m *pb.ClusterMap) *pb.ClusterMap {
 
 // NoteMap keeps that part of a map which the cluster has shown, if the profile is the first admin's.
 func NoteMap(ctx context.Context, admin *profile.Profile, m *pb.ClusterMap) error {
-	r := &Registrar{admin: admin, known: new(pb.ClusterMap), settings: settingsOf(m)}
+	r := &Registrar{admin: admin, inMap: new(pb.ClusterMap), settings: settingsOf(m)}
 	if saved, err := r.readSettings(); err == nil && !later(m, saved) {
 		return nil
 	}
-	return r.writeCopy(ctx)
+	return r.withCopy(ctx, r.writeSettings)
 }
 
 // Machines returns a map with the nodes and anchors that were last seen, if any.
@@ -78,16 +78,8 @@ func (r *Registrar) CarrySettings(m *pb.ClusterMap) error {
 		return err
 	}
 	s := m.Settings
-	s.ContentsRetentionMs = LongerRetention(s.ContentsRetentionMs, saved.Settings.GetContentsRetentionMs())
-	s.HistoryRetentionMs = LongerRetention(s.HistoryRetentionMs, saved.Settings.GetHistoryRetentionMs())
+	s.ContentsRetentionMs = pb.LongerRetention(s.ContentsRetentionMs, saved.Settings.GetContentsRetentionMs())
+	s.HistoryRetentionMs = pb.LongerRetention(s.HistoryRetentionMs, saved.Settings.GetHistoryRetentionMs())
 	m.Values = register.With(slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.QuotaPrefix) }), saved.Values)
 	return nil
-}
-
-// LongerRetention compares retentions, of which 0 is for ever.
-func LongerRetention(a, b int64) int64 {
-	if a == 0 || b == 0 {
-		return 0
-	}
-	return max(a, b)
 }

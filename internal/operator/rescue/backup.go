@@ -106,6 +106,11 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
 		}
 	}
+	// By now each node that only offers its disk has opened that, and read its rows of the control group.
+	written = append(written, AccessFile)
+	if err := a.saveAccess(ctx, dir, v, scope.Salvage); err != nil {
+		return err
+	}
 	if v, err = a.lookAt(ctx, shards...); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 func sameLayout(a, b *pb.ClusterMap) bool {
 	layout := func(m *pb.ClusterMap) *pb.ClusterMap {
 		m = m.CloneVT()
-		m.Version, m.Values = 0, slices.DeleteFunc(m.Values, register.Owns)
+		m.Version, m.Access, m.Values = 0, nil, slices.DeleteFunc(m.Values, register.Owns)
 		return m
 	}
 	return a.Version == b.Version || layout(a).EqualVT(layout(b))

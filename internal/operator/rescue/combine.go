@@ -53,7 +53,10 @@ func Combine(dir, one, other host.Dir) (err error) {
 		}
 		b.Parts = append(b.Parts, part)
 	}
-	written = append(written, backup.Manifest)
+	written = append(written, AccessFile, backup.Manifest)
+	if err := combineAccess(dir, newer, older); err != nil {
+		return err
+	}
 	return backup.SaveManifest(dir, b)
 }
 

@@ -69,7 +69,7 @@ func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 		}
 		if err := checkRoom(m); err != nil {
 			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
-				"Restore the cluster instead, which makes room", err)
+				"Finish the upgrade, which takes them out of the map, or else restore the cluster", err)
 		}
 		if p.endSplit != nil { // The plan is then made again, for the newer map.
 			if m, err := a.changeLayout(ctx, p.planned, p.endSplit); err != nil && m.GetVersion() <= p.endSplit.GetIfVersion() {
@@ -288,7 +288,7 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 		return nil
 	}
 	promises := pb.CarryOver(record.Promises, m.FirstPromises(node.Id))
-	if set.Store(m.Version, promises); !stored.Wait(ctx, host.Forever) {
+	if set.Store(m.Roster(node.Id), promises); !stored.Wait(ctx, host.Forever) {
 		return context.Cause(ctx)
 	}
 	a.Progress(fmt.Sprintf("the anchors of %s hold its replica's deletion", node.Name))

@@ -65,7 +65,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	if err := CheckWhole(b); err != nil {
 		return nil, err
 	}
-	return m, MakeRestoredRoom(m)
+	return m, nil
 }
 
 // CheckWhole makes sure that a backup's parts cover every hash.

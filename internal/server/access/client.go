@@ -3,7 +3,7 @@
 // A call must be permitted by its caller's certificate (permit.go), pass the revocations (revoked.go), and fit its name's
 // share of the node (quota.go). Only admins learn what has halted a shard (alarm.go). Connected clients are told
 // of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
-// A slow node sends its clients away (slow.go).
+// A slow node sends its clients away (slow.go). Names that the register lacks are recorded as they connect (connected.go).
 //
 // A node has one Clients, which any goroutine may use. A Client's Admit and Replying run on its event loop.
 package access
@@ -33,12 +33,13 @@ type Listener interface {
 // Clients is all the connections that a node has accepted, from clients, admins and other nodes.
 type Clients struct {
 	*nodeenv.Env
-	listener    Listener
-	rounds      *host.Pace // This says whether the node is busy.
-	quotas      quotas
-	invitations invitations
-	reserved    atomic.Int64 // This many files are set aside for the disk.
-	served      atomic.Int64 // This many connections are with the event loops.
+	listener     Listener
+	rounds       *host.Pace // This says whether the node is busy.
+	quotas       quotas
+	invitations  invitations
+	unregistered unregistered
+	reserved     atomic.Int64 // This many files are set aside for the disk.
+	served       atomic.Int64 // This many connections are with the event loops.
 
 	generation atomic.Uint64 // This is the newest key generation that any reply has named.
 	rotation   atomic.Pointer[rotation]
@@ -49,7 +50,9 @@ type Clients struct {
 // New returns an empty set.
 func New(env *nodeenv.Env, listener Listener, rounds *host.Pace) *Clients {
 	listener.GiveWay(rounds.Overloaded)
-	return &Clients{Env: env, listener: listener, rounds: rounds, rotated: env.Runtime.NewSignal()}
+	s := &Clients{Env: env, listener: listener, rounds: rounds, rotated: env.Runtime.NewSignal()}
+	s.unregistered.added, s.unregistered.names = env.Runtime.NewSignal(), map[string]bool{}
+	return s
 }
 
 // Client is one accepted connection.
@@ -70,7 +73,7 @@ type Client struct {
 	keys    keyNotices
 	edition atomic.Uint64 // This is the edition of the last list of nodes that it was sent.
 	heard   atomic.Int64  // This is when its last request came.
-	checked uint64        // This is one more than the version of the last map that had not revoked it. It belongs to the loop.
+	passed  pass          // This names the last view that had not revoked it. It belongs to the loop.
 }
 
 // HoldUp says when a call last waited for a leader, and for which shard's.
@@ -90,6 +93,7 @@ func Of(c *frontend.Call) *Client {
 // Add counts a connection that has been greeted with hello. The caller must Release it in the end.
 func (s *Clients) Add(conn *transport.Conn, who pki.Identity, hello *pb.Hello) *Client {
 	c := &Client{all: s, conn: conn, Who: who, Untimed: hello.TimeMs == 0}
+	s.noteName(&who)
 	c.edition.Store(hello.Nodes.GetEdition())
 	forget, leave := s.Conns.Add(conn, c), s.enter(c)
 	c.release = func() {
@@ -143,7 +147,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}
-	return c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call)
+	return c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call)
 }
 
 // Replying returns what a call held of its name's quota, and notes which keys the client now knows of.
@@ -168,11 +172,14 @@ func (c *Client) String() string { return c.Who.String() }
 
 // Deliver implements watch.Client. A client that has been revoked since it asked gets a denial in place of the news.
 func (c *Client) Deliver(tag uint64, news *frontend.News) {
-	if c.Revoked(c.all.Map()) {
+	switch {
+	case c.Revoked():
 		reply := c.Denial()
 		reply.Tag = tag
 		c.push(reply, nil)
-	} else {
+	case c.expired(c.all.Clock.Now()):
+		c.conn.Close()
+	default:
 		c.push(&pb.Reply{Tag: tag}, news)
 	}
 }

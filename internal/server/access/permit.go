@@ -13,7 +13,7 @@ import (
 const (
 	// maxEnvelope bounds all of a request but its contents. The largest is evidence, at about half of this.
 	maxEnvelope = 4 << 10
-	// maxChange bounds an admin's change of the map, such as a few thousand revocations.
+	// maxChange bounds an admin's change of the map or of the register, such as a few thousand revocations.
 	maxChange = 128 << 10
 )
 
@@ -35,7 +35,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		}
 	case *pb.Request_ClusterStatus:
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
-	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot:
+	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
 		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow:
@@ -61,7 +61,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.
 func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
-	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetControl() != nil):
+	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetAccess() != nil || request.GetControl() != nil):
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
 	case request.GetFollow() != nil: // Only nodes send it.

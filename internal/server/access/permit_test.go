@@ -21,7 +21,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"list": "an", "watch": "rwan", "unwatch": "srwan", "follow": "n",
 		"commit": "wan", "open": "wan", "resolve": "wan", "cluster_status": "a", "rotate_keys": "a",
 		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
-		"use_root":   "a",
+		"use_root": "a", "access": "a",
 		"change_map": "a", "split": "n",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()

@@ -52,7 +52,7 @@ type quota struct {
 
 // enter counts a new connection against its name, and returns the way to undo that.
 func (s *Clients) enter(c *Client) (leave func()) {
-	key := quotaKey{c.Who.Role, c.Who.Name, c.Revoked(s.Map())}
+	key := quotaKey{c.Who.Role, c.Who.Name, c.Revoked()}
 	if key.revoked {
 		s.Runtime.Go(func() {
 			s.Runtime.NewSignal().Wait(s.Ctx, revokedGrace)

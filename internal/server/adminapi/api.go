@@ -1,5 +1,6 @@
 // Package adminapi answers the calls of admins and operators: the cluster's status, and changes of its keys (keys.go)
-// and of its map (map.go). Callers who can be revoked are first checked against the newest map (recheck.go).
+// and of its map (map.go), and calls on the access log (access.go). Callers who can be revoked are first checked against the
+// latest revocations (recheck.go), and a change is answered only once it is anchored (change.go).
 //
 // It has no state of its own, so any goroutine may use it.
 package adminapi
@@ -17,7 +18,7 @@ import (
 // Cluster is what the calls are carried out on. It is a *cluster.Cluster, which describes the methods.
 type Cluster interface {
 	AskControl(call *pb.ControlCall, done func(*pb.Reply))
-	ChangeMap(change *pb.MapChange, done func(*pb.Reply))
+	Change(call *pb.ControlCall, done func(*pb.Reply))
 	Status(*pb.ClusterStatusCall) *pb.ClusterStatus
 	StatusOf(node uint32, timeout time.Duration) *pb.NodeStatus
 }
@@ -27,14 +28,16 @@ type API struct {
 	*nodeenv.Env
 	cluster Cluster
 	roots   seal.Roots
+	// anchoredAccess returns the number of the last change of the access log that the node's anchors know of.
+	anchoredAccess func() uint64
 }
 
 // New returns the API of a node with these root keys.
-func New(env *nodeenv.Env, cluster Cluster, roots seal.Roots) *API {
-	return &API{Env: env, cluster: cluster, roots: roots}
+func New(env *nodeenv.Env, cluster Cluster, roots seal.Roots, anchoredAccess func() uint64) *API {
+	return &API{Env: env, cluster: cluster, roots: roots, anchoredAccess: anchoredAccess}
 }
 
-// Serve takes over a ClusterStatus, RotateKeys, UseRoot or ChangeMap call that has been admitted. It never waits.
+// Serve takes over a ClusterStatus, RotateKeys, UseRoot, ChangeMap or Access call that has been admitted. It never waits.
 func (a *API) Serve(from *access.Client, c *frontend.Call) {
 	switch {
 	case !from.Who.Revocable():
@@ -63,6 +66,8 @@ func (a *API) carryOut(c *frontend.Call) {
 	case *pb.Request_UseRoot:
 		a.useRoot(c, request.UseRoot)
 	case *pb.Request_ChangeMap:
-		a.changeMapIfRoom(request.ChangeMap, c.Answer)
+		a.changeMapIfRoom(c, request.ChangeMap)
+	case *pb.Request_Access:
+		a.serveAccess(c, request.Access)
 	}
 }

@@ -30,7 +30,7 @@ func (f *fakeCluster) AskControl(call *pb.ControlCall, done func(*pb.Reply)) {
 	done(&pb.Reply{Control: &pb.ControlState{Keyring: &pb.Keyring{Active: 4, Next: 5, Revision: 9}}})
 }
 
-func (f *fakeCluster) ChangeMap(_ *pb.MapChange, done func(*pb.Reply)) {
+func (f *fakeCluster) Change(_ *pb.ControlCall, done func(*pb.Reply)) {
 	f.changes++
 	done(new(pb.Reply))
 }
@@ -39,7 +39,7 @@ func (f *fakeCluster) StatusOf(uint32, time.Duration) *pb.NodeStatus { return f.
 
 func serve(r *envtest.Rig, f *fakeCluster, request *pb.Request) *pb.Reply {
 	var replies envtest.Replies
-	New(r.Env, f, seal.RootKeys{{1}}).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
+	New(r.Env, f, seal.RootKeys{{1}}, func() uint64 { return 0 }).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
 	r.Sleep(time.Millisecond)
 	return replies[0]
 }

@@ -39,7 +39,7 @@ func (a *API) useRoot(c *frontend.Call, use *pb.UseRoot) {
 		} else if change, err := control.RootChange(keyring, a.roots.Current(), use.GetRoot()); err != nil {
 			c.Fail(pb.Reply_INVALID, "%v", err)
 		} else {
-			a.cluster.AskControl(change, finish)
+			a.change(c, change, finish)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -12,11 +13,12 @@ import (
 
 // changeMapIfRoom changes the map for an admin. It refuses a split that one of the shard's nodes has no room for,
 // since a split can't be taken back. A node that doesn't answer is not counted: its copy waits for room if it must.
-func (a *API) changeMapIfRoom(change *pb.MapChange, done func(*pb.Reply)) {
+func (a *API) changeMapIfRoom(c *frontend.Call, change *pb.MapChange) {
+	call := &pb.ControlCall{Change: change}
 	m := a.Map()
 	shard := m.Shard(change.GetSplit())
 	if change.GetSplit() == control.Group || shard == nil || m.UninitializedChild(shard.Id) != nil || change.IfVersion != nil && *change.IfVersion < m.Version {
-		a.cluster.ChangeMap(change, done)
+		a.change(c, call, c.Answer)
 		return
 	}
 	a.Runtime.Go(func() {
@@ -28,9 +30,9 @@ func (a *API) changeMapIfRoom(change *pb.MapChange, done func(*pb.Reply)) {
 		}
 		asking.Wait()
 		if err := cmp.Or(refusals...); err != nil {
-			done(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()})
+			c.Fail(pb.Reply_INVALID, "%v", err)
 		} else {
-			a.cluster.ChangeMap(change, done)
+			a.change(c, call, c.Answer)
 		}
 	})
 }

@@ -14,13 +14,26 @@ import (
 // Named admins and operators can be revoked, but most of their calls pass no shard, whose fence would catch a node
 // with an old map. So a node fetches the control group's map for each such call, and then checks the caller again.
 
-// recheck answers OK only if the control group's present map has not revoked the caller.
+// recheck answers OK only if the control group's present revocations leave the caller alone.
 func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
-	a.cluster.ChangeMap(nil, func(reply *pb.Reply) {
-		if reply.Status == pb.Reply_OK && c.Revoked(a.Map()) {
-			reply = c.Denial()
+	a.cluster.Change(new(pb.ControlCall), func(reply *pb.Reply) {
+		if reply.Status != pb.Reply_OK {
+			done(frontend.StatusOnly(reply))
+			return
 		}
-		done(frontend.StatusOnly(reply))
+		m := reply.Control.Map
+		a.Runtime.Go(func() {
+			switch current := a.await(func() bool { return a.Access.View().Map.Version >= m.Version }); {
+			case c.Revoked():
+				done(c.Denial())
+			case !current:
+				done(&pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: access.OldRevocations})
+			case m.Access.GetUnconfirmed():
+				done(&pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: access.Unconfirmed})
+			default:
+				done(new(pb.Reply))
+			}
+		})
 	})
 }
 
@@ -38,11 +51,11 @@ func (a *API) MayCopy(c *access.Client) bool {
 // The caller is then checked against the newest map that any node in reach has.
 func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
 	status := a.cluster.Status(call.Request.GetClusterStatus())
-	m := a.Map()
+	m, checked := a.Map(), a.Access.View().Map.Version
 	switch {
-	case c.Revoked(m):
+	case c.Revoked():
 		call.Answer(c.Denial())
-	case status.Keyring == nil && slices.ContainsFunc(status.Nodes, func(other *pb.NodeStatus) bool { return other.MapVersion > m.Version }):
+	case checked < m.Version, status.Keyring == nil && slices.ContainsFunc(status.Nodes, func(other *pb.NodeStatus) bool { return other.MapVersion > checked }):
 		call.Busy("this node has not heard of the latest map")
 	default:
 		if c.Who.Role == pki.Operator {

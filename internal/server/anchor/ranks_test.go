@@ -25,7 +25,7 @@ func TestAWriteDoesNotCountALifeThatHasEnded(t *testing.T) {
 	r.RunFor(100 * time.Millisecond)
 	n.part(2)
 	deliver := r.Cut(n.machine, r.anchors[1].Machine)
-	counter, confirmation := n.set.Store(0, []*pb.Promise{{Term: 2}}), n.set.Confirm(func() {})
+	counter, confirmation := n.set.Store(new(pb.Record), []*pb.Promise{{Term: 2}}), n.set.Confirm(func() {})
 	r.RunFor(50 * time.Millisecond)
 
 	n.part(0)

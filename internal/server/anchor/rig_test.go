@@ -140,7 +140,7 @@ func (n *node) joinsWith(term uint64) *node {
 
 // stores reports whether the node gets a record anchored.
 func (n *node) stores(term uint64) bool {
-	counter := n.set.Store(0, []*pb.Promise{{Term: term}})
+	counter := n.set.Store(new(pb.Record), []*pb.Promise{{Term: term}})
 	return n.RunUntil(patience, func() bool { return n.anchored >= counter })
 }
 

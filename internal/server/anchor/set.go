@@ -101,12 +101,12 @@ func (s *Set) Join(ctx context.Context) (*pb.Record, error) {
 }
 
 // Store sends the node's promises, which must already be on its disk and never change afterwards,
-// and returns the counter by which Anchored will know them.
-func (s *Set) Store(mapVersion uint64, promises []*pb.Promise) uint64 {
+// and returns the counter by which Anchored will know them. Roster is a record of the map that they go with.
+func (s *Set) Store(roster *pb.Record, promises []*pb.Promise) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
-	s.record = &pb.Record{Version: version, Promises: promises, MapVersion: mapVersion}
+	s.record = roster.With(version, promises)
 	s.chooseMajority()
 	s.writeWhereDue()
 	return s.record.Version.Counter
@@ -229,7 +229,7 @@ func (s *Set) closeRound() {
 			s.AskPeers()
 			return
 		}
-		s.record = &pb.Record{Version: &pb.Stamp{Incarnation: s.incarnation, Counter: 1}, Promises: highest.Promises, MapVersion: highest.MapVersion}
+		s.record = highest.With(&pb.Stamp{Incarnation: s.incarnation, Counter: 1}, highest.Promises)
 	}
 	for _, l := range s.links {
 		if s.answered(l) {

@@ -113,7 +113,12 @@ func (c *Cluster) AskControl(call *pb.ControlCall, done func(*pb.Reply)) {
 
 // ChangeMap has the control group make a change, which may be empty, and answers with the map after it.
 func (c *Cluster) ChangeMap(change *pb.MapChange, done func(*pb.Reply)) {
-	c.AskControl(&pb.ControlCall{Change: change}, func(reply *pb.Reply) {
+	c.Change(&pb.ControlCall{Change: change}, done)
+}
+
+// Change is ChangeMap for any call to the control group.
+func (c *Cluster) Change(call *pb.ControlCall, done func(*pb.Reply)) {
+	c.AskControl(call, func(reply *pb.Reply) {
 		answer := frontend.StatusOnly(reply)
 		switch state := reply.Control; {
 		case state == nil:

@@ -11,10 +11,13 @@ import (
 // The map spreads in two ways, and each costs the cluster a fixed amount of work a node. The control group's leader
 // keeps a connection to every node, on which it sends each new map and hears who is alive. And every node now and then
 // compares maps with one other, so that one with a restored disk needs no control group to find its members.
-// It does so at once while its clients' calls are turned back for its old map.
+// It does so at once while its clients' calls are turned back for its old map. The changes of the access log that a node lacks come with the map.
 
 // These are in election time-outs.
 const gossipEvery, minHeartbeatEvery, maxHeartbeatEvery = 16, 2, 12
+
+// maxAccessNews bounds the changes of the access log in one frame, in bytes.
+const maxAccessNews = 256 << 10
 
 // heartbeatEvery is how often the control group's leader asks each node. One node does all the asking, so it grows with the cluster.
 func (c *Cluster) heartbeatEvery() time.Duration {
@@ -29,7 +32,7 @@ func (c *Cluster) Gossip() {
 			p.exchangeMaps(func() bool { heard = true; return false })
 		}
 		pause := gossipEvery * c.Election
-		if !heard && len(members) > 1 || c.Map().Version < c.local.AnchoredMap() {
+		if !heard && len(members) > 1 || c.Map().Version < c.local.AnchoredMap() || c.Access.Number() < c.Map().Access.GetNumber() {
 			pause = c.Election
 		}
 		if c.router.OldMap().Wait(c.Ctx, host.Jitter(pause)) {
@@ -73,7 +76,7 @@ func (p *member) noteUsable(usable bool) {
 	}
 }
 
-// exchangeMaps leaves both nodes with the newer of their maps, and does so again for as long as more says.
+// exchangeMaps leaves both nodes with the newer of their maps and the longer of their access logs, and does so again for as long as more says.
 func (p *member) exchangeMaps(more func() bool) {
 	c := p.cluster
 	conn, release, err := c.DialNode(p.NodeInfo, pb.Hello_MAP)
@@ -83,19 +86,23 @@ func (p *member) exchangeMaps(more func() bool) {
 	defer release()
 	progress, stop := transport.Watch(c.Ctx, c.Runtime, conn, c.Election)
 	defer stop()
-	theirs := &pb.MapNews{Version: c.Map().Version}
+	theirs := &pb.MapNews{Version: c.Map().Version, AccessNumber: c.Access.Number()}
 	for greeted := false; ; greeted = true {
 		progress(3*c.Election + c.heartbeatEvery())
-		conn.Send(c.newsFor(theirs))
+		ours, known := c.newsFor(theirs), theirs.AccessNumber
+		conn.Send(ours)
 		if !greeted {
 			_, err = conn.ReceiveHello()
 		}
 		if theirs = new(pb.MapNews); err != nil || conn.Receive(theirs, transport.MaxFrame) != nil {
 			return
 		}
+		// A side that can't read its changes sends none, so the exchange goes on only while it moves one of the two.
+		fetching := c.Access.Take(theirs.AccessChanges...) && c.Access.Number() < theirs.AccessNumber
+		sending := theirs.AccessNumber < c.Access.Number() && (theirs.AccessNumber != known || ours.AccessNumber < c.Access.Number())
 		c.router.Learn(theirs.Map)
 		p.noteLevel(theirs.Level)
-		if p.noteUsable(theirs.Usable); theirs.Version >= c.Map().Version && !more() {
+		if p.noteUsable(theirs.Usable); theirs.Version >= c.Map().Version && !fetching && !sending && !more() {
 			return
 		}
 	}
@@ -103,7 +110,10 @@ func (p *member) exchangeMaps(more func() bool) {
 
 func (c *Cluster) newsFor(theirs *pb.MapNews) *pb.MapNews {
 	m := c.Map()
-	news := &pb.MapNews{Version: m.Version, Usable: c.local.Usable(), Level: pb.Level}
+	news := &pb.MapNews{Version: m.Version, Usable: c.local.Usable(), Level: pb.Level, AccessNumber: c.Access.Number()}
+	if theirs.AccessNumber < news.AccessNumber {
+		news.AccessChanges = c.Access.After(theirs.AccessNumber, maxAccessNews)
+	}
 	if theirs.Version < m.Version {
 		news.Map = m
 	}
@@ -124,6 +134,7 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 			return err
 		}
 		if !c.Map().Removed(conn.Peer().Name) {
+			c.Access.Take(theirs.AccessChanges...)
 			c.router.Learn(theirs.Map)
 		}
 		if p := c.member(c.Map().NodeNamed(conn.Peer().Name).GetId()); p != nil {

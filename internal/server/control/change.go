@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // MaxShards limits a map, which every node gets whole after each change.
@@ -30,6 +31,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	)
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
+	d.Settings.SpareRoom = d.Settings.SpareRoom && d.LevelInUse() < register.Level
 	d.settle(c.Settle)
 	d.dismiss()
 	if err = cmp.Or(err, d.checkRanges()); err != nil || d.EqualVT(old) {
@@ -61,6 +63,9 @@ func (d draft) setValues(values []*pb.Value) error {
 		if len(v.Data) > 0 {
 			d.Values = slices.Insert(d.Values, at, v)
 		}
+	}
+	if err := d.dropRegister(values); err != nil {
+		return err
 	}
 	if size := (&pb.ClusterMap{Values: d.Values}).SizeVT(); size > d.ValuesLimit() {
 		return fmt.Errorf("the map's values would take %d bytes, which is over the limit of %d", size, d.ValuesLimit())

@@ -65,7 +65,7 @@ func revise(state *pb.ControlState, call *pb.ControlCall, before *pb.Keyring, ve
 	}
 	now := state.Map.GetVersion()
 	revokes := now != version && slices.ContainsFunc(call.Change.GetValues(), func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.RevokedPrefix) })
-	if revokes || before == nil && len(state.Map.ValuesUnder(pb.RevokedPrefix)) > 0 {
+	if revokes || before == nil && (len(state.Map.ValuesUnder(pb.RevokedPrefix)) > 0 || state.Map.GetAccess().GetLastRevocation() > 0) {
 		k.Revision++
 		k.Revocations = now
 	}

@@ -24,6 +24,8 @@ type Scheduler struct {
 	Leading func() *pb.ControlState
 	// Send routes a request to its group's leader. It calls done once, from any goroutine.
 	Send func(request *pb.Request, done func(*pb.Reply))
+	// AccessAfter returns the next changes of the access log that this node has, up to about so many bytes.
+	AccessAfter func(number uint64, limit int) [][]byte
 	// Wake should be notified when the state changes.
 	Wake host.Signal
 
@@ -91,6 +93,7 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	if (state.RetiredBelow < active || state.InstalledRevision < revision) && s.everywhere(state.Map, active, revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
 	}
+	s.importAccess(state)
 }
 
 // untilRotation returns how long a generation that this scheduler has just seen for the first time stays active.

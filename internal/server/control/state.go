@@ -28,7 +28,10 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	if err != nil || !Changes(call) {
 		return state, err
 	}
-	refusal := Advance(state, call, timeMillis)
+	rows, refusal := Advance(state, call, timeMillis)
+	for _, row := range rows {
+		s.SetValue(rowName(row.Number), row.Change)
+	}
 	data, err := state.MarshalVT()
 	s.SetValue(stateName, data)
 	if refusal != nil {
@@ -37,9 +40,9 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	return state, err
 }
 
-// Advance makes a call's change to a state in memory. It returns why a change of the map was refused, if one was.
-func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (refusal error) {
-	keyring, version := state.Keyring, state.Map.GetVersion()
+// Advance makes a call's change to a state in memory. It returns the new rows of the access log, and why a change was refused, if one was.
+func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (rows []Row, refusal error) {
+	keyring, root, before := state.Keyring, Root(state.Keyring), state.Map
 	// A rotation names the generation that it follows, so a number is never given to two keys.
 	if r := call.Rotate; r != nil && r.From == state.Keyring.GetActive() && sameRoot(keyring, r.To) {
 		state.Keyring, state.RotatedMs = r.To.CloneVT(), timeMillis
@@ -54,13 +57,15 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (re
 		state.Map, refusal = Changed(old, withPlanFloor(old, call.Change, timeMillis))
 		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
-	revise(state, call, keyring, version)
-	return refusal
+	revise(state, call, keyring, before.GetVersion())
+	rows, refusedAccess := logAccess(state, call, before, root, timeMillis)
+	return rows, cmp.Or(refusal, refusedAccess)
 }
 
 // Changes reports whether a call needs to be in the log.
 func Changes(call *pb.ControlCall) bool {
-	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0
+	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0 ||
+		len(call.GetRecord()) > 0 || len(call.GetInherited()) > 0 || call != nil && call.Confirm != nil
 }
 
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation

@@ -192,7 +192,8 @@ func (h *Host) join(logs map[uint32]*wal.Record) (*pb.Record, error) {
 
 // reshape deletes and creates replicas, so that they are those of a newer map.
 func (h *Host) reshape(m *pb.ClusterMap) error {
-	wanted := m.FirstPromises(h.ID)
+	roster := m.Roster(h.ID)
+	wanted := roster.Promises
 	goes := func(rep *hosted) bool { return !slices.ContainsFunc(wanted, rep.first.SameReplica) }
 	for _, rep := range h.replicas {
 		if goes(rep) {
@@ -204,7 +205,7 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 			}
 		}
 	}
-	if !h.Log.Reshape(h.Ctx, m.Version, wanted) {
+	if !h.Log.Reshape(h.Ctx, roster) {
 		return nil
 	}
 	for _, rep := range h.replicas {

@@ -82,7 +82,7 @@ func (h *Host) openToOffer(shard uint32, log *wal.Record) *replica.Replica {
 		return nil
 	}
 	if shard == control.Group {
-		m, err := committedMap(r)
+		m, err := h.committedMap(r)
 		if h.Router.Learn(m); err != nil {
 			h.Logger.Error("cannot read the control group's map for a backup", "error", err)
 		}

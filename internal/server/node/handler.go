@@ -29,7 +29,7 @@ func (h *handler) Handle(c *frontend.Call) {
 		h.pong(from, c)
 	case *pb.Request_NodeStatus:
 		h.Runtime.Go(func() { c.Answer(h.cluster.AnswerStatus(c.Request.GetNodeStatus())) })
-	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap:
+	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap, *pb.Request_Access:
 		h.admin.Serve(from, c)
 	case *pb.Request_Watch:
 		h.watches.Watch(&from.Watches, c)

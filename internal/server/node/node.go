@@ -57,6 +57,9 @@ type Config struct {
 	// ReplicaFailed is told of each error that the node outlives by going on without a replica. It may be nil.
 	ReplicaFailed func(error)
 
+	// RecordsNoNames keeps clients that connect out of the register. It is for scripted tests in which the map must hold still.
+	RecordsNoNames bool
+
 	Sizes     replica.Sizes         // Zero means the defaults.
 	TuneStore func(*pebble.Options) // This may be nil.
 
@@ -92,7 +95,6 @@ type node struct {
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
 
-	mapChanged  host.Signal // This is for the goroutine that closes the connections of revoked clients.
 	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
@@ -149,7 +151,11 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(func() { n.cluster.TakeDate(n.time) })
 	n.Goroutines.Go(n.hosting.Scrub)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
-	n.Goroutines.Go(func() { n.clients.CloseRevoked(n.mapChanged) })
+	n.Goroutines.Go(n.clients.CloseEnded)
+	if !c.RecordsNoNames {
+		n.Goroutines.Go(func() { n.clients.RecordNames(n.cluster.Change) })
+	}
+	n.Goroutines.Go(func() { n.Access.Run(n.Ctx, c.ReadOnly) })
 	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
@@ -178,9 +184,12 @@ func Run(ctx context.Context, c Config) error {
 // newNode makes the parts, from the bottom up.
 func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
-	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep), mapChanged: c.Runtime.NewSignal()}
+	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep)}
 	n.rounds.Cores, n.started = c.Cores, c.Runtime.NewSignal()
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
+		return nil, err
+	}
+	if err := env.Access.Load(c.LogDir); err != nil {
 		return nil, err
 	}
 	n.log = replica.NewLog(c.Runtime, disk, n.rounds)
@@ -192,7 +201,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env.LongestTurn = n.rounds.LongestTurn
 	n.watches = watch.NewHub(env, n.router)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
-	n.admin = adminapi.New(env, n.cluster, c.RootKeys)
+	n.admin = adminapi.New(env, n.cluster, c.RootKeys, n.log.AccessNumber)
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 
@@ -230,6 +239,7 @@ func (n *node) askPeers() {
 
 // followMap tells the parts of each map that the node learns. Old is nil the first time.
 func (n *node) followMap(old, latest *pb.ClusterMap) {
+	n.Access.FollowMap(latest)
 	n.dismissRemoved(old)
 	n.anchors.Move(latest.Anchors)
 	n.clients.AnnounceNodes(old, latest)
@@ -237,7 +247,6 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.shards.FollowMap(latest)
 	n.clients.FollowMap(latest)
 	n.clients.AnnouncePlanFloor(old, latest)
-	n.mapChanged.Notify()
 	n.cluster.FollowMap(latest)
 	if old == n.config.Map {
 		n.cluster.WarnOfEdits(old, latest)

@@ -19,6 +19,7 @@ func (n *node) Status() *pb.NodeStatus {
 	status := n.health()
 	status.Connections, status.Figures = uint32(n.clients.Served()), n.describeMetrics()
 	status.MapVersion, status.ClockMs = n.log.MapVersion(), n.Runtime.Now().UnixMilli()
+	status.AccessNumber = n.Access.Settled()
 	own, signer := n.config.Credentials.Current().Identity.Expires, n.config.Signer.Current().Identity.Expires
 	status.Identity = &pb.NodeIdentity{ExpiresMs: min(own.UnixMilli(), signer.UnixMilli())}
 	n.clients.DescribeExpiry(status.Identity)

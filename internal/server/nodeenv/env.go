@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -26,6 +27,8 @@ type Env struct {
 	Logger  *slog.Logger
 	// Map returns the newest map that the node has learned.
 	Map func() *pb.ClusterMap
+	// Access is the node's copy of the access log.
+	Access *accesslog.Copy
 	// Addresses are those of machines that have moved, which the map may not have yet.
 	Addresses pb.Addresses
 	// LongestTurn returns the longest turn of an event loop since its last call.
@@ -55,7 +58,8 @@ func New(id uint32, first *pb.ClusterMap, rt host.Runtime, network transport.Net
 		Election:    time.Duration(first.Settings.ElectionTimeoutMs) * time.Millisecond,
 		Goroutines:  host.NewGroup(rt), Dialer: transport.NewAdaptiveDialer(rt, network),
 	}
-	e.Health = health.New(e.Election)
+	e.Health, e.Access = health.New(e.Election), accesslog.New(rt, logger)
+	e.Access.FollowMap(first)
 	e.Ctx, e.Stop = context.WithCancelCause(context.Background())
 	return e
 }

@@ -15,10 +15,14 @@ func Replay(s *store.Store, e *pb.Transfer_Entry, apply Rehearser) error {
 
 // RequestsIn returns the requests of an entry in a transfer or a backup.
 func RequestsIn(e *pb.Transfer_Entry) ([]store.Request, error) {
-	if raftpb.EntryType(e.Type) != raftpb.EntryNormal || len(e.Data) == 0 {
-		return nil, nil
-	}
-	var decoded Entry
-	_, err := decoded.decode(e.Index, e.Data, wal.Place{})
+	decoded, err := Decode(e)
 	return decoded.Requests, err
+}
+
+// Decode returns the requests and the time of an entry in a transfer or a backup.
+func Decode(e *pb.Transfer_Entry) (decoded *Entry, err error) {
+	if decoded = new(Entry); raftpb.EntryType(e.Type) == raftpb.EntryNormal && len(e.Data) > 0 {
+		_, err = decoded.decode(e.Index, e.Data, wal.Place{})
+	}
+	return decoded, err
 }

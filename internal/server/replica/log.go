@@ -32,8 +32,8 @@ type Log struct {
 	queue *host.Mailbox[*write]
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
-	// mapVersion is that of the newest record that a majority of anchors holds.
-	mapVersion atomic.Uint64
+	// roster is a record of the newest map that a majority of anchors holds.
+	roster atomic.Pointer[pb.Record]
 	// anchors is set once the log runs, which is before any replica takes part in Raft.
 	anchors atomic.Pointer[anchor.Set]
 	// Syncs times the fsyncs, and Durable each write until it is anchored too.
@@ -75,8 +75,8 @@ const noRoomPause = 20 * time.Millisecond
 
 // Run writes until ctx ends or a write fails, starting from the record with which the node joined its anchors.
 func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
-	incarnation, promises, mapVersion := joined.Version.Incarnation, joined.Promises, joined.MapVersion
-	l.mapVersion.Store(mapVersion)
+	incarnation, promises, roster := joined.Version.Incarnation, joined.Promises, joined
+	l.roster.Store(roster)
 	l.anchors.Store(anchors)
 	var records []*wal.Record
 	for fsync := uint64(1); l.queue.Wait(ctx, host.Forever) && ctx.Err() == nil; fsync++ {
@@ -89,7 +89,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		promises, records = slices.Clone(promises), records[:0]
 		for _, w := range writes {
 			if w.roster != nil {
-				promises, mapVersion = pb.CarryOver(promises, w.roster.Promises), w.roster.MapVersion
+				promises, roster = pb.CarryOver(promises, w.roster.Promises), w.roster
 				continue
 			}
 			w.Promise.Stamp = stamp
@@ -99,7 +99,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		if err := l.write(ctx, incarnation, records); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
-		counter := anchors.Store(mapVersion, promises)
+		counter := anchors.Store(roster, promises)
 
 		l.mu.Lock()
 		for _, w := range writes {

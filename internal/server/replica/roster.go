@@ -10,16 +10,19 @@ import (
 // A node's replicas are those that the newest map in its anchored record gives it. Maps form one history, in which
 // a replica that has gone never returns. So an older map, as from a restored disk, can't revive or recreate one.
 
-// Reshape makes the node's replicas those of a newer map, given their first promises, and waits until that is anchored.
+// Reshape makes the node's replicas those of a newer map, given its roster, and waits until that is anchored.
 // Any replica that goes must have stopped, and none that is new may start before.
-func (l *Log) Reshape(ctx context.Context, mapVersion uint64, first []*pb.Promise) bool {
+func (l *Log) Reshape(ctx context.Context, roster *pb.Record) bool {
 	anchored := l.rt.NewSignal()
-	l.submit(&write{roster: &pb.Record{MapVersion: mapVersion, Promises: first}, done: func(*write) {
-		l.mapVersion.Store(mapVersion)
+	l.submit(&write{roster: roster, done: func(*write) {
+		l.roster.Store(roster)
 		anchored.Notify()
 	}})
 	return anchored.Wait(ctx, host.Forever)
 }
 
 // MapVersion is the newest map that the node has anchored, or 0 before it has joined its anchors.
-func (l *Log) MapVersion() uint64 { return l.mapVersion.Load() }
+func (l *Log) MapVersion() uint64 { return l.roster.Load().GetMapVersion() }
+
+// AccessNumber is the number of the access log's last change as of that map.
+func (l *Log) AccessNumber() uint64 { return l.roster.Load().GetAccessNumber() }

@@ -33,7 +33,7 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	if g.Id == control.Group {
 		state, err := control.Load(s)
 		g.control.Store(state)
-		g.set.Router.Learn(state.Map)
+		m.learn(state.Map)
 		return m, cmp.Or(err, m.noteRoots(0))
 	}
 	var err error
@@ -44,6 +44,12 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	g.ledger.Store(m.ledger)
 	m.resumeSilence()
 	return m, m.noteRoots(0)
+}
+
+// learn passes a map of the control group on to the node, after the changes of the access log that it brings.
+func (m *machine) learn(latest *pb.ClusterMap) {
+	m.set.Access.FollowRows(func(number uint64) ([]byte, error) { return control.ReadRow(m.store, number) }, latest.GetAccess().GetNumber())
+	m.set.Router.Learn(latest)
 }
 
 // Apply implements replica.Machine.
@@ -111,7 +117,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		if err := m.noteRoots(at.Index); err != nil {
 			return err
 		}
-		s.Router.Learn(state.Map)
+		m.learn(state.Map)
 		s.scheduler.Wake.Notify()
 		if c != nil {
 			c.Answer(&pb.Reply{Control: state})

@@ -81,6 +81,7 @@ func NewSet(c Config, first *pb.ClusterMap) *Set {
 	s.turns = turns.New(c.Env, c.Budget, s)
 	s.scheduler = control.Scheduler{
 		Runtime: c.Clock, Map: first, Roots: c.RootKeys, Wake: c.Runtime.NewSignal(), Leading: s.LeadingControl, Send: c.Router.Ask,
+		AccessAfter: c.Access.After,
 	}
 	return s
 }

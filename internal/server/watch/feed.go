@@ -273,6 +273,6 @@ func (f *feed) giveUp() {
 
 // forWatchers vouches for a read that this node makes for its watchers. It checks each when it passes the answer on.
 func (h *Hub) forWatchers(read *pb.Request) *pb.Request {
-	read.Checked = h.Map().Version + 1
+	read.Checked = h.Access.View().Checked()
 	return read
 }

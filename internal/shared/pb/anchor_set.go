@@ -43,7 +43,8 @@ func (m *ClusterMap) AnchorSets() (sets []*AnchorSet) {
 func (m *ClusterMap) FirstRecords(anchor string) (nodes []*AnchorState_Node) {
 	for _, node := range m.Nodes {
 		if slices.Contains(node.Anchors, anchor) {
-			record := &Record{Version: &Stamp{Counter: 1}, Promises: m.FirstPromises(node.Id), MapVersion: m.Version}
+			record := m.Roster(node.Id)
+			record.Version = &Stamp{Counter: 1}
 			nodes = append(nodes, &AnchorState_Node{Name: node.Name, Record: record})
 		}
 	}

@@ -78,6 +78,8 @@ func (m *Record) CloneVT() *Record {
 	r := new(Record)
 	r.Version = m.Version.CloneVT()
 	r.MapVersion = m.MapVersion
+	r.AccessNumber = m.AccessNumber
+	r.AccessHash = m.AccessHash
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*Promise, len(rhs))
 		for k, v := range rhs {
@@ -605,6 +607,12 @@ func (this *Record) EqualVT(that *Record) bool {
 		}
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.AccessNumber != that.AccessNumber {
+		return false
+	}
+	if this.AccessHash != that.AccessHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1477,6 +1485,21 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AccessHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AccessHash))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.AccessNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessNumber))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -2749,6 +2772,12 @@ func (m *Record) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.AccessNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessNumber))
+	}
+	if m.AccessHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3700,6 +3729,35 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessHash", wireType)
+			}
+			m.AccessHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6928,6 +6986,35 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessHash", wireType)
+			}
+			m.AccessHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

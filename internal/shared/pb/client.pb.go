@@ -525,6 +525,7 @@ type Request struct {
 	//	*Request_ChangeMap
 	//	*Request_UseRoot
 	//	*Request_Resume
+	//	*Request_Access
 	//	*Request_NodeStatus
 	//	*Request_NodeEvidence
 	//	*Request_InstallKeys
@@ -884,6 +885,15 @@ func (x *Request) GetResume() *Resume {
 	return nil
 }
 
+func (x *Request) GetAccess() *AccessCall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Access); ok {
+			return x.Access
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
@@ -1033,6 +1043,10 @@ type Request_Resume struct {
 	Resume *Resume `protobuf:"bytes,331,opt,name=resume,proto3,oneof"`
 }
 
+type Request_Access struct {
+	Access *AccessCall `protobuf:"bytes,350,opt,name=access,proto3,oneof"`
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
@@ -1101,6 +1115,8 @@ func (*Request_ChangeMap) isRequest_Call() {}
 func (*Request_UseRoot) isRequest_Call() {}
 
 func (*Request_Resume) isRequest_Call() {}
+
+func (*Request_Access) isRequest_Call() {}
 
 func (*Request_NodeStatus) isRequest_Call() {}
 
@@ -1783,6 +1799,7 @@ type Reply struct {
 	ResumePlan     *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
 	NodeEvidence   *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
 	Control        *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	Access         *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
 	Revision       uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	Nodes          *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
 	LastOwned      uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
@@ -2026,6 +2043,13 @@ func (x *Reply) GetNodeEvidence() *NodeEvidence {
 func (x *Reply) GetControl() *ControlState {
 	if x != nil {
 		return x.Control
+	}
+	return nil
+}
+
+func (x *Reply) GetAccess() *AccessReply {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -2403,7 +2427,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\x87\x04\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\x87\x04\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2438,7 +2462,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xaa\x0f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdd\x0f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2487,7 +2511,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"change_map\x182 \x01(\v2\x15.ledgerlock.MapChangeH\x00R\tchangeMap\x120\n" +
 	"\buse_root\x18G \x01(\v2\x13.ledgerlock.UseRootH\x00R\auseRoot\x12-\n" +
-	"\x06resume\x18\xcb\x02 \x01(\v2\x12.ledgerlock.ResumeH\x00R\x06resume\x12=\n" +
+	"\x06resume\x18\xcb\x02 \x01(\v2\x12.ledgerlock.ResumeH\x00R\x06resume\x121\n" +
+	"\x06access\x18\xde\x02 \x01(\v2\x16.ledgerlock.AccessCallH\x00R\x06access\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
 	"nodeStatus\x12@\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.EvidenceCallH\x00R\fnodeEvidence\x128\n" +
@@ -2544,7 +2569,7 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\xd8\v\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\x8a\f\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2580,7 +2605,8 @@ const file_client_proto_rawDesc = "" +
 	"\vresume_plan\x18\xcb\x02 \x01(\v2\x16.ledgerlock.ResumePlanR\n" +
 	"resumePlan\x12>\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.NodeEvidenceR\fnodeEvidence\x122\n" +
-	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12\x1a\n" +
+	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x120\n" +
+	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessReplyR\x06access\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
@@ -2680,20 +2706,22 @@ var file_client_proto_goTypes = []any{
 	(*MapChange)(nil),         // 28: ledgerlock.MapChange
 	(*UseRoot)(nil),           // 29: ledgerlock.UseRoot
 	(*Resume)(nil),            // 30: ledgerlock.Resume
-	(*NodeStatusCall)(nil),    // 31: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 32: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 33: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 34: ledgerlock.ControlCall
-	(*Retention)(nil),         // 35: ledgerlock.Retention
-	(*Release)(nil),           // 36: ledgerlock.Release
-	(*Versions)(nil),          // 37: ledgerlock.Versions
-	(*Listing)(nil),           // 38: ledgerlock.Listing
-	(*Followed)(nil),          // 39: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 40: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 41: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 42: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 43: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 44: ledgerlock.ControlState
+	(*AccessCall)(nil),        // 31: ledgerlock.AccessCall
+	(*NodeStatusCall)(nil),    // 32: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 33: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 34: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 35: ledgerlock.ControlCall
+	(*Retention)(nil),         // 36: ledgerlock.Retention
+	(*Release)(nil),           // 37: ledgerlock.Release
+	(*Versions)(nil),          // 38: ledgerlock.Versions
+	(*Listing)(nil),           // 39: ledgerlock.Listing
+	(*Followed)(nil),          // 40: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 41: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 42: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 43: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 44: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 45: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 46: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2717,42 +2745,44 @@ var file_client_proto_depIdxs = []int32{
 	28, // 18: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
 	29, // 19: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
 	30, // 20: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	31, // 21: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	32, // 22: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	33, // 23: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	34, // 24: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 25: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 26: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	35, // 27: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	36, // 28: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	4,  // 29: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 30: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 31: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 32: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 33: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 34: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 35: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 36: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 37: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 38: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 39: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 40: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 41: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	37, // 42: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	38, // 43: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	39, // 44: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	40, // 45: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	41, // 46: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	42, // 47: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	43, // 48: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	44, // 49: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	3,  // 50: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 51: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 21: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	32, // 22: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	33, // 23: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	34, // 24: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	35, // 25: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 26: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 27: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	36, // 28: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	37, // 29: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	4,  // 30: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 31: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 32: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 33: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 34: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 35: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 36: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 37: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 38: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 39: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 40: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 41: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 42: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	38, // 43: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	39, // 44: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	40, // 45: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	41, // 46: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	42, // 47: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	43, // 48: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	44, // 49: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	45, // 50: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	46, // 51: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 52: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 53: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2760,6 +2790,7 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
+	file_access_proto_init()
 	file_cluster_proto_init()
 	file_storage_proto_init()
 	file_watch_proto_init()
@@ -2784,6 +2815,7 @@ func file_client_proto_init() {
 		(*Request_ChangeMap)(nil),
 		(*Request_UseRoot)(nil),
 		(*Request_Resume)(nil),
+		(*Request_Access)(nil),
 		(*Request_NodeStatus)(nil),
 		(*Request_NodeEvidence)(nil),
 		(*Request_InstallKeys)(nil),

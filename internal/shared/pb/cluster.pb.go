@@ -91,6 +91,7 @@ type ClusterMap struct {
 	Values        []*Value     `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                              // by rising name
 	FormerNodes   []*NodeInfo  `protobuf:"bytes,7,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"` // those that were removed; their names and IDs are never used again
 	LastShard     uint32       `protobuf:"varint,8,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`      // no ID up to this one is free, even if no shard has it now
+	Access        *AccessState `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`                            // absent until the access log has a change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *ClusterMap) GetLastShard() uint32 {
 		return x.LastShard
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetAccess() *AccessState {
+	if x != nil {
+		return x.Access
+	}
+	return nil
 }
 
 // Value is a small piece of cluster-wide state.
@@ -939,11 +947,13 @@ func (x *MapChange) GetKnowsSpareRoom() bool {
 // MapNews is what nodes say to each other about the map. Each frame is answered with one.
 type MapNews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the newest that the sender has
-	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`          // if the other side's is older
-	Usable        bool                   `protobuf:"varint,3,opt,name=usable,proto3" json:"usable,omitempty"`   // the sender can anchor its writes
-	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`   // the feature level of the sender's build
-	Moved         *NewAddress            `protobuf:"bytes,151,opt,name=moved,proto3" json:"moved,omitempty"`    // the sender's own, while the map lacks it
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                                   // the newest that the sender has
+	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`                                            // if the other side's is older
+	Usable        bool                   `protobuf:"varint,3,opt,name=usable,proto3" json:"usable,omitempty"`                                     // the sender can anchor its writes
+	Level         uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                     // the feature level of the sender's build
+	Moved         *NewAddress            `protobuf:"bytes,151,opt,name=moved,proto3" json:"moved,omitempty"`                                      // the sender's own, while the map lacks it
+	AccessNumber  uint64                 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`   // the last change of the access log that the sender has
+	AccessChanges [][]byte               `protobuf:"bytes,351,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"` // the next ones that the other side lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1019,20 @@ func (x *MapNews) GetLevel() uint32 {
 func (x *MapNews) GetMoved() *NewAddress {
 	if x != nil {
 		return x.Moved
+	}
+	return nil
+}
+
+func (x *MapNews) GetAccessNumber() uint64 {
+	if x != nil {
+		return x.AccessNumber
+	}
+	return 0
+}
+
+func (x *MapNews) GetAccessChanges() [][]byte {
+	if x != nil {
+		return x.AccessChanges
 	}
 	return nil
 }
@@ -1286,8 +1310,11 @@ type ControlState struct {
 	Map               *ClusterMap            `protobuf:"bytes,50,opt,name=map,proto3" json:"map,omitempty"`
 	Refusal           string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why the call's change of the map was refused; never stored
 	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // of the keyring, on every shard
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A restored cluster starts with so many changes in its access log, which its nodes have. So many are rows by now.
+	AccessInherited uint64 `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
+	AccessImported  uint64 `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -1362,6 +1389,20 @@ func (x *ControlState) GetInstalledRevision() uint64 {
 	return 0
 }
 
+func (x *ControlState) GetAccessInherited() uint64 {
+	if x != nil {
+		return x.AccessInherited
+	}
+	return 0
+}
+
+func (x *ControlState) GetAccessImported() uint64 {
+	if x != nil {
+		return x.AccessImported
+	}
+	return 0
+}
+
 // ControlCall reads the control group's state, after making the change if one is given.
 type ControlCall struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1371,8 +1412,14 @@ type ControlCall struct {
 	FirstMap          *ClusterMap            `protobuf:"bytes,51,opt,name=first_map,json=firstMap,proto3" json:"first_map,omitempty"`                             // takes effect only if there is none
 	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // comes with retire_below
 	Rewrapped         *Keyring               `protobuf:"bytes,71,opt,name=rewrapped,proto3" json:"rewrapped,omitempty"`                                           // under another root key; takes effect only on its own generation and revision
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Author            string                 `protobuf:"bytes,350,opt,name=author,proto3" json:"author,omitempty"`                                                // for the access log
+	// These need feature level 2:
+	Record         []byte   `protobuf:"bytes,351,opt,name=record,proto3" json:"record,omitempty"`          // an AccessChange with entries for the register
+	Confirm        *uint64  `protobuf:"varint,352,opt,name=confirm,proto3,oneof" json:"confirm,omitempty"` // takes effect only if this is the number of the access log's last change
+	Inherited      [][]byte `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
+	InheritedAfter uint64   `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlCall) Reset() {
@@ -1445,6 +1492,41 @@ func (x *ControlCall) GetRewrapped() *Keyring {
 		return x.Rewrapped
 	}
 	return nil
+}
+
+func (x *ControlCall) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *ControlCall) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *ControlCall) GetConfirm() uint64 {
+	if x != nil && x.Confirm != nil {
+		return *x.Confirm
+	}
+	return 0
+}
+
+func (x *ControlCall) GetInherited() [][]byte {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+func (x *ControlCall) GetInheritedAfter() uint64 {
+	if x != nil {
+		return x.InheritedAfter
+	}
+	return 0
 }
 
 // RotateKeys is answered with the control state, without keys, once the control group has rotated.
@@ -1785,6 +1867,7 @@ type NodeStatus struct {
 	CpuUs         int64                  `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`                           // used by the process so far
 	MemoryBytes   uint64                 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`         // held by the Go runtime
 	MapVersion    uint64                 `protobuf:"varint,50,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`           // the newest that it has anchored
+	AccessNumber  uint64                 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`    // the last change of the access log that it enforces, and has saved if its disk lets it
 	KnownMap      *uint64                `protobuf:"varint,240,opt,name=known_map,json=knownMap,proto3,oneof" json:"known_map,omitempty"`          // the version of its map, while it has not joined its anchors
 	UnmappedShard uint32                 `protobuf:"varint,241,opt,name=unmapped_shard,json=unmappedShard,proto3" json:"unmapped_shard,omitempty"` // a shard that its log has, and that was made after its map; otherwise 0
 	ClockMs       int64                  `protobuf:"varint,60,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
@@ -1887,6 +1970,13 @@ func (x *NodeStatus) GetMemoryBytes() uint64 {
 func (x *NodeStatus) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAccessNumber() uint64 {
+	if x != nil {
+		return x.AccessNumber
 	}
 	return 0
 }
@@ -2324,7 +2414,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\vlinks.proto\"\xe8\x02\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\vlinks.proto\x1a\x0eregister.proto\"\x9a\x03\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -2335,7 +2425,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06values\x18\x06 \x03(\v2\x11.ledgerlock.ValueR\x06values\x127\n" +
 	"\fformer_nodes\x18\a \x03(\v2\x14.ledgerlock.NodeInfoR\vformerNodes\x12\x1d\n" +
 	"\n" +
-	"last_shard\x18\b \x01(\rR\tlastShard\"/\n" +
+	"last_shard\x18\b \x01(\rR\tlastShard\x120\n" +
+	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessStateR\x06access\"/\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
@@ -2409,13 +2500,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
 	"\v_if_versionB\x15\n" +
-	"\x13_seen_cancellations\"\xab\x01\n" +
+	"\x13_seen_cancellations\"\xf9\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\bR\x06usable\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12-\n" +
-	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\"\xbd\x04\n" +
+	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\x12$\n" +
+	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12&\n" +
+	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\"\xbd\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2444,7 +2537,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
-	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xf4\x01\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xca\x02\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
@@ -2452,17 +2545,26 @@ const file_cluster_proto_rawDesc = "" +
 	"\rretired_below\x18\x03 \x01(\x04R\fretiredBelow\x12(\n" +
 	"\x03map\x182 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x18\n" +
 	"\arefusal\x183 \x01(\tR\arefusal\x12-\n" +
-	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\"\xf1\x02\n" +
+	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x12*\n" +
+	"\x10access_inherited\x18\xde\x02 \x01(\x04R\x0faccessInherited\x12(\n" +
+	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\"\x98\x04\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
 	"\x06change\x182 \x01(\v2\x15.ledgerlock.MapChangeR\x06change\x123\n" +
 	"\tfirst_map\x183 \x01(\v2\x16.ledgerlock.ClusterMapR\bfirstMap\x12-\n" +
 	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x121\n" +
-	"\trewrapped\x18G \x01(\v2\x13.ledgerlock.KeyringR\trewrapped\x1aA\n" +
+	"\trewrapped\x18G \x01(\v2\x13.ledgerlock.KeyringR\trewrapped\x12\x17\n" +
+	"\x06author\x18\xde\x02 \x01(\tR\x06author\x12\x17\n" +
+	"\x06record\x18\xdf\x02 \x01(\fR\x06record\x12\x1e\n" +
+	"\aconfirm\x18\xe0\x02 \x01(\x04H\x00R\aconfirm\x88\x01\x01\x12\x1d\n" +
+	"\tinherited\x18\xe1\x02 \x03(\fR\tinherited\x12(\n" +
+	"\x0finherited_after\x18\xe2\x02 \x01(\x04R\x0einheritedAfter\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
-	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02to\">\n" +
+	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02toB\n" +
+	"\n" +
+	"\b_confirm\">\n" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
@@ -2489,7 +2591,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xba\x05\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xe0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2501,7 +2603,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06cpu_us\x18\a \x01(\x03R\x05cpuUs\x12!\n" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x1f\n" +
 	"\vmap_version\x182 \x01(\x04R\n" +
-	"mapVersion\x12!\n" +
+	"mapVersion\x12$\n" +
+	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12!\n" +
 	"\tknown_map\x18\xf0\x01 \x01(\x04H\x00R\bknownMap\x88\x01\x01\x12&\n" +
 	"\x0eunmapped_shard\x18\xf1\x01 \x01(\rR\runmappedShard\x12\x19\n" +
 	"\bclock_ms\x18< \x01(\x03R\aclockMs\x12#\n" +
@@ -2586,15 +2689,16 @@ var file_cluster_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),      // 24: ledgerlock.ReplicaStatus
 	(*MapChange_Settle)(nil),   // 25: ledgerlock.MapChange.Settle
 	(*ControlCall_Rotate)(nil), // 26: ledgerlock.ControlCall.Rotate
-	(*Loss)(nil),               // 27: ledgerlock.Loss
-	(*Release)(nil),            // 28: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 29: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 30: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 31: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 32: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 33: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 34: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 35: ledgerlock.ReplicaFigures
+	(*AccessState)(nil),        // 27: ledgerlock.AccessState
+	(*Loss)(nil),               // 28: ledgerlock.Loss
+	(*Release)(nil),            // 29: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 30: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 31: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 32: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 33: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 34: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 35: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 36: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2603,50 +2707,51 @@ var file_cluster_proto_depIdxs = []int32{
 	12, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	4,  // 6: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
-	9,  // 7: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
-	8,  // 8: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	27, // 9: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
-	9,  // 10: ledgerlock.Origin.members:type_name -> ledgerlock.Member
-	2,  // 11: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	12, // 12: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
-	3,  // 13: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
-	4,  // 14: ledgerlock.MapChange.removed_folder:type_name -> ledgerlock.RemovedFolder
-	6,  // 15: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
-	7,  // 16: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	25, // 17: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
-	5,  // 18: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	28, // 19: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
-	1,  // 20: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	5,  // 21: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
-	13, // 22: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	1,  // 23: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	26, // 24: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 25: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 26: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	13, // 27: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	1,  // 28: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	21, // 29: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	20, // 30: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	29, // 31: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 32: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	22, // 33: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 34: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	30, // 35: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	31, // 36: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	32, // 37: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	33, // 38: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	23, // 39: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	33, // 40: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 41: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	34, // 42: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	35, // 43: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 44: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	27, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
+	4,  // 7: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
+	9,  // 8: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
+	8,  // 9: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
+	28, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	9,  // 11: ledgerlock.Origin.members:type_name -> ledgerlock.Member
+	2,  // 12: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
+	12, // 13: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	3,  // 14: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
+	4,  // 15: ledgerlock.MapChange.removed_folder:type_name -> ledgerlock.RemovedFolder
+	6,  // 16: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
+	7,  // 17: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
+	25, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	5,  // 19: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
+	29, // 20: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	1,  // 21: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	5,  // 22: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
+	13, // 23: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 24: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	26, // 25: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 26: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 27: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	13, // 28: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	1,  // 29: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	21, // 30: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	20, // 31: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	30, // 32: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 33: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	22, // 34: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 35: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	31, // 36: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	32, // 37: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	33, // 38: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	34, // 39: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	23, // 40: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	34, // 41: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 42: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	35, // 43: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	36, // 44: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 45: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2659,7 +2764,9 @@ func file_cluster_proto_init() {
 	file_health_proto_init()
 	file_identity_proto_init()
 	file_links_proto_init()
+	file_register_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}

@@ -29,6 +29,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.Settings = m.Settings.CloneVT()
 	r.Version = m.Version
 	r.LastShard = m.LastShard
+	r.Access = m.Access.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeInfo, len(rhs))
 		for k, v := range rhs {
@@ -362,6 +363,16 @@ func (m *MapNews) CloneVT() *MapNews {
 	r.Usable = m.Usable
 	r.Level = m.Level
 	r.Moved = m.Moved.CloneVT()
+	r.AccessNumber = m.AccessNumber
+	if rhs := m.AccessChanges; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.AccessChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +463,8 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.Map = m.Map.CloneVT()
 	r.Refusal = m.Refusal
 	r.InstalledRevision = m.InstalledRevision
+	r.AccessInherited = m.AccessInherited
+	r.AccessImported = m.AccessImported
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -492,6 +505,26 @@ func (m *ControlCall) CloneVT() *ControlCall {
 	r.FirstMap = m.FirstMap.CloneVT()
 	r.InstalledRevision = m.InstalledRevision
 	r.Rewrapped = m.Rewrapped.CloneVT()
+	r.Author = m.Author
+	r.InheritedAfter = m.InheritedAfter
+	if rhs := m.Record; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Record = tmpBytes
+	}
+	if rhs := m.Confirm; rhs != nil {
+		tmpVal := *rhs
+		r.Confirm = &tmpVal
+	}
+	if rhs := m.Inherited; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Inherited = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -631,6 +664,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CpuUs = m.CpuUs
 	r.MemoryBytes = m.MemoryBytes
 	r.MapVersion = m.MapVersion
+	r.AccessNumber = m.AccessNumber
 	r.UnmappedShard = m.UnmappedShard
 	r.ClockMs = m.ClockMs
 	r.ClockSkewMs = m.ClockSkewMs
@@ -847,6 +881,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		}
 	}
 	if this.LastShard != that.LastShard {
+		return false
+	}
+	if !this.Access.EqualVT(that.Access) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1313,6 +1350,18 @@ func (this *MapNews) EqualVT(that *MapNews) bool {
 	if !this.Moved.EqualVT(that.Moved) {
 		return false
 	}
+	if this.AccessNumber != that.AccessNumber {
+		return false
+	}
+	if len(this.AccessChanges) != len(that.AccessChanges) {
+		return false
+	}
+	for i, vx := range this.AccessChanges {
+		vy := that.AccessChanges[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1451,6 +1500,12 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 	if this.InstalledRevision != that.InstalledRevision {
 		return false
 	}
+	if this.AccessInherited != that.AccessInherited {
+		return false
+	}
+	if this.AccessImported != that.AccessImported {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1505,6 +1560,27 @@ func (this *ControlCall) EqualVT(that *ControlCall) bool {
 		return false
 	}
 	if !this.Rewrapped.EqualVT(that.Rewrapped) {
+		return false
+	}
+	if this.Author != that.Author {
+		return false
+	}
+	if string(this.Record) != string(that.Record) {
+		return false
+	}
+	if p, q := this.Confirm, that.Confirm; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if len(this.Inherited) != len(that.Inherited) {
+		return false
+	}
+	for i, vx := range this.Inherited {
+		vy := that.Inherited[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.InheritedAfter != that.InheritedAfter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1778,6 +1854,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.UnmappedShard != that.UnmappedShard {
 		return false
 	}
+	if this.AccessNumber != that.AccessNumber {
+		return false
+	}
 	if !this.Links.EqualVT(that.Links) {
 		return false
 	}
@@ -1937,6 +2016,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Access != nil {
+		size, err := m.Access.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.LastShard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastShard))
@@ -2843,6 +2934,24 @@ func (m *MapNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AccessChanges) > 0 {
+		for iNdEx := len(m.AccessChanges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AccessChanges[iNdEx])
+			copy(dAtA[i:], m.AccessChanges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessChanges[iNdEx])))
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.AccessNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessNumber))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Moved != nil {
 		size, err := m.Moved.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3162,6 +3271,20 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccessImported != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessImported))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.AccessInherited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessInherited))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.InstalledRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InstalledRevision))
 		i--
@@ -3290,6 +3413,49 @@ func (m *ControlCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedAfter))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Inherited) > 0 {
+		for iNdEx := len(m.Inherited) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Inherited[iNdEx])
+			copy(dAtA[i:], m.Inherited[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Inherited[iNdEx])))
+			i--
+			dAtA[i] = 0x16
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.Confirm != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Confirm))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.Record) > 0 {
+		i -= len(m.Record)
+		copy(dAtA[i:], m.Record)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Record)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.Author) > 0 {
+		i -= len(m.Author)
+		copy(dAtA[i:], m.Author)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Author)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Rewrapped != nil {
 		size, err := m.Rewrapped.MarshalToSizedBufferVT(dAtA[:i])
@@ -3711,6 +3877,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.AccessNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessNumber))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.UnmappedShard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmappedShard))
@@ -4148,6 +4321,10 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.LastShard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastShard))
 	}
+	if m.Access != nil {
+		l = m.Access.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4491,6 +4668,15 @@ func (m *MapNews) SizeVT() (n int) {
 		l = m.Moved.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AccessNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessNumber))
+	}
+	if len(m.AccessChanges) > 0 {
+		for _, b := range m.AccessChanges {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4617,6 +4803,12 @@ func (m *ControlState) SizeVT() (n int) {
 	if m.InstalledRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InstalledRevision))
 	}
+	if m.AccessInherited != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessInherited))
+	}
+	if m.AccessImported != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessImported))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4665,6 +4857,26 @@ func (m *ControlCall) SizeVT() (n int) {
 	if m.Rewrapped != nil {
 		l = m.Rewrapped.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Author)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Record)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Confirm != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Confirm))
+	}
+	if len(m.Inherited) > 0 {
+		for _, b := range m.Inherited {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.InheritedAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4852,6 +5064,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UnmappedShard != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmappedShard))
+	}
+	if m.AccessNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessNumber))
 	}
 	if m.Links != nil {
 		l = m.Links.SizeVT()
@@ -5234,6 +5449,42 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Access", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Access == nil {
+				m.Access = &AccessState{}
+			}
+			if err := m.Access.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7432,6 +7683,57 @@ func (m *MapNews) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessChanges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessChanges = append(m.AccessChanges, make([]byte, postIndex-iNdEx))
+			copy(m.AccessChanges[len(m.AccessChanges)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8251,6 +8553,44 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessInherited", wireType)
+			}
+			m.AccessInherited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessInherited |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessImported", wireType)
+			}
+			m.AccessImported = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessImported |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8590,6 +8930,143 @@ func (m *ControlCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Author = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 351:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Record = append(m.Record[:0], dAtA[iNdEx:postIndex]...)
+			if m.Record == nil {
+				m.Record = []byte{}
+			}
+			iNdEx = postIndex
+		case 352:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirm = &v
+		case 353:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inherited = append(m.Inherited, make([]byte, postIndex-iNdEx))
+			copy(m.Inherited[len(m.Inherited)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 354:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedAfter", wireType)
+			}
+			m.InheritedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9752,6 +10229,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
@@ -10735,6 +11231,42 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Access", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Access == nil {
+				m.Access = &AccessState{}
+			}
+			if err := m.Access.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12986,6 +13518,56 @@ func (m *MapNews) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessChanges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessChanges = append(m.AccessChanges, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13800,6 +14382,44 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessInherited", wireType)
+			}
+			m.AccessInherited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessInherited |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessImported", wireType)
+			}
+			m.AccessImported = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessImported |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14139,6 +14759,143 @@ func (m *ControlCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Author = stringValue
+			iNdEx = postIndex
+		case 351:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Record = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 352:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirm = &v
+		case 353:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inherited = append(m.Inherited, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 354:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedAfter", wireType)
+			}
+			m.InheritedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15305,6 +16062,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnmappedShard |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
+			}
+			m.AccessNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

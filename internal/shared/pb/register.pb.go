@@ -23,7 +23,76 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RegisterPage is one part of the register. It is stored with gzip, as a value of the cluster's map.
+// AccessState is the access log as of one change.
+type AccessState struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Number         uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Hash           []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`                                            // the SHA-256 of that change
+	LastRevocation uint64                 `protobuf:"varint,3,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"` // the number of the last change that revoked a name
+	Unconfirmed    bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                             // The cluster was restored, and serves only its first admin until that has confirmed its access.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AccessState) Reset() {
+	*x = AccessState{}
+	mi := &file_register_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessState) ProtoMessage() {}
+
+func (x *AccessState) ProtoReflect() protoreflect.Message {
+	mi := &file_register_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessState.ProtoReflect.Descriptor instead.
+func (*AccessState) Descriptor() ([]byte, []int) {
+	return file_register_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AccessState) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AccessState) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *AccessState) GetLastRevocation() uint64 {
+	if x != nil {
+		return x.LastRevocation
+	}
+	return 0
+}
+
+func (x *AccessState) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+// RegisterPage is one part of the register below feature level 2. It is stored with gzip, as a value of the cluster's map.
 type RegisterPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolments    []*Enrolment           `protobuf:"bytes,1,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
@@ -33,7 +102,7 @@ type RegisterPage struct {
 
 func (x *RegisterPage) Reset() {
 	*x = RegisterPage{}
-	mi := &file_register_proto_msgTypes[0]
+	mi := &file_register_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +114,7 @@ func (x *RegisterPage) String() string {
 func (*RegisterPage) ProtoMessage() {}
 
 func (x *RegisterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[0]
+	mi := &file_register_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +127,7 @@ func (x *RegisterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPage.ProtoReflect.Descriptor instead.
 func (*RegisterPage) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{0}
+	return file_register_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RegisterPage) GetEnrolments() []*Enrolment {
@@ -83,7 +152,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_register_proto_msgTypes[1]
+	mi := &file_register_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +164,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[1]
+	mi := &file_register_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +177,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{1}
+	return file_register_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Enrolment) GetNames() []string {
@@ -163,7 +232,7 @@ type Enrolment_Prefix struct {
 
 func (x *Enrolment_Prefix) Reset() {
 	*x = Enrolment_Prefix{}
-	mi := &file_register_proto_msgTypes[2]
+	mi := &file_register_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +244,7 @@ func (x *Enrolment_Prefix) String() string {
 func (*Enrolment_Prefix) ProtoMessage() {}
 
 func (x *Enrolment_Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[2]
+	mi := &file_register_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +257,7 @@ func (x *Enrolment_Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment_Prefix.ProtoReflect.Descriptor instead.
 func (*Enrolment_Prefix) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{1, 0}
+	return file_register_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Enrolment_Prefix) GetParts() [][]byte {
@@ -203,7 +272,12 @@ var File_register_proto protoreflect.FileDescriptor
 const file_register_proto_rawDesc = "" +
 	"\n" +
 	"\x0eregister.proto\x12\n" +
-	"ledgerlock\"E\n" +
+	"ledgerlock\"\x84\x01\n" +
+	"\vAccessState\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12'\n" +
+	"\x0flast_revocation\x18\x03 \x01(\x04R\x0elastRevocation\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"E\n" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
@@ -230,16 +304,17 @@ func file_register_proto_rawDescGZIP() []byte {
 	return file_register_proto_rawDescData
 }
 
-var file_register_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_register_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_register_proto_goTypes = []any{
-	(*RegisterPage)(nil),     // 0: ledgerlock.RegisterPage
-	(*Enrolment)(nil),        // 1: ledgerlock.Enrolment
-	(*Enrolment_Prefix)(nil), // 2: ledgerlock.Enrolment.Prefix
+	(*AccessState)(nil),      // 0: ledgerlock.AccessState
+	(*RegisterPage)(nil),     // 1: ledgerlock.RegisterPage
+	(*Enrolment)(nil),        // 2: ledgerlock.Enrolment
+	(*Enrolment_Prefix)(nil), // 3: ledgerlock.Enrolment.Prefix
 }
 var file_register_proto_depIdxs = []int32{
-	1, // 0: ledgerlock.RegisterPage.enrolments:type_name -> ledgerlock.Enrolment
-	2, // 1: ledgerlock.Enrolment.read:type_name -> ledgerlock.Enrolment.Prefix
-	2, // 2: ledgerlock.Enrolment.write:type_name -> ledgerlock.Enrolment.Prefix
+	2, // 0: ledgerlock.RegisterPage.enrolments:type_name -> ledgerlock.Enrolment
+	3, // 1: ledgerlock.Enrolment.read:type_name -> ledgerlock.Enrolment.Prefix
+	3, // 2: ledgerlock.Enrolment.write:type_name -> ledgerlock.Enrolment.Prefix
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -258,7 +333,7 @@ func file_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_register_proto_rawDesc), len(file_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

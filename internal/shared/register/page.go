@@ -59,10 +59,8 @@ func readPage(m *pb.ClusterMap, page int) map[string]*pb.Enrolment {
 func writePage(page int, entries []pki.Identity) *pb.Value {
 	message, byTerms := new(pb.RegisterPage), map[string]*pb.Enrolment{}
 	for _, id := range entries {
-		terms := &pb.Enrolment{
-			Role: string(id.Role), Read: patterns(id.Read, id.Name), Write: patterns(id.Write, id.Name), Enrolled: id.Enrolled, Expires: id.Expires.Unix(),
-		}
-		key, _ := terms.MarshalVT() // The message has no field that can fail to encode.
+		terms := termsOf(id)
+		key := encode(terms)
 		if byTerms[string(key)] == nil {
 			byTerms[string(key)], message.Enrolments = terms, append(message.Enrolments, terms)
 		}
@@ -72,10 +70,18 @@ func writePage(page int, entries []pki.Identity) *pb.Value {
 	return &pb.Value{Name: pageName(page), Data: Pack(message)}
 }
 
+func termsOf(id pki.Identity) *pb.Enrolment {
+	return &pb.Enrolment{
+		Role: string(id.Role), Read: patterns(id.Read, id.Name), Write: patterns(id.Write, id.Name), Enrolled: id.Enrolled, Expires: id.Expires.Unix(),
+	}
+}
+
+func unixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
+
 func identity(terms *pb.Enrolment, name string) pki.Identity {
 	return pki.Identity{
 		Role: pki.Role(terms.Role), Name: name, Read: prefixes(terms.Read, name), Write: prefixes(terms.Write, name),
-		Enrolled: terms.Enrolled, Expires: time.Unix(terms.Expires, 0).UTC(),
+		Enrolled: terms.Enrolled, Expires: unixTime(terms.Expires),
 	}
 }
 
@@ -92,9 +98,13 @@ func patterns(prefixes []string, name string) (all []*pb.Enrolment_Prefix) {
 
 func prefixes(patterns []*pb.Enrolment_Prefix, name string) (all []string) {
 	for _, pattern := range patterns {
-		all = append(all, string(bytes.Join(pattern.Parts, []byte(name))))
+		all = append(all, fillPattern(pattern, name))
 	}
 	return all
+}
+
+func fillPattern(pattern *pb.Enrolment_Prefix, name string) string {
+	return string(bytes.Join(pattern.Parts, []byte(name)))
 }
 
 // Pack encodes a message, and compresses it with a checksum.

@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,8 @@ func of(certificates ...pki.Identity) *pb.ClusterMap {
 
 func TestEntriesKeepTheirPrefixes(t *testing.T) {
 	want := []pki.Identity{client("a", 0, "", "banana/a", "{name}"), client("é", 3, "fleet/é/é")}
-	if got := All(of(want...)); !reflect.DeepEqual(got, want) {
+	got := []pki.Identity{InMap(of(want...), "a").Identity, InMap(of(want...), "é").Identity}
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -40,10 +42,19 @@ func TestCopiesMergeAlikeInEitherOrder(t *testing.T) {
 		for _, pair := range [][2]pki.Identity{{c.one, c.other}, {c.other, c.one}} {
 			m, other := of(pair[0]), of(pair[1])
 			m.Values = With(m.Values, Missing(m, other))
-			if got, _ := Lookup(m, "a"); !reflect.DeepEqual(got, c.want) {
+			if got := InMap(m, "a").Identity; !reflect.DeepEqual(got, c.want) {
 				t.Errorf("%s and %s make %s", pair[0].Rights(), pair[1].Rights(), got.Rights())
 			}
 			must.Equal(t, len(Missing(m, other)), 0)
+			table := NewTable()
+			for _, id := range pair {
+				for change := range Batches(slices.Values([]Entry{{Identity: id}}), MaxChange) {
+					table.Apply(change)
+				}
+			}
+			if got := table.Lookup("a").Identity; !reflect.DeepEqual(got, c.want) {
+				t.Errorf("in a table, %s and %s make %s", pair[0].Rights(), pair[1].Rights(), got.Rights())
+			}
 		}
 	}
 }
@@ -64,7 +75,7 @@ func TestFleetTakesAFewBytesAName(t *testing.T) {
 		fleet = append(fleet, client(name, 0, "fleet/"+name+"/"))
 	}
 	m := of(fleet...)
-	must.Equal(t, len(All(m)), len(fleet))
+	must.Equal(t, TableOf(m).Len(), len(fleet))
 	t.Log(m.SizeVT(), "bytes")
 	must.Equal(t, m.SizeVT() < 5*len(fleet), true)
 }

@@ -220,8 +220,10 @@ func (c *cluster) sendAfter(delay time.Duration, as pki.Identity, to *server, re
 		if _, err := conn.ReceiveHello(); err != nil {
 			return
 		}
-		if reply := new(pb.Reply); conn.Receive(reply, transport.MaxFrame) == nil {
-			e.reply = reply
+		for reply := new(pb.Reply); e.reply == nil && conn.Receive(reply, transport.MaxFrame) == nil; reply = new(pb.Reply) {
+			if reply.Nodes == nil { // A notice of new nodes may come first.
+				e.reply = reply
+			}
 		}
 	})
 	return e

@@ -46,6 +46,7 @@ type cluster struct {
 	nodes, anchors []*server
 	a, b, c        *server
 	sizes          replica.Sizes // for the nodes that start from now on, if not zero
+	recordsNames   bool          // those nodes register the names that connect
 }
 
 // server is a node or an anchor. Nothing starts it again but the script.
@@ -142,6 +143,8 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			Poison:    true,
 			TuneStore: s.tuneStore,
+
+			RecordsNoNames: !c.recordsNames,
 		})
 	}
 }

@@ -3,13 +3,13 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -31,9 +31,7 @@ func TestALossIsAcceptedWhileAScriptEnrollsAppliances(t *testing.T) {
 		p.Go(func() {
 			defer script.Close()
 			for n := 0; host.Sleep(enrolling, p, 200*time.Millisecond); n++ {
-				if m, err := script.ChangeMap(enrolling, nil); err == nil {
-					_, _ = script.ChangeMap(enrolling, &pb.MapChange{Values: register.Add(m, []pki.Identity{{Role: pki.Client, Name: fmt.Sprint("site-", n)}})})
-				}
+				_, _ = script.Record(enrolling, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: fmt.Sprint("site-", n)}}}))
 			}
 		})
 		plan, err := admin.Assess(ctx, 1, p.Dir(d.disk))

@@ -1,17 +1,17 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
-	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -48,39 +48,53 @@ func TestALossIsAcceptedWhileNodesOnReadOnlyDisksRun(t *testing.T) {
 	c.ends(c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")).put("v4"), "v4")
 }
 
-// fillValues fills a map, as an earlier release could, with one value that stands for many revocations.
+// fillValues fills a map to the last byte with revocations, as the first release could.
 func fillValues(m *pb.ClusterMap) {
-	filler := &pb.Value{Name: pb.RevokedPrefix + "many", Data: make([]byte, 3<<20)}
-	m.Values = register.With(m.Values, []*pb.Value{filler})
-	filler.Data = make([]byte, len(filler.Data)+pb.MaxValues-(&pb.ClusterMap{Values: m.Values}).SizeVT())
+	var revocations []*pb.Value
+	for room := pb.MaxValues - (&pb.ClusterMap{Values: m.Values}).SizeVT(); room > 1000; {
+		v := m.Revocation(fmt.Sprintf("%0200d", len(revocations)), 1)
+		revocations, room = append(revocations, v), room-v.SizeVT()-3
+	}
+	filler := &pb.Value{Name: pb.RevokedPrefix + applianceID.Name + "-2", Data: bytes.Repeat([]byte{1}, 200)}
+	m.Values = register.With(m.Values, append(revocations, filler))
+	filler.Data = bytes.Repeat([]byte{1}, len(filler.Data)+pb.MaxValues-(&pb.ClusterMap{Values: m.Values}).SizeVT())
 }
 
-func TestAFullMapRefusesALossBeforeItsShardIsDropped(t *testing.T) {
-	c := newCluster(t, controlOnA, fillValues)
-	d := c.newDesk()
-	d.backUp(false)
-	each(c.nodes[1:], (*server).kill)
-	refused := d.acceptLoss()
-	must.Fail(t, refused, "nothing has been changed")
-	must.Equal(t, c.currentMap().Shard(1) != nil, true)
-	t.Run("the loss is accepted", func(t *testing.T) { known.Issue(t, "full-revocations-strand-accept-loss", refused) })
+func TestFinishingTheUpgradeMakesRoomForALoss(t *testing.T) {
+	for name, levels := range map[string]func(*pb.ClusterMap){"level 1": beingUpgraded, "no level on record": func(m *pb.ClusterMap) { m.Values = nil }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, controlOnA, levels, fillValues)
+			revoked := len(c.layout.ValuesUnder(pb.RevokedPrefix))
+			d := c.newDesk()
+			d.backUp(false)
+			each(c.nodes[1:], (*server).kill)
+			must.Fail(t, d.acceptLoss(), "nothing has been changed")
+			must.Equal(t, c.currentMap().Shard(1) != nil, true)
+
+			each(c.nodes[1:], (*server).start)
+			k := c.officer()
+			_, err := k.revoke("one-more").wait()
+			must.Fail(t, err, "finish-upgrade")
+			get(k, k.Admin().FinishUpgrade)
+			must.Get(k.revoke("one-more").wait())
+			each(c.nodes[1:], (*server).kill)
+			must.Do(d.acceptLoss())
+			k = c.newClientOf([]string{"a"}, adminID, c.NewDisk("state"))
+			must.Equal(t, len(get(k, k.Admin().Revocations)), revoked+1)
+		})
+	}
 }
 
 func TestAMapThatIsFullOfRevocationsIsRestored(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t, beingUpgraded)
 	c.fill(1, 1)
 	d := c.newDesk()
 	b := d.backUp(false)
-	must.Equal(t, c.writeFolders(d, b).layout.Settings.SpareRoom, false)
+	b.Map.Settings.SpareRoom = true
 	fillValues(b.Map)
 	c.switchTo(c.writeFolders(d, b))
 	c.decide()
-	m := c.currentMap()
-	must.Equal(t, len(m.Value(pb.RevokedPrefix+"many")), len(b.Map.Value(pb.RevokedPrefix+"many")))
-
-	add := &pb.MapChange{AddNode: &pb.NodeInfo{Name: "more", Address: "more", Anchors: m.Nodes[0].Anchors}}
-	_, err := control.Changed(m, add)
-	must.Fail(t, err, "no node from an earlier release")
-	add.KnowsSpareRoom = true
-	must.Get(control.Changed(m, add))
+	m, k := c.currentMap(), c.officer()
+	must.Equal(t, m.SizeVT() < 1000 && !m.Settings.SpareRoom && m.LevelInUse() == pb.Level, true)
+	must.Equal(t, len(get(k, k.Admin().Revocations)), len(b.Map.ValuesUnder(pb.RevokedPrefix)))
 }

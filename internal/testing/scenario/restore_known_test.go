@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -63,19 +62,4 @@ func TestARestoredCopyDoesNotHaltItsOriginal(t *testing.T) {
 	_, broken := c.newClient().head()
 	must.Equal(t, broken == nil || errors.Is(broken, ledgerlock.ErrRolledBack), true)
 	known.Issue(t, "restored-copy-halts-original", broken)
-}
-
-// The admin who restores has no copy of the register that knows of the revocation.
-func TestARestoreKeepsARevocationThatOnlyTheLostClusterKnew(t *testing.T) {
-	c, restore := backedUp(t)
-	officer := c.officer()
-	get(officer, func(ctx context.Context) (any, error) { return nil, officer.Admin().Revoke(ctx, applianceID.Name) })
-	_, err := c.newClient().head()
-	must.Equal(t, errors.Is(err, ledgerlock.ErrDenied), true)
-	c.switchTo(restore())
-	var broken error
-	if _, err := c.newClient().head(); err == nil {
-		broken = errors.New("the revoked client is served")
-	}
-	known.Issue(t, "restore-lacks-unseen-changes", broken)
 }

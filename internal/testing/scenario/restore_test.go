@@ -10,10 +10,12 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -33,7 +35,19 @@ func backedUp(t *testing.T) (*cluster, func() folders) {
 	return c, func() folders { return c.writeFolders(d, b) }
 }
 
-func (c *cluster) writeFolders(d *desk, b *pb.Backup) (f folders) {
+// writeFolders restores a backup whose access is taken for current.
+func (c *cluster) writeFolders(d *desk, b *pb.Backup) folders {
+	return c.writeFoldersWith(d, b, nil, func(access *rescue.Access) { access.Proven = true })
+}
+
+// writeFoldersWith restores a backup with an admin's copy of the access log, which may be nil.
+func (c *cluster) writeFoldersWith(d *desk, b *pb.Backup, copied [][]byte, prove func(*rescue.Access)) (f folders) {
+	var access *rescue.Access
+	b = b.CloneVT()
+	d.Do(adminID, patience, func(p *machine.Process) {
+		access = must.Get(rescue.GatherAccess(p.Dir(d.disk), b, copied, register.NewTable()))
+	})
+	prove(access)
 	machines := b.Map.CloneVT()
 	machines.Settings.Replicas = 3
 	tag := c.Now().Milliseconds()
@@ -42,11 +56,13 @@ func (c *cluster) writeFolders(d *desk, b *pb.Backup) (f folders) {
 		machines.Anchors[i], machines.Nodes[i].Name, machines.Nodes[i].Anchors = &pb.AnchorInfo{Name: name, Address: name}, fmt.Sprint("node-", i, "-", tag), anchors
 	}
 	f.layout = must.Get(rescue.Restored(b, machines, machine.Epoch.Add(c.Now())))
+	log := access.Restore(f.layout, b.RootKey, adminID.Name, machine.Epoch.Add(c.Now()), false)
 	for i, info := range f.layout.Nodes {
 		anchor := c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
 		anchor.register(f.layout)
 		node := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(f.layout, info))
 		node.Name, node.data = info.Address, d.seeded(1, 2)
+		d.Do(adminID, patience, func(p *machine.Process) { must.Do(accesslog.Seed(p.Dir(node.disk), log)) })
 		f.anchors, f.nodes = append(f.anchors, anchor), append(f.nodes, node)
 	}
 	c.RunFor(ledger.Spacing)

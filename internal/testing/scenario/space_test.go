@@ -149,7 +149,7 @@ func TestARetentionThatIsSetLateEmptiesAnIdleShard(t *testing.T) {
 	})
 	c.RunFor(3 * time.Second)
 	each(c.nodes, func(s *server) {
-		if files := len(slices.DeleteFunc(s.disk.Names(), func(name string) bool { return name == "0-map-spare" })); files > 4 {
+		if files := len(slices.DeleteFunc(s.disk.Names(), func(name string) bool { return name == "0-map-spare" || name == "0-access" })); files > 4 {
 			t.Errorf("node %s still has %d files in its log", s.Name, files)
 		}
 	})

@@ -54,7 +54,7 @@ func TestNodeWithAnOldMapServesNoRevokedStaff(t *testing.T) {
 		"read":              served(aliceID, readRequest),
 		"status":            served(aliceID, statusRequest),
 		"operator's status": served(operatorID, statusRequest),
-		"change":            served(aliceID, func() *pb.Request { return mapChange(&pb.Value{Name: pb.RevokedPrefix + aliceID.Name}) }),
+		"change":            served(aliceID, func() *pb.Request { return mapChange(&pb.Value{Name: "note", Data: []byte("x")}) }),
 		"rotation":          served(aliceID, func() *pb.Request { return &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: new(pb.RotateKeys)}} }),
 		"backup":            func(c *cluster) bool { return c.answersOn(pb.Hello_TRANSFER, aliceID, c.c) },
 		"seed":              func(c *cluster) bool { return c.answersOn(pb.Hello_SEED, aliceID, c.c) },
@@ -93,10 +93,10 @@ func TestRevocationClosesAnAdminsBackupConnection(t *testing.T) {
 }
 
 func TestOperatorGetsAStatusAndNothingElse(t *testing.T) {
-	c := newCluster(t, withGateway)
+	c := newCluster(t, withGateway, beingUpgraded) // The map then has the revoked names.
 	must.Get(c.officer().revoke("secret").wait())
 	for _, request := range []*pb.Request{
-		readRequest(), resolveRequest(c.newID()), mapChange(),
+		readRequest(), resolveRequest(c.newID()), mapChange(), accessRequest(new(pb.AccessCall)),
 		{Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}, {Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}},
 		{Call: &pb.Request_List{List: &pb.List{Last: math.MaxUint64}}}, {Call: &pb.Request_RotateKeys{RotateKeys: new(pb.RotateKeys)}},
 		{Call: &pb.Request_UseRoot{UseRoot: new(pb.UseRoot)}}, {Call: &pb.Request_Probe{Probe: new(pb.Probe)}},

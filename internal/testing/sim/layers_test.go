@@ -17,9 +17,9 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = under("shared", [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "register", "transport"}, {"seal"}})
+	shared = under("shared", [][]string{{"host", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}})
 	server = under("server", [][]string{
-		{"anchor/quorum", "anchoradmin", "health"}, {"anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
+		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "peer", "watch"}, {"access"}, {"adminapi", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "setup"}}), []string{adminLibrary}, []string{library})

@@ -115,8 +115,13 @@ func TestRepairAcrossTwoChangesOfMembers(t *testing.T) {
 func TestAMoveThatStallsCostsNoRedundancy(t *testing.T) {
 	tell(t, func(s *sim) {
 		s.followMap()
-		s.replaceNode("node-3")
-		s.mustReach("a move begins", func() bool { return !s.current.Shards[1].Settled() })
+		s.administer(func(a reshaper) {
+			a.addNode()
+			a.change(&pb.MapChange{RemoveNode: "node-3"})
+		})
+		s.mustReach("a move begins", func() bool {
+			return len(s.nodes) > 3 && len(s.nodes[3].programs) > 0 && s.nodes[3].programs[0].anchoredPromise(s.current.Shards[1].Id) != nil
+		})
 		s.until(time.Hour, s.nodes[3].programs[0].process.Pause())
 		s.RunFor(5 * s.election)
 		s.kill(s.nodes[1].programs[0])

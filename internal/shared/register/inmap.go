@@ -1,8 +1,3 @@
-// Package register records which names have been enrolled, and with what rights.
-//
-// A name has one entry, which covers all its certificates since its last readmission. The entries are values of
-// the cluster's map, as revocations are, so backups hold them and nodes of every release store them.
-// Entries only grow and revocations only rise. So two copies can be merged, in any order.
 package register
 
 import (
@@ -16,35 +11,36 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
+// Below feature level 2, the register and the revocations are values of the map, which the previous release reads and writes too.
+
 // Prefix starts the names of the register's values.
 const Prefix = "enrolled/"
 
-// Lookup returns a name's entry.
-func Lookup(m *pb.ClusterMap, name string) (pki.Identity, bool) {
-	terms, ok := readPage(m, pageOf(name))[name]
-	if !ok {
-		return pki.Identity{}, false
+// InMap returns what a map knows of a name.
+func InMap(m *pb.ClusterMap, name string) Entry {
+	e := Named(name)
+	if terms, ok := readPage(m, pageOf(name))[name]; ok {
+		e.Identity = identity(terms, name)
 	}
-	return identity(terms, name), true
+	e.Revoked = m.Revoked(name)
+	e.Unsure = e.Revoked != 0 && !m.RevokedOnRecord(name)
+	return e
 }
 
-// Superseded reports whether a certificate from before the register allows more than its name has been enrolled with since.
-// The command could not refuse to narrow rights that it had no record of, so the nodes deny such a certificate.
-func Superseded(m *pb.ClusterMap, who *pki.Identity) bool {
-	if who.Recorded {
-		return false
-	}
-	entry, ok := Lookup(m, who.Name)
-	return ok && entry.Enrolled >= who.Enrolled && !entry.Covers(*who)
-}
-
-// All returns every entry, by name.
-func All(m *pb.ClusterMap) (all []pki.Identity) {
+// TableOf returns the register that a map holds.
+func TableOf(m *pb.ClusterMap) *Table {
+	t := NewTable()
 	for page := range pages {
-		all = append(all, entries(m, page)...)
+		for _, id := range entries(m, page) {
+			t.Add(Entry{Identity: id})
+		}
 	}
-	slices.SortFunc(all, byName)
-	return all
+	for _, v := range m.ValuesUnder(pb.RevokedPrefix) {
+		if name := strings.TrimPrefix(v.Name, pb.RevokedPrefix); m.Revoked(name) != 0 {
+			t.Add(Entry{Identity: pki.Identity{Name: name}, Revoked: m.Revoked(name), Unsure: !m.RevokedOnRecord(name)})
+		}
+	}
+	return t
 }
 
 func byName(a, b pki.Identity) int { return cmp.Compare(a.Name, b.Name) }
@@ -80,40 +76,6 @@ func Add(m *pb.ClusterMap, certificates []pki.Identity) (changed []*pb.Value) {
 		}
 	}
 	return changed
-}
-
-// includes reports whether an entry needs no change for a certificate.
-func includes(entry, id pki.Identity) bool {
-	return id.Enrolled < entry.Enrolled || id.Enrolled == entry.Enrolled && rank(id) <= rank(entry) &&
-		(entry.Role != id.Role || entry.Covers(id)) && id.Expires.Unix() <= entry.Expires.Unix()
-}
-
-// rank decides an entry's role, if a name has had several.
-func rank(id pki.Identity) int {
-	return slices.Index([]pki.Role{pki.Operator, pki.Client, pki.Admin}, id.Role)
-}
-
-// join returns the entry that covers both an old entry, which may be empty, and a certificate that is not from before it.
-func join(entry, id pki.Identity) pki.Identity {
-	if id.Enrolled > entry.Enrolled || entry.Name == "" {
-		return id
-	}
-	expires := id.Expires
-	if entry.Expires.After(expires) {
-		expires = entry.Expires
-	}
-	switch {
-	case rank(id) > rank(entry) || id.Covers(entry):
-		entry = id
-	case id.Role == entry.Role:
-		entry.Read, entry.Write = union(entry.Read, id.Read), union(entry.Write, id.Write)
-	}
-	entry.Expires = expires
-	return entry
-}
-
-func union(a, b []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // Missing returns the values that must change for a map to have all the revocations and entries of another.

@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// at returns a holder's shell with the addresses of a restored cluster.
+func (s shell) at(restored cluster) shell {
+	p := must(profile.Load(s.profile))
+	p.Addresses = restored.AdminProfile().Addresses
+	return newShell(s.t, file(s.t, p.Marshal()))
+}
+
+func (c cluster) accessCopy() string {
+	return filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".access")
+}
+
+func TestTheRegisterOutgrowsTheMap(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{}), t.TempDir()
+	admin := c.admin()
+	stolen := admin.enroll("stolen", "--write", "stolen/")
+	const count = 25_000 // These names take 5 MB.
+	var list strings.Builder
+	for i := range count {
+		fmt.Fprintf(&list, "%0200d\n", i)
+	}
+	admin.with(list.String()).run(failed, "revoke", "--list", "-").says("never heard of 25000 of the names")
+	admin.run(ok, "revoke", "stolen")
+	stolen.isRevoked("stolen/x")
+	if lines := strings.Count(admin.run(ok, "clients").stdout.String(), "\n"); lines != 1+count+1 {
+		t.Errorf("clients prints %d lines", lines)
+	}
+
+	admin.run(ok, "backup", "create", backup)
+	saved := read(filepath.Join(backup, "access"))
+	check(t, os.WriteFile(filepath.Join(backup, "access"), saved[:len(saved)-1], 0o600))
+	admin.run(failed, "backup", "verify", backup).says("its access log is incomplete")
+}
+
+func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{}), t.TempDir()
+	admin := c.admin()
+	stolen, honest, alice := admin.enroll("a1", "--write", "a1/"), admin.enroll("a2", "--write", "a2/"), admin.enroll("alice", "--role", "admin")
+	admin.run(ok, "backup", "create", backup)
+	alice.run(ok, "revoke", "a1")
+	c.each(c.Machines(), c.Kill)
+
+	restored := admin.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+	admin, stolen, honest = restored.admin(), stolen.at(restored), honest.at(restored)
+	for name, waiting := range map[string]shell{"a1/x": stolen, "a2/x": honest, "x": alice.at(restored)} {
+		waiting.run(failed, "get", name, "--timeout", "2s").says("clients --confirm")
+	}
+	admin.run(failed, "status", "--strict").says("serves only admin.toml")
+	number := func() string {
+		return regexp.MustCompile(`clients --confirm (\d+)`).FindStringSubmatch(admin.run(ok, "clients").stderr.String())[1]
+	}
+	before := number()
+	admin.run(ok, "revoke", "a1")
+	admin.run(failed, "clients", "--confirm", before).says("nothing is confirmed")
+	admin.run(ok, "clients", "--confirm", number()).says("Confirmed")
+	stolen.isRevoked("a1/x")
+	honest.commits("a2/x")
+	admin.run(ok, "status", "--strict")
+}
+
+func TestTheAdminsCopyOfTheAccessLogMendsItselfAndTheCluster(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
+	admin := c.admin()
+	stolen := admin.enroll("a1", "--write", "a1/")
+	elsewhere := c.adminElsewhere()
+	admin.run(ok, "backup", "create", backup)
+	admin.run(ok, "revoke", "a1")
+	whole := read(c.accessCopy())
+	check(t, os.WriteFile(c.accessCopy(), whole[:len(whole)-3], 0o600))
+	admin.run(ok, "clients")
+	if string(read(c.accessCopy())) != string(whole) {
+		t.Error("a copy that was cut short has not been mended")
+	}
+	c.each(c.Machines(), c.Kill)
+
+	// The cluster is restored without that copy, which then turns up.
+	restored := elsewhere.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+	check(t, os.WriteFile(restored.accessCopy(), whole, 0o600))
+	restored.admin().run(ok, "clients", "--json").says(`"revoked":true`)
+	stolen.at(restored).isRevoked("a1/x")
+}

@@ -1,0 +1,127 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// These are an admin's calls on the register. No call's work grows with the names that it is not about.
+// Until an upgrade is finished the register is in the map, and the calls that read it take it from there.
+
+// AskAccess makes a call on the access log, which needs register.Level.
+func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessReply, error) {
+	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Access{Access: call}})
+	if err == nil && reply.Access == nil {
+		err = transport.ErrProtocol
+	}
+	return reply.GetAccess(), err
+}
+
+// LookUp returns a table with what the register has on some names, at least. M is a map that the control group has just given.
+func (p *Pool) LookUp(ctx context.Context, m *pb.ClusterMap, names []string) (*register.Table, error) {
+	t := register.NewTable()
+	if m.LevelInUse() < register.Level {
+		for _, name := range names {
+			t.Add(register.InMap(m, name))
+		}
+		return t, nil
+	}
+	for len(names) > 0 {
+		count := 0
+		for size := 0; count < len(names) && size < register.MaxChange; count++ {
+			size += len(names[count]) + 4
+		}
+		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_LookUp{LookUp: &pb.AccessCall_Names{Names: names[:count]}}})
+		if err != nil {
+			return nil, err
+		}
+		if t.Apply(reply.Entries); reply.MoreAfter != "" {
+			if count = slices.Index(names[:count], reply.MoreAfter) + 1; count == 0 {
+				return nil, transport.ErrProtocol
+			}
+		}
+		names = names[count:]
+	}
+	return t, nil
+}
+
+// Entries yields the register's entries whose names start with a prefix, in order, and asks for them a page at a time. It ends after an error.
+func (p *Pool) Entries(ctx context.Context, prefix string, onlyRevoked bool) iter.Seq2[register.Entry, error] {
+	return func(yield func(register.Entry, error) bool) {
+		yieldAll := func(t *register.Table) bool {
+			for e := range t.Entries(prefix, "") {
+				if (e.Revoked != 0 || !onlyRevoked) && !yield(e, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		m, err := p.ChangeMap(ctx, new(pb.MapChange))
+		if err == nil && m.LevelInUse() < register.Level {
+			yieldAll(register.TableOf(m))
+			return
+		}
+		for after := ""; err == nil; {
+			var reply *pb.AccessReply
+			page := &pb.AccessCall_Page{Prefix: prefix, After: after, OnlyRevoked: onlyRevoked}
+			if reply, err = p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Page_{Page: page}}); err == nil {
+				t := register.NewTable()
+				t.Apply(reply.Entries)
+				if after = reply.MoreAfter; !yieldAll(t) || after == "" {
+					return
+				}
+			}
+		}
+		yield(register.Entry{}, err)
+	}
+}
+
+// Record adds entries to the access log, and returns its state after them, or nil if there were none. After an error it may have added some.
+func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (state *pb.AccessState, err error) {
+	for batch := range register.Batches(entries, register.MaxChange) {
+		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: batch}})
+		if err != nil {
+			return nil, err
+		}
+		state = reply.State
+	}
+	return state, nil
+}
+
+// ErrOtherLog means that the cluster's access log does not go on from a state.
+var ErrOtherLog = errors.New("the cluster's access log is another one")
+
+// AccessChanges passes on, in batches, the encoded changes that follow a state, up to the log's present end.
+func (p *Pool) AccessChanges(ctx context.Context, state *pb.AccessState, take func(changes [][]byte) error) error {
+	for {
+		call := &pb.AccessCall_Changes{After: state.GetNumber()}
+		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: call}})
+		if err != nil {
+			return err
+		}
+		for _, encoded := range reply.Changes {
+			if _, state, err = register.Follow(state, encoded); err != nil {
+				return ErrOtherLog
+			}
+		}
+		switch end := reply.State; {
+		case len(reply.Changes) > 0:
+			if err := take(reply.Changes); err != nil || state.Number >= end.GetNumber() {
+				return err
+			}
+		case state.GetNumber() < end.GetNumber():
+			return fmt.Errorf("the node cannot read change %d of its access log: restart it, and it will fetch that again", call.After+1)
+		case !slices.Equal(state.GetHash(), end.GetHash()):
+			return ErrOtherLog
+		default:
+			return nil
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package rescue
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// A restored cluster goes on with the longest access log that is left: its backup's, or the admin's copy if that continues it.
+//
+// Invariant: it serves a client only under access that is proven current, or that an admin has confirmed.
+// An admin hears of a change only once the anchors of the node that took it hold its number, and adding a node is a change too.
+// So if the anchors of every node that the log names vouch for a number that the log has, no admin has heard of a later change.
+
+// Access is the access log that a restore has gathered.
+type Access struct {
+	// Changes are encoded, and State follows the last.
+	Changes [][]byte
+	State   *pb.AccessState
+	// Machines has the nodes and anchors as of the last change.
+	Machines *pb.ClusterMap
+	// RootKeys are the IDs of those that were put in use after the backup, in order.
+	RootKeys []string
+	// Revoked is the number of names that have ever been revoked.
+	Revoked int
+	// Latest is the highest number that a change is known to have had.
+	Latest uint64
+	// Proven says that no change is missing.
+	Proven bool
+
+	hashes   []uint64           // These are the short hashes of the changes.
+	complete bool               // The log goes on from the backup's, with no gap.
+	others   []*pb.AccessChange // These are yet to be appended: an older cluster's register, and entries from outside the log.
+}
+
+// GatherAccess reads a backup's access, and gives its map the later quotas and retentions. Copied is the admin's copy of the log,
+// and unlogged has its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
+func GatherAccess(from host.Dir, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
+	own, err := soundAccess(from, b)
+	if err != nil {
+		return nil, err
+	}
+	head := b.Map.Access
+	a := &Access{Changes: own, Machines: register.MachinesOf(b.Map), Latest: head.GetNumber()}
+	common := shared(own, copied)
+	if common == len(own) {
+		a.Changes, copied = copied, nil
+	}
+	table, retentions := register.NewTable(), register.RetentionsOf(b.Map)
+	a.complete = head == nil && (b.Map.LevelInUse() >= register.Level || len(a.Changes) > 0)
+	for _, encoded := range a.Changes {
+		change, state, err := register.Follow(a.State, encoded)
+		if err != nil {
+			return nil, err
+		}
+		table.Apply(change)
+		if a.complete {
+			a.takeSettings(b.Map, change, &retentions)
+		}
+		a.State, a.hashes, a.complete = state, append(a.hashes, state.ShortHash()), a.complete || bytes.Equal(state.Hash, head.GetHash())
+	}
+	s := b.Map.Settings
+	s.ContentsRetentionMs = pb.LongerRetention(s.ContentsRetentionMs, retentions.ContentsMs)
+	s.HistoryRetentionMs = pb.LongerRetention(s.HistoryRetentionMs, retentions.HistoryMs)
+	a.Latest = max(a.Latest, a.State.GetNumber())
+
+	outside := register.TableOf(b.Map)
+	if len(a.Changes) == 0 && b.Map.LevelInUse() < register.Level {
+		a.others, table, outside = register.Upgrade(b.Map, ""), outside, register.NewTable()
+	}
+	for _, encoded := range copied[min(common, len(copied)):] { // These are of another cluster with the same past.
+		if change := new(pb.AccessChange); change.UnmarshalVT(encoded) == nil {
+			outside.Apply(change)
+		}
+	}
+	for e := range unlogged.Entries("", "") {
+		outside.Add(e)
+	}
+	for change := range register.Batches(table.Snapshot().Lacking(outside.Entries("", "")), register.MaxChange) {
+		table.Apply(change)
+		a.others = append(a.others, change)
+	}
+	for range table.Revocations("", "") {
+		a.Revoked++
+	}
+	return a, nil
+}
+
+// takeSettings applies a change that followed the backup.
+func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retentions **pb.AccessChange_Retentions) {
+	if change.Number == 1 && change.Event == pb.AccessChange_UPGRADE { // All the quotas of that moment follow.
+		m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return strings.HasPrefix(v.Name, pb.QuotaPrefix) })
+	}
+	if len(change.Quotas) > 0 {
+		m.Values = slices.DeleteFunc(register.With(m.Values, change.Quotas), func(v *pb.Value) bool { return len(v.Data) == 0 })
+	}
+	if change.Retentions != nil {
+		*retentions = change.Retentions
+	}
+	if change.RootKey != "" {
+		a.RootKeys = append(a.RootKeys, change.RootKey)
+	}
+	if change.Machines != nil {
+		a.Machines = change.Machines
+	}
+}
+
+// Anchored is what an old node's anchors hold.
+type Anchored struct {
+	// Records are all that they have shown.
+	Records []*pb.Record
+	// Vouched says that those have all that the node has anchored, and that it can anchor no more.
+	Vouched bool
+}
+
+// Prove weighs what the old anchors hold, by the names of their nodes.
+func (a *Access) Prove(anchored map[string]Anchored) {
+	a.Proven = a.complete && !slices.ContainsFunc(a.Machines.Nodes, func(n *pb.NodeInfo) bool { return !anchored[n.Name].Vouched })
+	for _, node := range a.Machines.Nodes {
+		for _, r := range anchored[node.Name].Records {
+			number := r.GetAccessNumber()
+			a.Latest = max(a.Latest, number)
+			if number > 0 && (number > uint64(len(a.hashes)) || a.hashes[number-1] != r.AccessHash) {
+				a.Proven = false
+			}
+		}
+	}
+}
+
+// NeedsConfirmation reports whether the restored cluster will wait for its admin. One that was itself still waiting does.
+func (a *Access) NeedsConfirmation() bool { return !a.Proven || a.State.GetUnconfirmed() }
+
+// Restore gives a restored cluster's first map its access, at this release's feature level. It returns the log that every node starts with.
+// A rehearsal has none of the old clients, and so waits for no confirmation.
+func (a *Access) Restore(m *pb.ClusterMap, rootKey, author string, now time.Time, rehearsal bool) (log [][]byte) {
+	last := &pb.AccessChange{Event: pb.AccessChange_UNPROVEN_RESTORE, Retentions: register.RetentionsOf(m), RootKey: rootKey, Machines: register.MachinesOf(m)}
+	if a.Proven {
+		last.Event = pb.AccessChange_RESTORE
+	}
+	changes := append(slices.Clone(a.others), last)
+	if rehearsal {
+		changes = append(changes, &pb.AccessChange{Event: pb.AccessChange_CONFIRMATION})
+	}
+	log, m.Access = slices.Clone(a.Changes), a.State
+	for _, change := range changes {
+		change.Author, change.TimeMs = author, now.UnixMilli()
+		var encoded []byte
+		encoded, m.Access = register.Append(m.Access, change)
+		log = append(log, encoded)
+	}
+	m.Values = register.With(slices.DeleteFunc(m.Values, register.Owns), pb.FirstValues())
+	m.Settings.SpareRoom = false
+	return log
+}

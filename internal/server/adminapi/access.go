@@ -1,0 +1,87 @@
+package adminapi
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// These bound the entries and the changes of one reply, in bytes.
+const maxPage, maxChanges = 256 << 10, 1 << 20
+
+// serveAccess answers a call on the access log. The control group says which change is the last, and this node's copy has the rest.
+func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
+	if changes := call.GetChanges(); changes.GetAsKnown() {
+		a.Runtime.Go(func() { c.Answer(&pb.Reply{Access: a.read(call)}) })
+		return
+	}
+	change := new(pb.ControlCall)
+	switch call := call.Call.(type) {
+	case *pb.AccessCall_Record:
+		change.Record, _ = (&pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations()}).MarshalVT() // It can't fail.
+	case *pb.AccessCall_Confirm:
+		change.Confirm = &call.Confirm
+	}
+	a.change(c, change, func(reply *pb.Reply) {
+		m := reply.Control.GetMap()
+		switch {
+		case reply.Status != pb.Reply_OK:
+			c.Answer(frontend.StatusOnly(reply))
+		case m.LevelInUse() < register.Level:
+			c.Fail(pb.Reply_INVALID, "the cluster has no access log until its upgrade is finished")
+		default:
+			a.Runtime.Go(func() {
+				if a.await(func() bool { return a.Access.Number() >= m.Access.GetNumber() }) {
+					c.Answer(&pb.Reply{Access: a.read(call)})
+				} else {
+					c.Fail(pb.Reply_UNAVAILABLE, "this node has yet to get the last changes of the access log")
+				}
+			})
+		}
+	})
+}
+
+// read answers a call from what this node has.
+func (a *API) read(call *pb.AccessCall) *pb.AccessReply {
+	v := a.Access.View()
+	reply := &pb.AccessReply{State: v.State}
+	switch call := call.Call.(type) {
+	case *pb.AccessCall_LookUp:
+		fill(reply, func(yield func(register.Entry) bool) {
+			for _, name := range call.LookUp.GetNames() {
+				if !yield(v.Table.Lookup(name)) {
+					return
+				}
+			}
+		})
+	case *pb.AccessCall_Page_:
+		entries := v.Table.Entries
+		if call.Page.GetOnlyRevoked() {
+			entries = v.Table.Revocations
+		}
+		fill(reply, entries(call.Page.GetPrefix(), call.Page.GetAfter()))
+	case *pb.AccessCall_Changes_:
+		reply.Changes = a.Access.After(call.Changes.GetAfter(), maxChanges)
+	case *pb.AccessCall_CutBy:
+		reply.Prefix = v.Table.CutBy(call.CutBy)
+	}
+	return reply
+}
+
+// fill gives a reply as many entries as fit.
+func fill(reply *pb.AccessReply, entries func(func(register.Entry) bool)) {
+	more := true
+	for batch, last := range register.Batches(func(yield func(register.Entry) bool) {
+		for e := range entries {
+			if !yield(e) {
+				return
+			}
+		}
+		more = false
+	}, maxPage) {
+		if reply.Entries = batch; more {
+			reply.MoreAfter = last
+		}
+		return
+	}
+}

@@ -1,0 +1,41 @@
+package adminapi
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// An admin hears that a change is made only once this node's anchors hold the number of the access log's last change.
+// Adding a node is such a change too. So whoever has a copy of the log, and asks the anchors of all the nodes that it names,
+// learns whether any change that an admin was told of is missing. That is how a restore proves its access current.
+
+// change has the control group carry out an admin's call, which may be empty, and answers with the map after it.
+func (a *API) change(c *frontend.Call, call *pb.ControlCall, done func(*pb.Reply)) {
+	call.Author = c.Request.Caller
+	a.cluster.Change(call, func(reply *pb.Reply) {
+		anchored := func() bool { return a.anchoredAccess() >= reply.Control.GetMap().GetAccess().GetNumber() }
+		if !control.Changes(call) || anchored() {
+			done(reply)
+			return
+		}
+		a.Runtime.Go(func() {
+			if !a.await(anchored) {
+				reply = &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the change may have been made, but this node's anchors do not store it"}
+			}
+			done(reply)
+		})
+	})
+}
+
+// await waits for something that usually takes a round trip or two, and reports whether it has come about in time.
+func (a *API) await(condition func() bool) bool {
+	for pause, end := time.Millisecond/2, a.Runtime.Elapsed()+a.RouteTimeout(); !condition(); pause = min(pause+pause/2, a.Election/4) {
+		if a.Runtime.Elapsed() > end || !a.Sleep(pause) {
+			return false
+		}
+	}
+	return true
+}

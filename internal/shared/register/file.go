@@ -1,0 +1,155 @@
+package register
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A copy of the access log is a file that only grows. It has a line that names the format, and then a frame for each change:
+// its length, its encoding, a CRC-32 of that, and the length again, by which the last one is found without reading the others.
+const (
+	fileFormat = 1
+	heading    = "ledgerlock access log %d\n"
+	// frameAdds is what a frame has beside its change, in three numbers of 4 bytes.
+	frameAdds = 12
+	// maxFrame keeps a damaged length from being believed.
+	maxFrame = 8 << 20
+)
+
+// Heading starts a file. The first frame follows it.
+var Heading = fmt.Sprintf(heading, fileFormat)
+
+// These errors say why a file can't be read to its end.
+var (
+	ErrDamaged     = errors.New("it is damaged or cut short")
+	ErrNewerFormat = errors.New("it is from a later release")
+)
+
+// AppendFrame appends a change's frame to a buffer.
+func AppendFrame(b, encoded []byte) []byte {
+	size := uint32(len(encoded))
+	b = append(binary.BigEndian.AppendUint32(b, size), encoded...)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(encoded)), size)
+}
+
+// FrameSize is the size of a change's frame.
+func FrameSize(encoded []byte) int64 { return int64(len(encoded) + frameAdds) }
+
+// ReadFrame returns the next change. It fails with io.EOF if nothing follows.
+func ReadFrame(in io.Reader) ([]byte, error) {
+	var start [4]byte
+	if _, err := io.ReadFull(in, start[:]); errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, ErrDamaged
+	} else if err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(start[:])
+	if size > maxFrame {
+		return nil, ErrDamaged
+	}
+	rest := make([]byte, size+8)
+	_, err := io.ReadFull(in, rest)
+	switch encoded := rest[:size]; {
+	case err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF):
+		return nil, err
+	case err != nil || binary.BigEndian.Uint32(rest[size:]) != crc32.ChecksumIEEE(encoded) || [4]byte(rest[size+4:]) != start:
+		return nil, ErrDamaged
+	default:
+		return encoded, nil
+	}
+}
+
+// checkHeading returns the size of a file that starts as it should.
+func checkHeading(f host.File) (size int64, err error) {
+	if size, err = f.Size(); err != nil {
+		return 0, err
+	}
+	line, err := bufio.NewReader(io.NewSectionReader(f, 0, 2*int64(len(Heading)))).ReadString('\n')
+	var format int
+	_, _ = fmt.Sscanf(line, heading, &format) // The format stays 0 if the line is no heading.
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return 0, err
+	case format > fileFormat:
+		return 0, fmt.Errorf("%w: it has format %d, and this one reads formats up to %d", ErrNewerFormat, format, fileFormat)
+	case line != Heading:
+		return 0, ErrDamaged
+	}
+	return size, nil
+}
+
+// ReadLog visits a file's changes in order, each with the state after it. Those before an error are sound.
+func ReadLog(f host.File, visit func(change *pb.AccessChange, encoded []byte, state *pb.AccessState)) error {
+	size, err := checkHeading(f)
+	if err != nil {
+		return err
+	}
+	in := bufio.NewReaderSize(io.NewSectionReader(f, int64(len(Heading)), size-int64(len(Heading))), MaxChange)
+	for state := (*pb.AccessState)(nil); ; {
+		encoded, err := ReadFrame(in)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var change *pb.AccessChange
+		if change, state, err = Follow(state, encoded); err != nil {
+			return ErrDamaged
+		}
+		visit(change, encoded, state)
+	}
+}
+
+// ReadEnd returns a file's size, and the number and the hash of its last change. It reads no other.
+func ReadEnd(f host.File) (size int64, last *pb.AccessState, err error) {
+	if size, err = checkHeading(f); err != nil || size == int64(len(Heading)) {
+		return size, nil, err
+	}
+	var length [4]byte
+	if _, err := io.ReadFull(io.NewSectionReader(f, size-4, 4), length[:]); err != nil {
+		return 0, nil, err
+	}
+	start := size - int64(binary.BigEndian.Uint32(length[:])) - frameAdds
+	if start < int64(len(Heading)) {
+		return 0, nil, ErrDamaged
+	}
+	encoded, err := ReadFrame(io.NewSectionReader(f, start, size-start))
+	if err != nil {
+		return 0, nil, err
+	}
+	change, hash := new(pb.AccessChange), sha256.Sum256(encoded)
+	if change.UnmarshalVTUnsafe(encoded) != nil || start+FrameSize(encoded) != size {
+		return 0, nil, ErrDamaged
+	}
+	return size, &pb.AccessState{Number: change.Number, Hash: hash[:]}, nil
+}
+
+// WriteChanges writes frames from an offset on, after the heading if that is 0. It returns where they end, and does not sync.
+func WriteChanges(f host.File, offset int64, changes [][]byte) (end int64, err error) {
+	var b []byte
+	if offset == 0 {
+		b = []byte(Heading)
+	}
+	for _, encoded := range changes {
+		b = AppendFrame(b, encoded)
+	}
+	_, err = f.WriteAt(b, offset)
+	return offset + int64(len(b)), err
+}
+
+// WriteFile replaces a file, atomically and durably, with one that has some changes.
+func WriteFile(dir host.Dir, name string, changes [][]byte) error {
+	return host.Replace(dir, name, name+".tmp", func(f host.File) error {
+		host.LeaveToOwner(dir, f, name)
+		_, err := WriteChanges(f, 0, changes)
+		return err
+	})
+}

@@ -1,0 +1,158 @@
+package register
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Table is a register in memory, in the order of its names. It belongs to one goroutine, but any may read a Snapshot.
+type Table struct {
+	rows *btreemap.BTreeMap[string, row]
+	// rights has each role with its prefixes once, since a fleet has few. It only grows, and its first element stands for none.
+	rights []*pb.Enrolment
+	known  map[string]uint32 // This finds an element of rights by its encoding. A snapshot has none.
+}
+
+// row is an Entry without pointers, since a node holds millions.
+type row struct {
+	revoked, enrolled uint64
+	expires           int64
+	rights            uint32
+	unsure, connected bool
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	const degree = 32
+	return &Table{rows: btreemap.New[string, row](degree, strings.Compare), rights: []*pb.Enrolment{nil}, known: map[string]uint32{}}
+}
+
+// Snapshot returns a table that later changes do not reach, and that must not be changed. It copies nothing.
+func (t *Table) Snapshot() *Table { return &Table{rows: t.rows.Clone(), rights: t.rights} }
+
+// Len is the number of names.
+func (t *Table) Len() int { return t.rows.Len() }
+
+// Lookup returns what is known of a name, which may be nothing.
+func (t *Table) Lookup(name string) Entry {
+	_, r, _ := t.rows.Get(name)
+	return t.entry(name, r)
+}
+
+func (t *Table) entry(name string, r row) Entry {
+	e := Entry{Identity: pki.Identity{Name: name}, Revoked: r.revoked, Unsure: r.unsure, Connected: r.connected}
+	if r.rights != 0 {
+		e.Identity = identity(t.rights[r.rights], name)
+		e.Enrolled, e.Expires = r.enrolled, unixTime(r.expires)
+	}
+	return e
+}
+
+// Ends is Entry.Ends for a certificate's name. It is quicker, and allocates nothing unless the certificate is from before the register.
+func (t *Table) Ends(who *pki.Identity) bool {
+	_, r, _ := t.rows.Get(who.Name)
+	return r.revoked > who.Enrolled || !who.Recorded && t.entry(who.Name, r).Supersedes(who)
+}
+
+// Entries yields those whose names start with a prefix and come after a name, in order.
+func (t *Table) Entries(prefix, after string) iter.Seq[Entry] { return t.scan(prefix, after, false) }
+
+// Revocations is Entries for the names that have ever been revoked.
+func (t *Table) Revocations(prefix, after string) iter.Seq[Entry] { return t.scan(prefix, after, true) }
+
+func (t *Table) scan(prefix, after string, onlyRevoked bool) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for name, r := range t.rows.Ascend(btreemap.GE(max(prefix, after+"\x00")), btreemap.Max[string]()) {
+			if !strings.HasPrefix(name, prefix) || (r.revoked != 0 || !onlyRevoked) && !yield(t.entry(name, r)) {
+				return
+			}
+		}
+	}
+}
+
+// CutBy returns an enrolled prefix that goes on with the number or the word with which another ends, or nothing.
+func (t *Table) CutBy(prefix string) string {
+	// Only a pattern whose text before the holder's name agrees with the prefix needs that name filled in.
+	suspects := make([][]*pb.Enrolment_Prefix, len(t.rights))
+	for i, terms := range t.rights {
+		suspects[i] = slices.DeleteFunc(slices.Concat(terms.GetRead(), terms.GetWrite()), func(pattern *pb.Enrolment_Prefix) bool {
+			return len(pattern.Parts) == 0 || !strings.HasPrefix(prefix, string(pattern.Parts[0])) && !strings.HasPrefix(string(pattern.Parts[0]), prefix)
+		})
+	}
+	for name, r := range t.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+		for _, pattern := range suspects[r.rights] {
+			if other := fillPattern(pattern, name); proof.CutsWord(prefix, other) {
+				return other
+			}
+		}
+	}
+	return ""
+}
+
+// Add joins an entry with the one that its name has.
+func (t *Table) Add(e Entry) {
+	e = t.Lookup(e.Name).Join(e)
+	r := row{revoked: e.Revoked, unsure: e.Unsure, connected: e.Connected}
+	if e.Role != "" {
+		r.rights, r.enrolled, r.expires = t.intern(termsOf(e.Identity)), e.Enrolled, e.Expires.Unix()
+	}
+	t.rows.ReplaceOrInsert(e.Name, r)
+}
+
+// Apply adds a change's entries.
+func (t *Table) Apply(change *pb.AccessChange) {
+	for _, terms := range change.GetEnrolments() {
+		if len(terms.Names) == 0 {
+			continue
+		}
+		fresh := row{rights: t.intern(terms), enrolled: terms.Enrolled, expires: terms.Expires}
+		for _, name := range terms.Names {
+			switch _, old, found := t.rows.ReplaceOrInsert(name, fresh); {
+			case !found: // Most names are new, and take only one search.
+			case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // Most others have been renewed.
+				old.expires = max(old.expires, fresh.expires)
+				t.rows.ReplaceOrInsert(name, old)
+			default:
+				t.Add(t.entry(name, old))
+			}
+		}
+	}
+	for _, revocation := range change.GetRevocations() {
+		for _, name := range revocation.Names {
+			if _, r, _ := t.rows.Get(name); revocation.Number > r.revoked {
+				r.revoked, r.unsure = revocation.Number, revocation.Unsure
+				t.rows.ReplaceOrInsert(name, r)
+			}
+		}
+	}
+	for _, name := range change.GetConnected() {
+		t.Add(Entry{Identity: pki.Identity{Name: name}, Connected: true})
+	}
+}
+
+func (t *Table) intern(terms *pb.Enrolment) uint32 {
+	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write}
+	key := string(encode(rights))
+	if _, ok := t.known[key]; !ok {
+		t.known[key], t.rights = uint32(len(t.rights)), append(t.rights, rights)
+	}
+	return t.known[key]
+}
+
+// Lacking yields the entries that would add something to the table.
+func (t *Table) Lacking(entries iter.Seq[Entry]) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for e := range entries {
+			if !t.Lookup(e.Name).Includes(e) && !yield(e) {
+				return
+			}
+		}
+	}
+}
