@@ -27,7 +27,7 @@ shift
 
 ledgerlock=${LEDGERLOCK:-ledgerlock}
 loader=${BENCH:-$ledgerlock}
-objects=()
+objects=(--objects 60000)
 [[ " $* " != *" --fleet "* ]] || : "${CLIENTS:=60000}"
 if [[ -n ${CLIENTS-} ]]; then
 	# A node keeps a share of its files for other things, and clients don't spread quite evenly.

@@ -24,7 +24,8 @@ the time a call was due to its verified verdict. A call that can't start within 
 not_started. Every answer is checked, and afterwards every head. It exits 1 if any was wrong.
 
 It writes real versions to the objects under --prefix, and must be their only writer. It deletes the
-objects afterwards, but the cluster keeps their history for as long as its retention says.
+objects afterwards, but the cluster keeps their history for as long as its retention says: every commit,
+and two more versions for each object.
 Intents go in a folder under --state, which is then removed.`,
 		Example: `  ledgerlock bench --rate 20000 --duration 30s
   ledgerlock bench --rate 0 --state /dev/shm
@@ -35,7 +36,7 @@ Intents go in a folder under --state, which is then removed.`,
 	f, c, flags := addClientFlags(cmd), bench.Defaults(), cmd.Flags()
 	rate := flags.Float64("rate", 0, "commits a second; 0 is saturation")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
-	flags.IntVar(&c.Objects, "objects", c.Objects, "how many objects")
+	flags.IntVar(&c.Objects, "objects", c.Objects, "how many objects; without this flag, no more than the run makes calls")
 	flags.BoolVar(&c.ReadContents, "read-contents", false, "each read gets the contents too")
 	flags.IntVar(&c.Connections, "connections", c.Connections, "how many clients; each has one connection, and a busy one adds one to each leader")
 	flags.IntVar(&c.Size, "size", c.Size, "`bytes` of contents")
@@ -75,6 +76,9 @@ Intents go in a folder under --state, which is then removed.`,
 		c.StateDir, c.Timeout = f.state, f.timeout
 		if err := c.Check(); err != nil {
 			return usageErrorf("%v", err)
+		}
+		if !flags.Changed("objects") {
+			c.FitObjects()
 		}
 		profile, err := f.loadProfile()
 		if err != nil {

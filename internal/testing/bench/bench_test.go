@@ -144,3 +144,23 @@ func TestPartsDivideTheObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestALightRunUsesNoMoreObjectsThanItMakesCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Config)
+		want   int
+	}{
+		"light":           {func(c *Config) { c.Rate, c.Duration = new(10.0), time.Second }, 20},
+		"light reads too": {func(c *Config) { c.Rate, c.ReadRate, c.Duration = new(10.0), new(100.0), time.Second }, 220},
+		"contenders only": {func(c *Config) { c.Contenders = 4 }, 16},
+		"heavy":           {func(c *Config) { c.Rate = new(20_000.0) }, 60_000},
+		"saturation":      {func(c *Config) { c.Rate, c.ReadRate = new(1.0), new(0.0) }, 60_000},
+		"a fleet":         {func(c *Config) { c.Rate, c.Fleet = new(1.0), true }, 60_000},
+	} {
+		config := Defaults()
+		c.change(&config)
+		if config.FitObjects(); config.Objects != c.want {
+			t.Errorf("%s: %d objects, want %d", name, config.Objects, c.want)
+		}
+	}
+}

@@ -76,6 +76,24 @@ func Defaults() Config {
 	}
 }
 
+// FitObjects lowers the number of objects to that of the calls which the run will make. Each object leaves two versions
+// in the cluster's history, so a light run would otherwise leave far more than it measures. A fleet's objects are its clients, and stay.
+func (c *Config) FitObjects() {
+	var calls float64
+	for _, rate := range []*float64{c.Rate, c.ReadRate} {
+		switch {
+		case rate == nil:
+		case *rate == 0:
+			return
+		default:
+			calls += *rate * (c.Warmup + c.Duration).Seconds()
+		}
+	}
+	if !c.Fleet { // Only half of a part's objects can be in flight, and each connection needs one.
+		c.Objects = int(min(max(math.Ceil(calls), float64(2*max(c.Parts, c.Connections))), float64(c.Objects)))
+	}
+}
+
 // Limits that keep a run's memory bounded.
 const (
 	maxObjects       = 10_000_000
