@@ -23,6 +23,7 @@ type gateway struct {
 	*command
 	Socket, URL string
 	TokenFile   string `json:"token_file"`
+	CertFile    string `json:"cert_file"`
 }
 
 // socketPath is short enough for a socket, as one under t.TempDir may not be.
@@ -52,6 +53,8 @@ func (g gateway) curl(path string, args ...string) answer {
 	address := g.URL
 	if g.Socket != "" {
 		address, args = "http://localhost", append(args, "--unix-socket", g.Socket)
+	} else {
+		args = append(args, "--cacert", g.CertFile)
 	}
 	args = append([]string{"-q", "-sS", "--noproxy", "*", "--path-as-is", "-w", "\n%{http_code} %header{etag}", address + path}, args...)
 	out, _ := exec.CommandContext(patient(g.t), "curl", args...).Output() // Without an answer, the status is 0.
@@ -258,7 +261,7 @@ func TestGatewayKeepsOutOtherUsersAndWebPages(t *testing.T) {
 	c.holds(map[string]string{})
 
 	// A second gateway takes neither the address nor the token of the first.
-	sh.run(failed, "gateway", "--listen", strings.TrimPrefix(g.URL, "http://")).says("in use")
+	sh.run(failed, "gateway", "--listen", strings.TrimPrefix(g.URL, "https://")).says("in use")
 	sh.run(failed, "gateway", "--listen", onSocket.Socket).says("another program")
 	g.put("a", id, "x", "-H", bearer(g)).is(http.StatusOK)
 	g.terminate()

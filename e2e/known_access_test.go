@@ -1,11 +1,8 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
@@ -20,20 +17,6 @@ func (c *command) succeeded() error {
 		return nil
 	}
 	return fmt.Errorf("exit code 0: %s", c)
-}
-
-func TestAGatewaysKeptTokenIsNoUseToWhoeverTookItsPort(t *testing.T) {
-	t.Parallel()
-	admin, tokenFile := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "token")
-	first := admin.gateway("127.0.0.1:0", "--token-file", tokenFile)
-	first.terminate()
-	// This is what a caller sends to a local user who listens on the port while the gateway is down.
-	stolen := "Authorization: Bearer " + strings.TrimSpace(textOf(tokenFile))
-	var broken error
-	if admin.gateway("127.0.0.1:0", "--token-file", tokenFile).curl("/v1/ids", "-X", "POST", "-H", stolen).status == http.StatusOK {
-		broken = errors.New("a token that was sent before the restart still opens the gateway")
-	}
-	known.Issue(t, "gateway-port-can-be-taken", broken)
 }
 
 func TestAReplacedCAIssuesNoNewClient(t *testing.T) {

@@ -15,13 +15,14 @@ func gatewayCommand() *cobra.Command {
 		Long: `Serve HTTP and JSON until interrupted, with this profile's rights and state directory.
 
 ADDRESS is a Unix socket's path, which only this user can open, or a loopback address such as 127.0.0.1:8700.
-On loopback, each request needs the header "Authorization: Bearer TOKEN". The gateway prints the name of the
-token's file. The token is new at each start, unless --token-file keeps it. Browsers are refused.
+A port speaks only TLS. Callers trust the gateway's own certificate alone, as with curl --cacert, and send the header
+"Authorization: Bearer TOKEN". The gateway prints the names of both files. It keeps its key in the state directory.
+The token is new at each start, unless --token-file keeps it. Browsers are refused.
 
   POST   /v1/ids                     mint an ID
   PUT    /v1/objects/OBJECT          commit the body; Idempotency-Key is the ID, and If-Match the expected head
   DELETE /v1/objects/OBJECT          the same for a deletion
-  GET    /v1/objects/OBJECT          the contents, with the head as the ETag
+  GET    /v1/objects/OBJECT          the contents, with the head as the ETag; If-None-Match gives 304
   GET    /v1/objects?prefix=P        list objects
   GET    /v1/history/OBJECT          each version's verdict and author
   GET    /v1/lookup/OBJECT?id=ID     the ID's verdict, if it has one
@@ -37,9 +38,10 @@ After 503, or no answer, send the same request again. That is always safe.`,
 	f, config := addClientFlags(cmd), gateway.Config{}
 	cmd.Flags().StringVar(&config.Address, "listen", "", "a socket's path, or a loopback `address`; port 0 picks a free one")
 	cmd.Flags().StringVar(&config.TokenFile, "token-file", "", "on loopback, keep the token in this `file`, which is made if it is missing")
+	cmd.Flags().StringVar(&config.CertFile, "cert-file", "", "on loopback, write the certificate for callers to this `file` (default: in the state directory)")
 	cobra.CheckErr(cmd.MarkFlagRequired("listen"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := refuseEmpty(cmd, "listen", "token-file"); err != nil {
+		if err := refuseEmpty(cmd, "listen", "token-file", "cert-file"); err != nil {
 			return err
 		}
 		queueOutput(cmd)
@@ -55,7 +57,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 			}
 			text := "listening on " + quote(l.Socket)
 			if l.URL != "" {
-				text = fmt.Sprintf("listening on %s with the token in %s", l.URL, quote(l.TokenFile))
+				text = fmt.Sprintf("listening on %s with the certificate in %s and the token in %s", l.URL, quote(l.CertFile), quote(l.TokenFile))
 			}
 			_ = f.print(cmd, l, text) // A full log must not stop the gateway.
 			return l.Serve(c.ctx, c.Client)

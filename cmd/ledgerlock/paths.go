@@ -14,7 +14,7 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 	if cmd.Name() == "id" { // Its --from is text.
 		return nil
 	}
-	for _, name := range []string{"from", "out", "export", "token-file"} {
+	for _, name := range []string{"from", "out", "export", "token-file", "cert-file"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed {
 			path, err := host.Resolve(flag.Value.String())
 			if err != nil {

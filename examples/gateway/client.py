@@ -1,17 +1,21 @@
 #!/usr/bin/env python3
-"""Commit standard input through a gateway's Unix socket, exactly once, with the standard library alone.
+"""Commit standard input through a gateway, exactly once, with the standard library alone.
 
-Usage: client.py SOCKET OBJECT [ID]
+Usage: client.py SOCKET|URL OBJECT [ID]
 
+For a URL, GATEWAY_CERT_FILE and GATEWAY_TOKEN_FILE name the files that the gateway has printed at its start.
 It prints the verdict, and exits 0 only if the change committed.
 """
 
 import http.client
 import json
+import os
 import socket
+import ssl
 import sys
 import time
 import urllib.parse
+from pathlib import Path
 from typing import Any
 
 VERDICTS = ("committed", "closed", "reused")
@@ -30,16 +34,27 @@ class Connection(http.client.HTTPConnection):
         self.sock.connect(self.path)
 
 
+def connect(gateway: str) -> tuple[http.client.HTTPConnection, dict[str, str]]:
+    """Return a connection, and the headers that it needs. The files are read each time, since a new start may change them."""
+    if not gateway.startswith("https://"):
+        return Connection(gateway), {}
+    # Only the gateway's own certificate is trusted, so whoever takes its port gets no request.
+    pinned = ssl.create_default_context(cafile=os.environ["GATEWAY_CERT_FILE"])
+    token = Path(os.environ["GATEWAY_TOKEN_FILE"]).read_text(encoding="utf-8-sig").strip()
+    address = urllib.parse.urlsplit(gateway).netloc
+    return http.client.HTTPSConnection(address, timeout=120, context=pinned), {"Authorization": f"Bearer {token}"}
+
+
 def call(gateway: str, method: str, path: str, body: bytes, headers: dict[str, str]) -> dict[str, Any]:
     """Send one request until the gateway answers with anything but 503, which means "no proof yet"."""
     deadline = time.monotonic() + 300
     while True:
-        connection = Connection(gateway)
+        connection, credentials = connect(gateway)
         try:
-            connection.request(method, path, body, headers)
+            connection.request(method, path, body, headers | credentials)
             response = connection.getresponse()
             answer: dict[str, Any] = json.load(response)
-            if response.status != 503:
+            if response.status not in (401, 503):  # After 401, the gateway may just have made a new token.
                 return answer
             trouble = answer["error"]
         except (OSError, http.client.HTTPException) as error:  # The gateway is down, or died before it answered.

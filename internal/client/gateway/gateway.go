@@ -2,7 +2,7 @@
 //
 // It decides nothing. Each request is one call of the library, and the status follows from that call's result
 // (respond.go). It keeps no state of its own, so a request can be sent again to any gateway, at any time.
-// guard.go and listen.go say who may use it.
+// guard.go, listen.go and certificate.go say who may use it.
 package gateway
 
 import (
@@ -47,7 +47,7 @@ var routes = []route{
 	{http.MethodGet, "/v1/objects", []string{"prefix", "after", "limit"}, (*gateway).list},
 	{http.MethodGet, "/v1/history/{object}", []string{"from", "limit"}, (*gateway).history},
 	{http.MethodGet, "/v1/lookup/{object}", []string{"id"}, (*gateway).lookup},
-	{http.MethodPost, "/v1/resolve/{object}", []string{"id"}, (*gateway).resolve},
+	{http.MethodPost, "/v1/resolve/{object}", []string{"id", "creation"}, (*gateway).resolve},
 	{http.MethodGet, "/openapi.json", nil, (*gateway).describe},
 }
 
@@ -98,8 +98,12 @@ func (g *gateway) dispatch(r *request) error {
 		if !found || !takesObject && object != "" {
 			continue
 		}
-		if route.method != r.Method {
-			allowed = append(allowed, route.method)
+		methods := []string{route.method}
+		if route.method == http.MethodGet {
+			methods = append(methods, http.MethodHead) // The server leaves the body out.
+		}
+		if !slices.Contains(methods, r.Method) {
+			allowed = append(allowed, methods...)
 			continue
 		}
 		if err := proof.CheckObject(object); takesObject && err != nil {

@@ -23,6 +23,20 @@ func unquoted(h http.Header, name string) (value string, given bool) {
 	return value, len(values) > 0
 }
 
+// namesHead reports whether a read's condition lists a head's ETag, or is *.
+// If-None-Match also takes a weak tag. If-Match also takes the version's number, as it does in a write.
+func namesHead(h http.Header, name string, head ledgerlock.Head) bool {
+	for tag := range strings.SplitSeq(strings.Join(h.Values(name), ","), ",") {
+		if tag = strings.TrimSpace(tag); name == "If-None-Match" {
+			tag = strings.TrimPrefix(tag, "W/")
+		}
+		if bare := strings.Trim(tag, `"`); tag == "*" || `"`+bare+`"` == entityTag(head) || name == "If-Match" && bare == fmt.Sprint(head.Version) {
+			return true
+		}
+	}
+	return false
+}
+
 // idempotencyKey is required. If the gateway minted one for a write without, a repeat would commit a second time.
 func idempotencyKey(h http.Header) (ledgerlock.ID, error) {
 	text, given := unquoted(h, "Idempotency-Key")

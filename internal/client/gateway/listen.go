@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,17 +36,20 @@ type Config struct {
 	// Address is a socket's path, with or without "unix:" before it, or a loopback address with a port.
 	Address string
 	// TokenFile keeps a loopback port's token from one start to the next. If it is empty, each start writes a new token
-	// to a file in StateDir. So a user who takes the port while the gateway is down learns nothing that will open it.
+	// to a file in StateDir.
 	TokenFile, StateDir string
+	// CertFile is where callers on a port find the certificate. If it is empty, that is in StateDir, beside the key.
+	CertFile string
 	// Timeout is how long a call keeps trying.
 	Timeout time.Duration
 }
 
-// Listener is a gateway that has its address. Either Socket is set, or the other two.
+// Listener is a gateway that has its address. Either Socket is set, or the other three.
 type Listener struct {
 	Socket    string `json:"socket,omitzero"`
 	URL       string `json:"url,omitzero"`
 	TokenFile string `json:"token_file,omitzero"`
+	CertFile  string `json:"cert_file,omitzero"`
 
 	listener net.Listener
 	token    string
@@ -58,8 +63,8 @@ func Listen(c Config) (l *Listener, err error) {
 	if isSocket = isSocket || strings.HasSuffix(path, ".sock") || strings.Contains(path, "/") && !strings.Contains(path, "://"); !isSocket {
 		return l, l.listenOnLoopback(c)
 	}
-	if c.TokenFile != "" {
-		return nil, errors.New("a socket needs no token, since only its owner can open it")
+	if c.TokenFile != "" || c.CertFile != "" {
+		return nil, errors.New("a socket needs no token or certificate, since only its owner can open it")
 	}
 	// An absolute path also can't name one of Linux's abstract sockets, which any user can open.
 	if l.Socket, err = host.Abs(path); err == nil {
@@ -89,7 +94,10 @@ func listenOnSocket(path string) (net.Listener, error) {
 	if errors.Is(err, syscall.EINVAL) {
 		err = fmt.Errorf("%w: a socket's whole path has at most about 100 bytes", err)
 	}
-	return listener, err
+	if err != nil {
+		return nil, err
+	}
+	return netutil.LimitListener(listener, maxConnections), nil
 }
 
 // listenOnLoopback takes the port first, so that a second gateway there fails before it replaces the token of the first.
@@ -98,24 +106,48 @@ func (l *Listener) listenOnLoopback(c Config) error {
 	if err != nil {
 		return fmt.Errorf("%w. Give an address such as 127.0.0.1:8700, or a socket's path such as ./gateway.sock", err)
 	}
-	if l.listener, err = net.Listen("tcp", address); err != nil {
+	port, err := net.Listen("tcp", address)
+	if err != nil {
 		return err
 	}
-	bound := l.listener.Addr().(*net.TCPAddr)
-	if l.URL, l.TokenFile = "http://"+bound.String(), c.TokenFile; c.TokenFile != "" {
+	certificate, err := l.prepareCredentials(c, port.Addr().(*net.TCPAddr))
+	if err != nil {
+		return errors.Join(err, port.Close())
+	}
+	l.URL = "https://" + port.Addr().String()
+	l.listener = tls.NewListener(netutil.LimitListener(port, maxConnections), &tls.Config{Certificates: []tls.Certificate{certificate}})
+	return nil
+}
+
+// prepareCredentials writes the files that a caller on a port needs.
+func (l *Listener) prepareCredentials(c Config, bound *net.TCPAddr) (certificate tls.Certificate, _ error) {
+	dir, err := host.OpenUsersDir(c.StateDir)
+	if err != nil {
+		return certificate, fmt.Errorf("the state directory: %w", err)
+	}
+	name := "gateway-" + strings.ReplaceAll(bound.IP.String(), ":", "_")
+	l.CertFile = cmp.Or(c.CertFile, filepath.Join(c.StateDir, name+".pem"))
+	if l.TokenFile = c.TokenFile; c.TokenFile != "" {
 		l.token, err = keptToken(c.TokenFile)
 	} else {
-		name := fmt.Sprintf("gateway-%s-%d.token", strings.ReplaceAll(bound.IP.String(), ":", "_"), bound.Port)
-		l.TokenFile = filepath.Join(c.StateDir, name)
-		var dir host.Dir
-		if dir, err = host.OpenUsersDir(c.StateDir); err == nil {
-			l.token, err = newToken(dir, name)
-		}
+		l.TokenFile = filepath.Join(c.StateDir, fmt.Sprintf("%s-%d.token", name, bound.Port))
+		l.token, err = newToken(dir, filepath.Base(l.TokenFile))
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("the token: %w", err), l.listener.Close())
+		return certificate, fmt.Errorf("the token: %w", err)
 	}
-	return nil
+	lock, err := lockCertificates(dir)
+	if err == nil {
+		defer lock.Close()
+		certificate, err = keptCertificate(dir, name+".key", bound.IP)
+	}
+	if err == nil {
+		err = publish(l.CertFile, certificate)
+	}
+	if err != nil {
+		err = fmt.Errorf("the certificate: %w", err)
+	}
+	return certificate, err
 }
 
 // Serve answers until ctx ends. The writes that are under way are then answered as unknown.
@@ -127,7 +159,7 @@ func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(l.listener, maxConnections)) }()
+	go func() { failed <- server.Serve(l.listener) }()
 	select {
 	case err := <-failed:
 		return err

@@ -14,3 +14,5 @@ func listenPrivately(string) (net.Listener, error) {
 
 // checkPrivate has no modes to go by. The file has the access of its directory.
 func checkPrivate(fs.FileInfo) error { return nil }
+
+func checkUnwritable(fs.FileInfo) error { return nil }

@@ -34,8 +34,17 @@ func (g *gateway) get(r *request) error {
 		return err
 	}
 	// Asking for the head first keeps the reads of a shard that is down from taking the room of all others.
-	if _, err := g.client.Head(r.ctx, r.object); err != nil {
+	head, err := g.client.Head(r.ctx, r.object)
+	if err != nil {
 		return err
+	}
+	if version == 0 && namesHead(r.Header, "If-None-Match", head) { // A caller that polls is spared the contents' way to the gateway too.
+		for v, err := range g.client.History(r.ctx, r.object, head.Version) {
+			if err == nil && !v.Receipt.Deleted && v.Receipt.Head() == head {
+				return r.answerRead(v, nil)
+			}
+			break
+		}
 	}
 	if err := g.hold(r, ledgerlock.MaxContents); err != nil {
 		return err
@@ -50,18 +59,35 @@ func (g *gateway) get(r *request) error {
 	g.held.Release(ledgerlock.MaxContents - size)
 	defer g.held.Release(size)
 	_ = http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(transferTimeout)) // A caller that reads nothing gives its room up then.
-	h := r.w.Header()
-	if err == nil || errors.Is(err, ledgerlock.ErrDeleted) {
-		h.Set("ETag", entityTag(value.Head()))
-		h.Set("Ledgerlock-Version", fmt.Sprint(value.Head().Version))
-		h.Set("Ledgerlock-Id", value.Verdict.ID.String())
+	if errors.Is(err, ledgerlock.ErrDeleted) {
+		r.describeVersion(value.Verdict)
 	}
 	if err != nil {
 		return err
 	}
-	h.Set("Content-Type", "application/octet-stream")
-	h.Set("Content-Length", strconv.Itoa(len(value.Contents)))
-	_, _ = r.w.Write(value.Contents) // The caller may have left.
+	return r.answerRead(value.Verdict, value.Contents)
+}
+
+func (r *request) describeVersion(v ledgerlock.Verdict) {
+	h := r.w.Header()
+	h.Set("ETag", entityTag(v.Receipt.Head()))
+	h.Set("Ledgerlock-Version", fmt.Sprint(v.Receipt.Version))
+	h.Set("Ledgerlock-Id", v.ID.String())
+}
+
+// answerRead sends a version's contents, unless the request's conditions say otherwise.
+func (r *request) answerRead(v ledgerlock.Verdict, contents []byte) error {
+	r.describeVersion(v)
+	switch head := v.Receipt.Head(); {
+	case r.Header["If-Match"] != nil && !namesHead(r.Header, "If-Match", head):
+		return refusal{http.StatusPreconditionFailed, "head_moved", fmt.Sprintf("If-Match does not name version %d", head.Version)}
+	case namesHead(r.Header, "If-None-Match", head):
+		r.w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	r.w.Header().Set("Content-Type", "application/octet-stream")
+	r.w.Header().Set("Content-Length", strconv.Itoa(len(contents)))
+	_, _ = r.w.Write(contents) // The caller may have left.
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -29,24 +30,31 @@ func newToken(dir host.Dir, name string) (string, error) {
 
 // keptToken returns the token in a file, which it makes if there is none.
 func keptToken(path string) (string, error) {
-	f, err := os.Open(path)
+	text, err := readChecked(path, checkPrivate)
 	if errors.Is(err, fs.ErrNotExist) {
 		return newToken(host.DirAt(filepath.Dir(path)), filepath.Base(path))
-	} else if err != nil {
-		return "", err
 	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err == nil {
-		err = checkPrivate(info)
-	}
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", path, err)
-	}
-	data, err := io.ReadAll(io.LimitReader(f, 2<<10))
-	token := strings.TrimSpace(string(data))
+	token := strings.TrimSpace(string(text))
 	if err == nil && !validToken(token) {
 		err = fmt.Errorf("%s must hold one token of at least 20 letters and digits. Remove it, and the gateway makes one", path)
 	}
 	return token, err
+}
+
+// readChecked reads a small text file, if its owner and mode pass the check.
+func readChecked(path string, check func(fs.FileInfo) error) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		err = check(info)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	data, err := io.ReadAll(io.LimitReader(f, 8<<10))
+	return profile.Text(data), err
 }

@@ -93,7 +93,12 @@ func (g *gateway) delete(r *request) error {
 	})
 }
 
-func (g *gateway) resolve(r *request) error { return r.ask(g.client.Resolve) }
+func (g *gateway) resolve(r *request) error {
+	if r.query.Get("creation") == "true" {
+		return r.ask(g.client.ResolveCreation)
+	}
+	return r.ask(g.client.Resolve)
+}
 
 func (g *gateway) lookup(r *request) error { return r.ask(g.client.Lookup) }
 
