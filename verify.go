@@ -22,7 +22,7 @@ func Verify(verdict, caPEM []byte) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	verdict = bytes.TrimPrefix(verdict, byteOrderMark)
+	verdict = profile.Text(verdict)
 	var shown verdictJSON
 	if err := json.Unmarshal(verdict, &shown); err != nil {
 		return Verdict{}, fmt.Errorf("not a verdict in JSON: %w", err)
@@ -39,8 +39,6 @@ func Verify(verdict, caPEM []byte) (Verdict, error) {
 	}
 	return proven, nil
 }
-
-var byteOrderMark = []byte("\ufeff")
 
 func verifierOf(caPEM []byte) (*proof.Verifier, error) {
 	ca, err := profile.ParseCA(caPEM)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -33,7 +34,7 @@ type VerifiedHistory struct {
 // IsHistory reports whether a file that starts with these bytes is an exported history, rather than one verdict.
 func IsHistory(start []byte) bool {
 	var first struct{ Statement string }
-	return json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(start, byteOrderMark))).Decode(&first) == nil && first.Statement != ""
+	return json.NewDecoder(profile.Decoded(bytes.NewReader(start))).Decode(&first) == nil && first.Statement != ""
 }
 
 // VerifyHistory checks an exported history offline, against the cluster's CA certificate in PEM, by the rules of
@@ -43,10 +44,7 @@ func VerifyHistory(history io.Reader, caPEM []byte) (VerifiedHistory, error) {
 	if err != nil {
 		return VerifiedHistory{}, err
 	}
-	buffered := bufio.NewReaderSize(history, 64<<10)
-	if start, _ := buffered.Peek(len(byteOrderMark)); bytes.Equal(start, byteOrderMark) {
-		_, _ = buffered.Discard(len(start)) // Those bytes are buffered, so this can't fail.
-	}
+	buffered := bufio.NewReaderSize(profile.Decoded(history), 64<<10)
 	h, limited := historyReader{verifier: verifier}, &io.LimitedReader{R: buffered}
 	values := json.NewDecoder(limited)
 	for n := 1; ; n++ {

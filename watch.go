@@ -46,6 +46,9 @@ func WithHeartbeat(every time.Duration) WatchOption { return func(w *watch) { w.
 // once it can again. It is called between values, by the goroutine that iterates.
 func OnTrouble(report func(cause error)) WatchOption { return func(w *watch) { w.report = report } }
 
+// GiveUpAfter ends a watch with an error once it has sought the cluster for so long. By default it never gives up.
+func GiveUpAfter(outage time.Duration) WatchOption { return func(w *watch) { w.patience = outage } }
+
 // Watch yields the object's versions after a head, in order and with no gaps, as they commit. It verifies each, with
 // its link to the one before. The zero Head starts at version 1, and one without a hash stands for its version.
 //
@@ -82,6 +85,7 @@ type watch struct {
 	contents, newest bool
 	authors          bool
 	heartbeat        time.Duration
+	patience         time.Duration // This is 0 if the watch never gives up.
 	report           func(error)
 	yield            func(Value, error) bool
 
@@ -97,8 +101,8 @@ func (w *watch) run(ctx context.Context) error {
 	if w.heartbeat < MinHeartbeat {
 		return fmt.Errorf("%w: a heartbeat is at least %s", ErrInvalid, MinHeartbeat)
 	}
-	for {
-		err := w.makeContact(ctx)
+	for lostAt := w.rt.Elapsed(); ; {
+		err := w.makeContact(ctx, w.within(lostAt, contactTimeout))
 		reached := err == nil
 		if reached && w.troubled {
 			w.troubled = false
@@ -111,15 +115,29 @@ func (w *watch) run(ctx context.Context) error {
 		if !ok {
 			return err
 		}
+		if reached {
+			lostAt = w.rt.Elapsed()
+		}
 		// One lost connection is no trouble yet.
 		if w.failures++; !w.troubled && (!reached || w.failures > 2) && ctx.Err() == nil {
 			w.troubled = true
 			w.report(passing.error)
 		}
-		if !host.Sleep(ctx, w.rt, host.Jitter(min(25*time.Millisecond<<min(2*w.failures, 20), w.heartbeat/4))) {
+		if !host.Sleep(ctx, w.rt, w.within(lostAt, host.Jitter(min(25*time.Millisecond<<min(2*w.failures, 20), w.heartbeat/4)))) {
 			return context.Cause(ctx)
 		}
+		if w.within(lostAt, contactTimeout) <= 0 {
+			return link.Timeoutf("timed out after %s out of touch: %v", w.patience, passing.error)
+		}
 	}
+}
+
+// within shortens a wait to what is left of the watch's patience.
+func (w *watch) within(lostAt, wait time.Duration) time.Duration {
+	if w.patience <= 0 {
+		return wait
+	}
+	return min(wait, lostAt+w.patience-w.rt.Elapsed())
 }
 
 // readWithin is a read for which running out of time is an outage.
@@ -130,7 +148,7 @@ func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Re
 	defer done.Notify()
 	w.rt.Go(func() {
 		done.Wait(context.Background(), limit)
-		cancel(fmt.Errorf("tried for %s", limit))
+		cancel(fmt.Errorf("tried for %s", limit.Round(time.Millisecond)))
 	})
 	p, err := w.read(limited, read)
 	if err != nil && limited.Err() != nil {
@@ -140,8 +158,8 @@ func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Re
 }
 
 // makeContact reads the head. So it connects, fetches the keys, and checks the shard against what this client has proof of.
-func (w *watch) makeContact(ctx context.Context) error {
-	p, err := w.readWithin(ctx, contactTimeout, &pb.Read{})
+func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
+	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{})
 	switch w.head = p.head; {
 	case err != nil:
 		return err

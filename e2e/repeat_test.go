@@ -242,6 +242,7 @@ func TestADerivedIDIsTheSameOnEveryMachine(t *testing.T) {
 }
 
 func TestResolveSettlesAnIDThatIsTooOld(t *testing.T) {
+	long(t)
 	t.Parallel()
 	d := newDoubter(t)
 	id, other := d.doubt(true, "a"), d.cluster.admin()

@@ -150,7 +150,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [first-id-on-slow-disks-is-too-old](bugs/first-id-on-slow-disks-is-too-old.md): On slow disks, an ID from before a restored cluster's first write is too old.
-- [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
@@ -270,6 +269,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [full-state-disk-swallows-later-change](bugs/full-state-disk-swallows-later-change.md): A state disk that filled during a commit made it answer a later change.
 - [gateway-chunked-writes-block-reads](bugs/gateway-chunked-writes-block-reads.md): Small chunked writes used up the gateway's room.
 - [gateway-lost-race-is-409](bugs/gateway-lost-race-is-409.md): The gateway answered a lost If-Match race with 409.
+- [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [gateway-reads-hold-unbounded-memory](bugs/gateway-reads-hold-unbounded-memory.md): Reads were not counted against the gateway's 64 MiB.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.

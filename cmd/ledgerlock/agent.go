@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
 	"time"
@@ -55,7 +54,7 @@ pass it by.`,
 		queueOutput(cmd)
 		config.HookOutput = queueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.follow(cmd, func(c *invocation) error {
-			config.Object, config.Heartbeat = args[0], f.heartbeat
+			config.Object, config.Heartbeat, config.Patience = args[0], f.heartbeat, f.patience(cmd)
 			return c.runAgent(config)
 		})
 	}
@@ -97,5 +96,5 @@ func (c *invocation) runAgent(config agent.Config) error {
 		_ = c.print(c.cmd, v, fmt.Sprintf("%s holds version %d, ID %s", quote(v.File), v.Version, v.ID))
 	}
 	agent.SaveMemory()
-	return cmp.Or(agent.Run(c.ctx, config), context.Cause(c.ctx))
+	return agent.Run(c.ctx, config)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench"
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
@@ -144,7 +145,7 @@ func benchMergeCommand() *cobra.Command {
 				return err
 			}
 			parts[i] = new(load.Report)
-			if err := json.Unmarshal(text, parts[i]); err != nil || parts[i].Of == 0 {
+			if err := json.Unmarshal(profile.Text(text), parts[i]); err != nil || parts[i].Of == 0 {
 				return errors.Join(fmt.Errorf("%q is not a report of bench --json", file), err)
 			}
 		}

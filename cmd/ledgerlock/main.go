@@ -50,6 +50,8 @@ func run(ctx context.Context) exitCode {
 			return err
 		}
 		parsed = true
+		catchHangups(cmd)
+		ctx = cmd.Context()
 		if err := refuseURLs(cmd, args); err != nil {
 			return err
 		}

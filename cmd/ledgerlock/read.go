@@ -63,7 +63,9 @@ func logCommand() *cobra.Command {
 	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
+			empty := *from <= 1
 			for v, err := range c.HistoryWithAuthors(c.ctx, args[0], ledgerlock.Version(*from)) {
+				empty = false
 				if passGap(cmd, err) {
 					continue
 				}
@@ -73,6 +75,9 @@ func logCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+			}
+			if empty {
+				note(cmd, "%q has no version yet%s", args[0], c.ifPrefix(args[0]))
 			}
 			return nil
 		})

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,10 +35,13 @@ after being out of touch for so long. A signal ends it with exit code 0.`,
 			if err != nil {
 				return err
 			}
-			c.timer.Stop()
+			if c.timer.Stop(); head.Version == 0 {
+				note(cmd, "%q has no version yet, so this waits for its first%s", args[0], c.ifPrefix(args[0]))
+			}
 			after, printed := ledgerlock.Head{Version: cmp.Or(ledgerlock.Version(*from), head.Version, 1) - 1}, uint(0)
 			options := []ledgerlock.WatchOption{
 				ledgerlock.WithoutContents(), ledgerlock.WithAuthors(), ledgerlock.WithHeartbeat(f.heartbeat), ledgerlock.OnTrouble(c.trouble),
+				ledgerlock.GiveUpAfter(f.patience(cmd)),
 			}
 			for value, err := range c.Watch(c.ctx, args[0], after, options...) {
 				if passGap(cmd, err) {
@@ -81,15 +86,27 @@ func (f *followFlags) follow(cmd *cobra.Command, talk func(*invocation) error) e
 	return err
 }
 
-// trouble reports the start or the end of an outage, and times it if that was asked for.
+// patience is how long an outage may last, or 0 for ever.
+func (f *followFlags) patience(cmd *cobra.Command) time.Duration {
+	if cmd.Flags().Changed("timeout") {
+		return f.timeout
+	}
+	return 0
+}
+
+// trouble reports the start or the end of an outage.
 func (c *invocation) trouble(cause error) {
 	if cause == nil {
-		c.timer.Stop()
 		note(c.cmd, "in touch with the cluster again")
-		return
+	} else {
+		note(c.cmd, "cannot follow the object, and will keep trying: %v", cause)
 	}
-	note(c.cmd, "cannot follow the object, and will keep trying: %v", cause)
-	if c.cmd.Flags().Changed("timeout") {
-		c.timer.Reset(c.timeout)
+}
+
+// ifPrefix is advice for the name of an object with no version, in case a prefix or a pattern was meant.
+func (c *invocation) ifPrefix(name string) string {
+	if !strings.HasSuffix(name, "/") && !strings.HasSuffix(name, "*") {
+		return ""
 	}
+	return fmt.Sprintf(". %s takes one object, and no prefix. To see the objects under that:\n  %s", c.cmd.Name(), suggest(c.cmd, "list", []string{strings.TrimRight(name, "*")}))
 }

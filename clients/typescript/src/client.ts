@@ -34,6 +34,11 @@ export interface GetOptions extends CallOptions {
   readonly author?: boolean;
 }
 
+export interface ResolveOptions extends CallOptions {
+  /** The change would create the object, so its name is not misspelt, even if the ID was used on another. */
+  readonly creation?: boolean;
+}
+
 export class Client {
   readonly #cluster: Cluster;
   readonly #intents: Intents;
@@ -84,9 +89,9 @@ export class Client {
   }
 
   /** Gets an ID's verdict, and closes the ID if it has none. It throws only for a bad argument. */
-  async resolve(object: string, id: string, options: CallOptions = {}): Promise<Verdict> {
+  async resolve(object: string, id: string, options: ResolveOptions = {}): Promise<Verdict> {
     const parsed = parseId(id);
-    return orUnknown(object, parsed, resolve(this.#calls(object, options), this.#intents, parsed));
+    return orUnknown(object, parsed, resolve(this.#calls(object, options), this.#intents, parsed, options.creation ?? false));
   }
 
   /** Gets a version's verified contents. */

@@ -1,5 +1,6 @@
 // One TLS connection to a node, with many requests under way.
 import { once } from "node:events";
+import { type Socket, connect as dial } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
@@ -37,6 +38,8 @@ export class Connection {
   failure: ConnectionError | undefined;
   /** It is missing while the profile is read, and while a proxy makes its tunnel. */
   #socket: TLSSocket | undefined;
+  /** TLS runs on this. It counts bytes as they arrive, and the TLS socket only once a whole record has. */
+  #wire: Socket | undefined;
   readonly #closed = new AbortController();
   readonly #certificates = new Map<bigint, Bytes>();
   /** Each of these is called with its reply, or with nothing if the connection ends. */
@@ -111,6 +114,7 @@ export class Connection {
     this.failure ??= new ConnectionError(this.address, cause);
     this.#closed.abort();
     this.#socket?.destroy(this.failure);
+    this.#wire?.destroy();
     for (const settle of this.#awaited.values()) settle();
   }
 
@@ -165,16 +169,16 @@ export class Connection {
   }
 
   get #bytesRead(): number {
-    return this.#socket?.bytesRead ?? 0;
+    return this.#wire?.bytesRead ?? 0;
   }
 
   async #receive(newest: Promise<Profile>, onHello: (hello: Hello) => void): Promise<never> {
     const profile = await newest;
     this.#closed.signal.throwIfAborted();
     const proxy = proxyFor(this.address);
-    const way = proxy ? { socket: await tunnel(proxy, this.address, this.#closed.signal) } : parseAddress(this.address);
+    this.#wire = proxy ? await tunnel(proxy, this.address, this.#closed.signal) : dial(parseAddress(this.address));
     // OpenSSL would check dates and host names. The certificate is checked below in its place.
-    this.#socket = connect({ ...way, secureContext: profile.identity, rejectUnauthorized: false });
+    this.#socket = connect({ socket: this.#wire, secureContext: profile.identity, rejectUnauthorized: false });
     this.#socket.setNoDelay().on("error", (error) => {
       this.close(error);
     });

@@ -1,4 +1,4 @@
-export { type CallOptions, Client, type CommitOptions, type GetOptions } from "./client.js";
+export { type CallOptions, Client, type CommitOptions, type GetOptions, type ResolveOptions } from "./client.js";
 export { LossError, StatusError, VerificationError } from "./errors.js";
 export { stringify, verify } from "./json.js";
 export type { Version } from "./read.js";

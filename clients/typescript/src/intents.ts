@@ -125,7 +125,8 @@ async function makeDurably(directory: string): Promise<void> {
 }
 
 async function sync(directory: string): Promise<void> {
-  const handle = await open(directory, "r");
+  // Windows flushes only a handle that may write, and no other system opens a directory for that.
+  const handle = await open(directory, process.platform === "win32" ? "r+" : "r");
   try {
     await handle.sync();
   } finally {

@@ -55,7 +55,8 @@ export async function reread(old: Profile): Promise<Profile> {
   return old.trust.follow(next.trust) ? { ...next, trust: old.trust } : old;
 }
 
-/** Drops a byte order mark. */
+/** Reads UTF-8, or whatever a byte order mark says. */
 async function readText(path: string): Promise<string> {
-  return new TextDecoder().decode(await readFile(path));
+  const bytes = await readFile(path);
+  return new TextDecoder({ fffe: "utf-16le", feff: "utf-16be" }[bytes.toString("hex", 0, 2)]).decode(bytes);
 }

@@ -76,14 +76,14 @@ async function send(calls: Calls, intents: Intents, transaction: Transaction): P
   return send(calls, intents, rewrapped);
 }
 
-export async function resolve(calls: Calls, intents: Intents, id: Bytes): Promise<ProvenVerdict> {
+export async function resolve(calls: Calls, intents: Intents, id: Bytes, creation: boolean): Promise<ProvenVerdict> {
   const intent = await intents.find({ object: calls.object, id });
   // A closure on a misspelt object would pass for the verdict of a change that may have committed.
-  const unheardOf = !intent && !calls.cluster.heads.get(calls.object);
+  const unheardOf = !creation && !intent && !calls.cluster.heads.get(calls.object);
   if (unheardOf && (await intents.knows(id)) && (await calls.read()).statement.head.version === 0n) {
     const decided = await calls.lookup(id); // Then there is nothing left to close.
     if (decided) return settle(calls, intents, decided, undefined);
-    throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending()`);
+    throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending(), or resolve it as a creation`);
   }
   return settle(calls, intents, await calls.resolve(id), intent?.transaction);
 }

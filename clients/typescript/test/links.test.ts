@@ -1,7 +1,9 @@
 // Links that are thin or silent, and a client's files changing under it.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -10,6 +12,7 @@ import { type Client, stringify, verify } from "../src/index.js";
 import { HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Kept } from "../src/kept.js";
 import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
+import { parseAddress } from "../src/profile.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
 import { Relay } from "./relay.js";
 
@@ -95,6 +98,44 @@ test("a slow download is waited for", async (t) => {
   assert.equal(reads, 1);
 });
 
+test("a download is waited for while one TLS record trickles in", async (t) => {
+  await cluster.run(["commit", "app/trickle", newFile(Buffer.alloc(20_000))]);
+  const relay = await Relay.start(t, cluster);
+  let [dials, slow] = [0, false];
+  const link = createServer((client) => {
+    dials++;
+    const node = connect(parseAddress(relay.address));
+    const end = (): void => {
+      client.destroy();
+      node.destroy();
+    };
+    t.after(end);
+    client.on("error", end).on("close", end).pipe(node);
+    void (async () => {
+      for await (const data of node as AsyncIterable<Buffer>) {
+        for (let at = 0; at < data.length; at += 400) {
+          if (slow) await sleep(100);
+          client.write(data.subarray(at, at + 400));
+        }
+      }
+    })().then(end, end);
+  });
+  t.after(() => link.close());
+  await once(link.listen(0, "127.0.0.1"), "listening");
+  const client = await openClient(t, cluster.profileWith({ addresses: [`127.0.0.1:${(link.address() as AddressInfo).port}`] }));
+  await client.get("app/none");
+  slow = true;
+  assert.equal((await client.get("app/trickle")).status, "found");
+  assert.equal(dials, 1);
+});
+
+test("a profile may be saved as UTF-16", async (t) => {
+  const saved = Buffer.from(`\uFEFF${readFileSync(cluster.profile, "utf8")}`, "utf16le");
+  for (const bytes of [saved, Buffer.from(saved).swap16()]) {
+    assert.equal((await (await openClient(t, newFile(bytes))).get("app/none")).status, "absent");
+  }
+});
+
 test("a running client takes up a profile from a new CA", async (t) => {
   const rotated = new Cluster();
   await rotated.start("--nodes", "1", "--anchors", "1");
@@ -126,6 +167,7 @@ test("an intent keeps its ID from being closed on a misspelt object, and is list
   const { id } = await committing;
   const client = await openClient(t, cluster.profile, state);
   assert.equal((await client.resolve("app/confg", id)).outcome, "unknown");
+  assert.equal((await client.resolve("app/created", id, { creation: true })).outcome, "closed");
   // A verdict that the ID already has is told, though its object has no version.
   await cluster.run(["resolve", "app/other", id], 3);
   assert.equal((await client.resolve("app/other", id)).outcome, "closed");

@@ -34,6 +34,8 @@ type Config struct {
 	Object, File string
 	StateDir     string
 	Heartbeat    time.Duration
+	// Patience is how long the agent may be unable to follow the object before it exits. It is 0 for ever.
+	Patience time.Duration
 
 	Check, Hook string        // These are shell commands. An empty one is not run.
 	HookTimeout time.Duration // This limits the check too.
@@ -100,7 +102,8 @@ type keeping struct {
 	placed   bool   // The file has held those contents during this process.
 }
 
-// Run runs an agent until ctx ends, and lets a hook that is running finish. It fails only at the start.
+// Run runs an agent until ctx ends, lets a hook that is running finish, and returns the cause.
+// It ends sooner only for a mistake at the start, or once its patience has run out.
 // It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
 	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
@@ -134,9 +137,14 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := f.newClient(); err != nil {
 		return err
 	}
+	if err := f.checkProofs(ctx); err != nil {
+		return errors.Join(err, f.client.Load().Close())
+	}
 	var following sync.WaitGroup
 	defer following.Wait()
-	following.Go(func() { f.run(ctx) })
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	following.Go(func() { end(f.run(ctx)) })
 	a.follower = f
 	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
 	following.Go(func() { a.reporter.run(ctx) })
@@ -169,7 +177,7 @@ func Run(ctx context.Context, c Config) (err error) {
 			a.candidate, a.checks = &value, retry{}
 		}
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
 // retry paces the attempts at something that fails. The zero value is due at once.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -16,7 +18,7 @@ import (
 // contactTimeout is how long the agent seeks the cluster before it says that it is offline, and pauses.
 const contactTimeout = 5 * time.Second
 
-// follower watches the object, whatever the hook is doing, and never gives up.
+// follower watches the object, whatever the hook is doing.
 type follower struct {
 	Config
 	client        atomic.Pointer[ledgerlock.Client]
@@ -26,6 +28,9 @@ type follower struct {
 	withdrawals   atomic.Int64                         // This counts the times that the cluster may have lost what the agent was offered.
 	had           Version                              // This is the last version that the agent was given, or found in its record.
 	lacksContents bool                                 // The agent may lack that version's contents.
+	state         *intent.Directory                    // This is that client's state.
+	reached       bool                                 // The cluster has answered this process.
+	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 }
 
@@ -88,6 +93,7 @@ func (f *follower) newClient() error {
 	var marker setup.MarkerContents
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
+		s.OnState = func(d *intent.Directory) { f.state = d }
 	})
 	if err != nil {
 		return err
@@ -99,14 +105,20 @@ func (f *follower) newClient() error {
 	return nil
 }
 
-func (f *follower) run(ctx context.Context) {
+// checkProofs refuses a state directory that the client can't use, such as another cluster's, or a later release's.
+func (f *follower) checkProofs(ctx context.Context) error { return f.state.Ready(ctx) }
+
+// run returns why the agent must end.
+func (f *follower) run(ctx context.Context) error {
 	defer func() { _ = f.client.Load().Close() }() // Closing writes only hints.
+	f.lostAt = time.Now()
 	for pause := time.Second; ; pause *= 2 {
+		tried := f.certificate()
 		err := f.follow(ctx)
-		if ctx.Err() != nil {
-			return
+		if ctx.Err() != nil || f.Patience > 0 && errors.As(err, new(link.Timeout)) || f.isMistake(err) {
+			return err
 		}
-		if errors.Is(err, ledgerlock.ErrDenied) { // Only a new connection shows a profile that has been enrolled again.
+		if isRefusal(err) { // Only a new connection shows a profile that has been replaced.
 			err = errors.Join(err, f.newClient())
 		}
 		if errors.Is(err, ledgerlock.ErrLost) || errors.Is(err, ledgerlock.ErrRolledBack) {
@@ -118,13 +130,28 @@ func (f *follower) run(ctx context.Context) {
 		if !errors.Is(err, ledgerlock.ErrLost) { // The next round deals with a loss.
 			f.report(err)
 		}
-		limit := f.Heartbeat // A refusal is not about to end.
+		limit := f.Heartbeat
 		if errors.Is(err, context.DeadlineExceeded) {
 			limit /= 4
+		} else if isRefusal(err) {
+			limit *= refusedHeartbeats
 		}
 		pause = min(pause, limit)
-		host.Sleep(ctx, host.Real, host.Jitter(pause))
+		if f.rest(ctx, f.within(host.Jitter(pause)), tried) {
+			pause = time.Second
+		}
+		if f.within(contactTimeout) <= 0 {
+			return fmt.Errorf("%w: %w", link.Timeoutf("timed out after %s", f.Patience), err)
+		}
 	}
+}
+
+// within shortens a wait to what is left of the agent's patience.
+func (f *follower) within(wait time.Duration) time.Duration {
+	if f.Patience == 0 || f.lostAt.IsZero() {
+		return wait
+	}
+	return min(wait, f.Patience-time.Since(f.lostAt))
 }
 
 // report passes on only what is news. One time-out is like another.
@@ -138,11 +165,18 @@ func (f *follower) report(cause error) {
 	if gist(cause) != gist(f.trouble) {
 		f.Trouble(cause)
 	}
-	f.trouble = cause
+	if f.trouble = cause; cause == nil {
+		f.lostAt = time.Time{}
+	} else if f.lostAt.IsZero() {
+		f.lostAt = time.Now()
+	}
 }
 
 func (f *follower) follow(ctx context.Context) error {
 	head, err := f.head(ctx)
+	if f.reached = f.reached || err == nil; err == nil && f.trouble == nil {
+		f.lostAt = time.Time{}
+	}
 	after := f.had.Head
 	switch {
 	case err != nil:
@@ -168,7 +202,7 @@ func (f *follower) follow(ctx context.Context) error {
 
 // head acknowledges any loss. What the file may be given after one is up to the agent's record.
 func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	ctx, cancel := context.WithTimeout(ctx, f.within(contactTimeout))
 	defer cancel()
 	return f.headPastLoss(ctx, f.client.Load(), f.Object)
 }
@@ -195,7 +229,7 @@ func (f *follower) outlastLoss(ctx context.Context) error {
 
 // watch passes on each newest version that was committed in an epoch or later.
 func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
-	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report)}
+	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report), ledgerlock.GiveUpAfter(f.Patience)}
 	for value, err := range f.client.Load().Watch(ctx, f.Object, after, options...) {
 		if err != nil && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err

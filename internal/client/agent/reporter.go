@@ -75,7 +75,8 @@ func (r *reporter) tell(v Version, step string, err error) {
 }
 
 func (r *reporter) run(ctx context.Context) {
-	for pause := lookEvery; r.Report != ""; pause = min(2*pause, max(r.Heartbeat, 2*time.Second)) {
+	for pause := lookEvery; r.Report != ""; {
+		tried := r.certificate()
 		err := r.keep(ctx, func() { pause = lookEvery })
 		if ctx.Err() != nil {
 			return
@@ -83,7 +84,14 @@ func (r *reporter) run(ctx context.Context) {
 		if pause == lookEvery {
 			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
 		}
-		host.Sleep(ctx, host.Real, host.Jitter(pause))
+		if r.rest(ctx, host.Jitter(pause), tried) {
+			pause = lookEvery
+		}
+		limit := max(r.Heartbeat, 2*time.Second)
+		if isRefusal(err) {
+			limit *= refusedHeartbeats
+		}
+		pause = min(2*pause, limit)
 	}
 }
 

@@ -48,7 +48,7 @@ func readRootNote(path string) (cluster string, n rootNote, err error) {
 	if err != nil {
 		return "", n, err
 	}
-	fields := strings.Fields(string(data))
+	fields := strings.Fields(string(profile.Text(data)))
 	if len(fields) >= 3 {
 		n.id, n.givenUp = fields[1], fields[3:]
 		if n.at, err = time.Parse(time.RFC3339Nano, fields[2]); err == nil && strings.HasSuffix(path, askedNoteSuffix) {

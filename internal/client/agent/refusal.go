@@ -1,0 +1,41 @@
+package agent
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// refusedHeartbeats bounds the pause after a refusal. Each try costs handshakes, perhaps on a metered link,
+// and what ends a refusal is nearly always a new profile, which rest notices without the network.
+const refusedHeartbeats = 60
+
+// isRefusal reports whether the cluster has turned the profile away, as when that has been revoked or has expired.
+func isRefusal(err error) bool { return errors.Is(err, ledgerlock.ErrDenied) || transport.IsAlert(err) }
+
+// isMistake reports whether the profile does not fit whatever answers at its addresses, and has never given this file a version.
+// An agent that has a version to keep goes on, since a renewed profile, or the end of a captive portal, may mend the same error.
+func (f *follower) isMistake(err error) bool {
+	return !f.reached && f.had.Version == 0 && (errors.Is(err, transport.ErrCertificate) || errors.Is(err, transport.ErrProtocol))
+}
+
+// certificate returns the one that a new connection would show.
+func (c *Config) certificate() *x509.Certificate { return c.Profile.Credentials.Current().Certificate }
+
+// rest waits before another try. It ends early once the profile has another certificate than the one that was tried.
+func (c *Config) rest(ctx context.Context, pause time.Duration, tried *x509.Certificate) (renewed bool) {
+	for ended := time.After(pause); c.certificate().Equal(tried); {
+		select {
+		case <-time.After(lookEvery):
+		case <-ended:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}

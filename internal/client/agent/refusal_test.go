@@ -1,0 +1,29 @@
+package agent
+
+import (
+	"context"
+	"crypto/x509"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestARestEndsOnceTheProfileHasAnotherCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var renewed atomic.Pointer[pki.Credentials]
+		old := &x509.Certificate{Raw: []byte("old")}
+		c := Config{Profile: &ledgerlock.Profile{Credentials: &pki.Credentials{Certificate: old, Renewed: renewed.Load}}}
+		began := time.Now()
+		must.Equal(t, c.rest(context.Background(), time.Hour, old), false)
+		must.Equal(t, time.Since(began), time.Hour)
+
+		time.AfterFunc(time.Minute, func() { renewed.Store(&pki.Credentials{Certificate: &x509.Certificate{Raw: []byte("new")}}) })
+		must.Equal(t, c.rest(context.Background(), time.Hour, old), true)
+		must.Equal(t, time.Since(began) <= time.Hour+time.Minute+lookEvery, true)
+	})
+}
