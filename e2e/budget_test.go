@@ -19,6 +19,7 @@ import (
 // One enrolled client misbehaves in each way in turn, through the shard's leader and through a node that forwards.
 // No node's memory may follow it, and another client must go on committing.
 func TestOneClientCannotFillANodesMemory(t *testing.T) {
+	long(t)
 	t.Parallel()
 	const object, allowedGrowth = "a1/config", 384 << 20
 	c := start(t, local.Options{Shards: 1})

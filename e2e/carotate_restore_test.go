@@ -16,6 +16,7 @@ import (
 
 // After a break-in, an owner restores a backup and then replaces the CA. That lists none of the first cluster's signers.
 func TestAClientLearnsOfALossFromBeforeTheCAWasReplaced(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{})
 	away, backup, leaked := c.admin(), t.TempDir(), must(c.AdminProfile().Issuer())

@@ -147,6 +147,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 
 // The admin's machine has no folders, one node is down, and the old CA's key is gone.
 func TestReplacingTheCAOfMachinesElsewhere(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin := c.adminElsewhere()

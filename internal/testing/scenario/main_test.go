@@ -13,5 +13,18 @@ func TestMain(m *testing.M) {
 		"TestNobodyGivesWayWhenAllAreSlow",
 		"TestACopyThatDoesNotFitStartsAgainOnceItsSourcesHaveShrunk",
 		"TestOverloadedLeaderKeepsItsFollowerWithSeedsThatFailed",
+		"TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower",
+		"TestDifferentDamageInEveryNewestSegmentLosesNothing",
+		"TestANodeThatIsPausedUnderLoadStaysInItsGroup",
+		"TestAShardWithoutALeaderStillMakesRoom",
+		"TestCallersThatCannotUseATurnTakeNone",
+		"TestCallersWaitLittleAfterAPowerCutAmidARepairASplitAndABackup",
+		"TestAnAnchorWithFewFsyncsASecondIsAlwaysNamedWithinFourSeconds",
+		"TestCallersSoonStopSeeingASlowNode",
+		"TestFollowerOutlastsOneSlowWriteAsAnOverloadBegins",
+		"TestUpdatesOfALargeObjectDoNotStallTheirClient",
+		"TestAnUnfinishedCopyDoesNotKeepAFollowerFullForEver",
+		"TestLeaderWithTimeToSpareNeverWaitsForAFollower",
+		"TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup",
 	)
 }

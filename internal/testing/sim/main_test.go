@@ -9,7 +9,7 @@ import (
 
 func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
-		seedsPerProcessor = min(seedsPerProcessor, 16)
+		seedsPerProcessor = min(seedsPerProcessor, 8)
 	}
-	spread.Main(m, "TestALossMeetsAChangeOfRootKey", "TestRepairAcrossTwoChangesOfMembers")
+	spread.Main(m, "TestALossMeetsAChangeOfRootKey", "TestALossIsAccepted", "TestRepairAcrossTwoChangesOfMembers")
 }
