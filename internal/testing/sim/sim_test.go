@@ -50,7 +50,7 @@ func TestSeeds(t *testing.T) {
 	if count == 0 {
 		count = uint64(min(processes, 8)) * seedsPerProcessor
 	}
-	batch, end := min(100, count/uint64(4*processes)+1), *first+count
+	batch, end := min(20, count/uint64(4*processes)+1), *first+count
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
