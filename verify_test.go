@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -32,6 +34,8 @@ func TestVerifyChecksEveryField(t *testing.T) {
 			got := must.Get(Verify(saved, ca))
 			s.equal("verdict", string(must.Get(json.MarshalIndent(got, "", " "))), string(saved))
 			s.equal("matches", []bool{got.Matches([]byte("a")), got.Matches([]byte("c"))}, []bool{i != 2, false})
+			utf16 := must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(saved))
+			s.equal("as PowerShell saves it", must.Get(Verify(utf16, ca)).ID, v.ID)
 			for _, changed := range tamperings(string(saved), v.Outcome) {
 				if _, err := Verify([]byte(changed), ca); err == nil {
 					s.Errorf("this passed:\n%s", changed)

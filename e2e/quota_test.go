@@ -30,9 +30,10 @@ func TestAdminLimitsWhatAnApplianceStores(t *testing.T) {
 	admin.run(ok, "quota", "a1", "--live", "150KiB").says("a1", "150 KiB")
 	contents, id := file(t, []byte(strings.Repeat("x", 100<<10))), sh.newID()
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
-	sh.run(unknown, "commit", "a1/two", contents).says("live bytes", "150 KiB")
+	second := []string{"commit", "a1/two", contents, "--id", sh.newID()}
+	sh.run(unknown, second...).says("live bytes", "150 KiB")
 	sh.run(ok, "delete", "a1/one")
-	sh.run(ok, "commit", "a1/two", contents)
+	sh.run(ok, second...)
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
 	admin.run(ok, "commit", "a1/three", contents)
 }
@@ -46,12 +47,14 @@ func TestAdminLimitsHowFastAnApplianceGrows(t *testing.T) {
 	admin.run(ok, "quota", "a1", "--live", "150KiB", "--growth", "180KiB").says("a1", "150 KiB", "180 KiB")
 	contents, id := file(t, []byte(strings.Repeat("x", 100<<10))), sh.newID()
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
-	sh.run(unknown, "commit", "a1/one", contents).says("growth limit of 180 KiB a day")
+	refused := sh.run(unknown, "commit", "a1/one", contents, "--json").says("growth limit of 180 KiB a day").verdict("unknown")
+	sh.run(closed, "resolve", "a1/one", refused.ID)
 	sh.run(ok, "delete", "a1/one")
-	sh.run(unknown, "commit", "a1/two", contents).says("growth limit of 180 KiB a day")
+	second := []string{"commit", "a1/two", contents, "--id", sh.newID()}
+	sh.run(unknown, second...).says("growth limit of 180 KiB a day")
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
 	admin.run(ok, "commit", "a1/three", contents)
 
 	admin.run(ok, "quota", "a1", "--growth", "unlimited").says("150 KiB", "unlimited")
-	sh.run(ok, "commit", "a1/two", contents)
+	sh.run(ok, second...)
 }
