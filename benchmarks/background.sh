@@ -49,6 +49,11 @@ start_cluster() {
 	cluster=$1
 	export LEDGERLOCK_PROFILE=$cluster/admin.toml
 	serve anchor-{1..3} node-{1..5}
+	local token=
+	for _ in $(seq 100); do # A copy of the filled cluster takes an admin's word.
+		token=$("$ledgerlock" resume --moved --confirm "$token" --json 2>/dev/null | jq --raw-output '.confirm // empty') && break
+		sleep 0.1
+	done
 	"$ledgerlock" status --wait 30s >/dev/null
 }
 # uncache drops the files under some directories from the page cache.
@@ -66,7 +71,7 @@ fi
 # Tables and segments are never rewritten, so the copy shares them.
 cp --archive --link "$filled" "$work/cluster"
 find "$work/cluster" -type f ! -name '*.sst' ! -path '*/node-*/*.log' -exec sh -c 'for f; do cp -a "$f" "$f~" && mv "$f~" "$f"; done' sh {} +
-"$ledgerlock" anchor confirm-move "$work"/cluster/anchor-* >/dev/null
+rm -rf "${memory:?}"/*
 uncache "$work/cluster"
 start_cluster "$work/cluster"
 

@@ -25,7 +25,7 @@ func (a *appliance) loseShardOf(object string, between func()) {
 	shard := must(witness.Put(patient(a.t), object, []byte("lost"))).Receipt.Shard
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
-	check(a.t, c.ConfirmMoves())
+	check(a.t, c.HideRestore(patient(a.t)))
 	c.each(c.Machines(), c.restart)
 	if _, err := witness.Head(patient(a.t), object); !errors.Is(err, ledgerlock.ErrRolledBack) {
 		a.t.Fatal("the shard has not halted:", err)

@@ -183,7 +183,7 @@ func (a *appliance) rollBack(lost ...string) (agent *command) {
 	a.ran(fmt.Sprint(len(lost)+1, "=", lost[len(lost)-1]))
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
-	check(a.t, c.ConfirmMoves())
+	check(a.t, c.HideRestore(patient(a.t)))
 	a.operator = c.client()
 	return agent
 }

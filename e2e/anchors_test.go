@@ -23,78 +23,51 @@ func (c cluster) statusSays(phrases ...string) {
 	})
 }
 
-func TestASecondAnchorIsNotReplacedWhileANodeIsDown(t *testing.T) {
+func TestAnchorsAreReplacedInTurnWhileANodeIsDown(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	c.each([]string{"node-3", "anchor-1"}, c.Kill)
-	c.resize(ok, "anchor", "replace", "anchor-1")
-	check(t, c.Restart("anchor-1"))
-	c.statusSays("anchor-1: it lacks the record of node-3")
-
-	check(t, c.Kill("anchor-2"))
-	c.resize(failed, "anchor", "replace", "anchor-2").says("anchor-1", "node-3", "anchor_budget")
-	c.resize(failed, "anchor", "replace", "anchor-2", "--others-intact").says("anchor-1", "node-3", "anchor_budget")
-	if len(must(os.ReadDir(c.Path("replaced")))) != 1 {
-		t.Error("a refused replacement put the anchor's folder aside")
+	v := c.admin().put("object", "v1")
+	check(t, c.Kill("node-3"))
+	for _, name := range c.Anchors() {
+		check(t, c.PowerOff(name))
+		eventually(t, "it is replaced", func() bool { return c.admin().spawn("anchor", "replace", name).code() == ok })
+		check(t, c.Restart(name))
+		c.awaitWarm()
 	}
-
-	c.each([]string{"anchor-2", "node-3"}, c.restart)
+	c.each(c.Nodes(), c.restart)
 	c.flawless()
-	check(t, c.Kill("anchor-2"))
-	c.resize(ok, "anchor", "replace", "anchor-2")
-	check(t, c.Restart("anchor-2"))
-	c.flawless()
+	c.admin().run(ok, "resolve", "object", v.ID)
 }
 
-// With five anchors a majority is left, so only the budget stands in the way.
-func TestTwoDeadAnchorsOfFiveAreReplacedInTurn(t *testing.T) {
+func TestAnAnchorIsReplacedOnlyIfTheOthersCanFillIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	c.resize(failed, "anchor", "replace", "anchor-1", "--profile", c.Path("admin.toml"), "--dir", t.TempDir()).says("stop anchor-1 first")
+	c.each([]string{"anchor-1", "anchor-2"}, c.PowerOff)
+	c.statusSays("Start anchor-1, anchor-2")
+	c.resize(failed, "anchor", "replace", "anchor-2").says("mend those first")
+	if _, err := os.Stat(c.Path("replaced")); err == nil {
+		t.Error("a refused replacement put the anchor's folder aside")
+	}
+}
+
+func TestTwoDeadAnchorsOfFiveAreReplaced(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Anchors: 5})
 	ports := must(topology.ReservePorts(1))
 	defer ports.Release()
-	c.resize(failed, "anchor", "replace", "anchor-1", "--profile", c.Path("admin.toml"), "--dir", t.TempDir()).says("stop anchor-1 first")
-	c.each([]string{"anchor-1", "anchor-2"}, c.Kill)
+	c.each([]string{"anchor-1", "anchor-2"}, c.PowerOff)
 	c.resize(ok, "anchor", "replace", "anchor-1", "--address", ports.Addresses[0])
-	c.resize(failed, "anchor", "replace", "anchor-2").says("anchor-1 was replaced", "anchor_budget")
 	check(t, c.Restart("anchor-1"))
 	eventually(t, "the second is replaced", func() bool { return c.admin().spawn("anchor", "replace", "anchor-2").code() == ok })
 	check(t, c.Restart("anchor-2"))
 	c.flawless()
 }
 
-func TestANodeWhoseAnchorsWereReplacedOverTheBudgetStaysOut(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{})
-	check(t, c.Kill("node-3"))
-	for _, name := range []string{"anchor-1", "anchor-2"} {
-		check(t, c.Kill(name))
-		eventually(t, "it is replaced", func() bool { return c.admin().spawn("anchor", "replace", name, "--exceed-budget").code() == ok })
-		check(t, c.Restart(name))
-		c.statusSays(name + ": it lacks the record of node-3")
-	}
-	check(t, c.Restart("node-3"))
-	c.statusSays("node-3: waiting for its anchors: its record is lost on anchor-1, anchor-2")
-	c.admin().with("v1").run(ok, "commit", "object", "-")
-}
-
-func TestStatusSaysWhatToTypeAfterAPowerCutWithADeadAnchor(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{})
-	c.admin().with("v1").run(ok, "commit", "object", "-")
-	c.each(c.Machines(), c.Kill)
-	check(t, os.RemoveAll(c.Path("anchor-3")))
-	c.each(append(c.Nodes(), "anchor-1", "anchor-2"), c.restart)
-	c.statusSays("ledgerlock anchor replace anchor-3 --others-intact")
-	c.resize(ok, "anchor", "replace", "anchor-3", "--others-intact")
-	check(t, c.Restart("anchor-3"))
-	c.flawless()
-	c.admin().run(ok, "get", "object").says("v1")
-}
-
 func TestInitSaysWhatThreeAnchorsCannotSurvive(t *testing.T) {
 	t.Parallel()
 	for anchors, warns := range map[string]bool{"3": true, "5": false} {
-		if init := newShell(t, "").run(ok, "init", "--dir", t.TempDir(), "--anchors", anchors); init.said("can't survive a power cut") != warns {
+		if init := newShell(t, "").run(ok, "init", "--dir", t.TempDir(), "--anchors", anchors); init.said("can't survive another anchor's reboot") != warns {
 			t.Errorf("with %s anchors: %s", anchors, init)
 		}
 	}
@@ -104,7 +77,8 @@ func TestFiveAnchorsSurviveAPowerCutWithOneDead(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Anchors: 5})
 	c.admin().with("v1").run(ok, "commit", "object", "-")
-	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), c.PowerOff)
 	c.each(c.Machines()[1:], c.restart)
+	c.admin().resume()
 	c.admin().run(ok, "get", "object", "--timeout", patience.String()).says("v1")
 }

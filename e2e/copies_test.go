@@ -19,6 +19,7 @@ func TestAClusterThatIsPutBackFromCopiesRefuses(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	putBack := func(saved map[string]string) {
+		c.each(c.Machines(), c.PowerOff)
 		c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
 	}
 	c.admin().with("v1").run(ok, "commit", "object", "-")
@@ -33,17 +34,17 @@ func TestAClusterThatIsPutBackFromCopiesRefuses(t *testing.T) {
 	putBack(old)
 	for range 2 { // a restart changes nothing
 		c.each(c.Machines(), c.restart)
-		c.statusSays("run on copies of their data", "ledgerlock anchor confirm-move")
+		c.allAnswer()
+		c.admin().run(failed, "resume").says("the data of anchor-1, anchor-2, anchor-3 is a copy", "--moved")
 		c.admin().run(unknown, "resolve", "object", id, "--timeout", "2s")
 	}
-	c.admin().run(failed, "anchor", "confirm-move", c.Path("anchor-1")).says("stop anchor-1 first")
-	c.admin().run(failed, "anchor", "confirm-move", c.Path("node-1")).says("not an anchor")
 
 	// The newest data is a copy too, so the admin has to say that it is the newest.
-	c.each(c.Machines(), c.Kill)
 	putBack(newest)
-	c.admin().run(ok, "anchor", "confirm-move", c.Path("anchor-1"), c.Path("anchor-2"), c.Path("anchor-3"))
 	c.each(c.Machines(), c.restart)
+	c.allAnswer()
+	c.admin().run(failed, "resume", "--confirm", c.admin().word("--moved")).says("is a copy")
+	c.admin().resume("--moved")
 	c.flawless()
 	c.admin().run(ok, "resolve", "object", id, "--json").verdict("committed")
 }
@@ -55,6 +56,7 @@ func TestRestartsAndOneRestoredAnchorNeedNoAdmin(t *testing.T) {
 	for _, name := range c.Anchors() {
 		c.admin().with(name).run(ok, "commit", "object", "-")
 		c.each(c.Machines(), c.Kill)
+		check(t, c.PowerOff(name))
 		check(t, c.RestoreData(name, saved[name]))
 		check(t, exec.Command("chmod", "-R", "g+r", c.Path("")).Run())
 		c.each(c.Machines(), c.restart)

@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -100,7 +101,19 @@ func holdFixturePorts(t *testing.T) {
 
 func launch(t *testing.T, dir string) cluster {
 	t.Helper()
-	c := cluster{Cluster: must(local.Launch(dir, must(local.Binary()))), t: t}
+	c := launchWaiting(t, dir)
+	check(t, c.WaitHealthy(patient(t)))
+	return c
+}
+
+// launchWaiting is launch for a cluster that may wait for an admin.
+func launchWaiting(t *testing.T, dir string) cluster {
+	t.Helper()
+	return adopt(t, must(local.Launch(dir, must(local.Binary()))))
+}
+
+func adopt(t *testing.T, launched *local.Cluster) cluster {
+	c := cluster{Cluster: launched, t: t}
 	t.Cleanup(func() {
 		for _, name := range c.Nodes() {
 			if t.Failed() {
@@ -109,7 +122,6 @@ func launch(t *testing.T, dir string) cluster {
 		}
 		check(t, c.Close())
 	})
-	check(t, c.WaitHealthy(patient(t)))
 	return c
 }
 
@@ -154,13 +166,15 @@ func openFixture(t *testing.T, archive string) {
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir, "--valid-for", "1d")
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
-	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
-	for _, witness := range must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness"))) {
-		newShell(t, "").run(ok, "anchor", "confirm-move", filepath.Join(witness, "..", "..", ".."))
-	}
 	check(t, readStores(dir))
-	launched := time.Now()
-	c := launch(t, dir)
+	launched, witnessed := time.Now(), len(must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness")))) > 0
+	c := adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
+	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
+	if witnessed {
+		c.allAnswer()
+		check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true}))
+	}
+	check(t, c.WaitHealthy(patient(t)))
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
 			t.Errorf("%v\n%s", cause, debug.Stack())
@@ -330,7 +344,7 @@ func (f *facts) checkAppliance(c cluster) {
 func (f *facts) checkBackup(old cluster) {
 	t, dir := old.t, old.t.TempDir()
 	check(t, old.Close())
-	restore := []string{"restore", "--from", old.Path(fixtureBackup), "--dir", dir, "--root-keys", filepath.Join(old.Path("node-1"), "root-keys")}
+	restore := []string{"restore", "--from", old.Path(fixtureBackup), oldClusterIsOff, "--dir", dir, "--root-keys", filepath.Join(old.Path("node-1"), "root-keys")}
 	token := regexp.MustCompile(`--confirm[ =]\S+`).FindString(old.admin().run(failed, restore...).stderr.String())
 	old.admin().run(ok, append(restore, strings.Fields(token)...)...)
 	f.checkAll(launch(t, dir))

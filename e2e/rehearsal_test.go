@@ -99,6 +99,7 @@ func TestNoTwoRestoresShareAnAdminsStateAndARealOnesProofHalts(t *testing.T) {
 	if dirs := must(filepath.Glob(filepath.Join(home, "ledgerlock", "*", "*"))); len(dirs) != 4 { // the original's two, and one for each restore
 		t.Errorf("the admins have the state directories %v", dirs)
 	}
+	check(t, c.HideRestore(patient(t))) // Only a false word lets the original serve again.
 	c.each(c.Machines(), c.restart)
 	admin.holds("config", "kept")
 	alice.holds("config", "kept")

@@ -177,13 +177,12 @@ func TestAnchorsAreReplacedAndAdded(t *testing.T) {
 	defer ports.Release()
 	c.resize(failed, "anchor", "replace", "anchor-1").says("stop anchor-1 first")
 	for i, name := range c.Anchors() {
-		check(t, c.Kill(name))
+		check(t, c.PowerOff(name))
 		args := []string{"anchor", "replace", name}
 		if i == 0 {
 			client := c.client()
 			eventually(t, "the anchor is missed", func() bool { return len(must(client.Admin().Status(patient(t))).Problems()) > 0 })
 			c.resize(failed, "anchor", "replace", "anchor-2").says("mend those first")
-			c.resize(failed, "node", "add").says("only 2 of the node's 3 anchors answer")
 		} else {
 			args = append(args, "--address", ports.Addresses[i-1])
 		}
@@ -199,7 +198,7 @@ func TestAnchorsAreReplacedAndAdded(t *testing.T) {
 	check(t, c.Restart("node-2"))
 	c.flawless()
 
-	c.resize(failed, "anchor", "add", "b", "127.0.0.1:1", "127.0.0.1:2").says("3 or 5 anchors")
+	c.resize(failed, "anchor", "add", "b", "127.0.0.1:1", "127.0.0.1:2").says("3, 5, 6 or 9 anchors")
 	c.resize(ok, "anchor", "add", "b").says("anchor-6")
 	check(t, c.Adopt())
 	eventually(t, "a node is added", func() bool { return c.admin().spawn("node", "add").code() == ok })
@@ -213,16 +212,14 @@ func TestAnAnchorIsReplacedWhileTheClusterWaitsForIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	l := c.startLoad()
-	check(t, c.Kill("anchor-1"))
+	check(t, c.PowerOff("anchor-1"))
 	check(t, os.RemoveAll(c.Path("anchor-1")))
-	check(t, c.Restart("anchor-2"))
-	eventually(t, "the cluster waits", func() bool {
-		status := c.admin().spawn("status")
-		return status.code() == failed && status.said("is not trusted until")
-	})
-	c.resize(failed, "anchor", "replace", "anchor-1").says("mend those first", "--others-intact")
-	c.resize(usage, "anchor", "replace", "anchor-1", "--others-intact", "--address", c.AdminProfile().Addresses[0])
-	c.resize(ok, "anchor", "replace", "anchor-1", "--others-intact")
+	c.reboot("anchor-2")
+	c.statusSays("Start anchor-1", "Not warm: anchor-2")
+	c.resize(failed, "anchor", "replace", "anchor-1").says("mend those first")
+	c.admin().resume("--without", "anchor-1")
+	l.progress()
+	c.resize(ok, "anchor", "replace", "anchor-1")
 	check(t, c.Restart("anchor-1"))
 	c.flawless()
 	l.progress()

@@ -28,7 +28,7 @@ func TestEveryRestoreFollowsAChangeOfRootKeyThatWasInterrupted(t *testing.T) {
 	admin.run(failed, append(lacking, "--confirm", admin.token(append(lacking, "--use-root-key", oldID)...))...).says("lacks the later root key", newID)
 
 	for range 2 {
-		restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", both}
+		restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", both, oldClusterIsOff}
 		admin.run(failed, restore...).says("will use the root key " + newID)
 		admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 		admin.profile = restore[4] + "/admin.toml"

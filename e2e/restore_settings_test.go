@@ -30,7 +30,7 @@ func (c cluster) confirmAccess() {
 func (s shell) restoredAsItIs(args ...string) cluster {
 	s.t.Helper()
 	dir := s.t.TempDir()
-	args = append([]string{"restore", "--dir", dir}, args...)
+	args = append([]string{"restore", "--dir", dir, oldClusterIsOff}, args...)
 	s.run(ok, append(args, "--confirm", s.token(args...))...)
 	return launch(s.t, dir)
 }
@@ -142,7 +142,7 @@ func TestASecondRestoreKeepsTheRetentionThatTheFirstWasGiven(t *testing.T) {
 
 	// The first restored cluster never runs, so its admin never sees its map.
 	dir, from := t.TempDir(), []string{"--from", backedUp, "--root-keys", c.Path("node-1/root-keys")}
-	first := append([]string{"restore", "--dir", dir, "--history-retention", "90d"}, from...)
+	first := append([]string{"restore", "--dir", dir, oldClusterIsOff, "--history-retention", "90d"}, from...)
 	admin.run(ok, append(first, "--confirm", admin.token(first...))...)
 	admin.profile = filepath.Join(dir, "admin.toml")
 	admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, from...)...).says("kept for 90d")

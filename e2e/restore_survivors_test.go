@@ -32,9 +32,9 @@ func TestARestoreFindsTheAnchorsOfNodesThatAreOff(t *testing.T) {
 	admin.run(ok, "backup", "create", backup)
 	check(t, c.Stop("node-1"))
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
-	admin.run(failed, restore...).says("still run", "stop anchor-1, anchor-2, anchor-3 for good")
+	admin.run(failed, restore...).says("It will retire anchor-1, anchor-2, anchor-3 for good")
 	c.each([]string{"anchor-1", "anchor-2", "anchor-3"}, c.Stop)
-	admin.run(failed, restore...).says("add --confirm")
+	admin.run(failed, restore...).says("add --confirm", oldClusterIsOff)
 }
 
 func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
@@ -49,13 +49,13 @@ func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
 	check(t, c.restart("anchor-2"))
 	c.each([]string{"node-1", "anchor-1", "anchor-3"}, c.Stop)
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
-	admin.run(failed, restore...).says("stop anchor-2 for good")
+	admin.run(failed, restore...).says("retire anchor-2 for good")
 
 	check(t, os.RemoveAll(c.Path("ca.register")))
 	admin.run(failed, restore...).says("add --confirm")
 	known := filepath.Join(t.TempDir(), "topology.toml")
 	check(t, os.WriteFile(known, fmt.Appendf(nil, "development = true\n[[node]]\naddress = %q\n[[anchor]]\naddress = %q\n", ports.Addresses[1], ports.Addresses[0]), 0o600))
-	admin.run(failed, append(restore, "--topology", known)...).says("stop anchor-2 for good")
+	admin.run(failed, append(restore, "--topology", known)...).says("retire anchor-2 for good")
 }
 
 // Neither the backup nor the profile has the anchors' new addresses, and no command of the admin's has changed the map.
@@ -66,12 +66,15 @@ func TestARestoreFindsAnchorsThatWereMovedOffline(t *testing.T) {
 	admin.run(ok, "backup", "create", backup)
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
 	c.move()
-	admin.run(failed, restore...).says("stop anchor-1, anchor-2, anchor-3, node-1 for good")
+	check(t, c.Stop("node-1"))
+	admin.run(failed, restore...).says("retire anchor-1, anchor-2, anchor-3 for good")
+	check(t, c.Restart("node-1"))
+	c.flawless()
 
 	// A status tells an admin whose profile was changed by hand.
 	check(t, os.RemoveAll(c.Path("ca.register")))
 	admin.run(failed, restore...).says("stop node-1 for good")
 	admin.run(ok, "status")
 	check(t, c.Stop("node-1"))
-	admin.run(failed, restore...).says("stop anchor-1, anchor-2, anchor-3 for good")
+	admin.run(failed, restore...).says("retire anchor-1, anchor-2, anchor-3 for good")
 }

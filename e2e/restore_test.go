@@ -145,7 +145,7 @@ func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 	restore := func() string {
 		args := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", filepath.Join(c.Path("node-1"), "root-keys")}
-		admin.run(ok, append(args, "--confirm", admin.token(args...))...)
+		admin.run(ok, append(args, oldClusterIsOff, "--confirm", admin.token(args...))...)
 		return args[4]
 	}
 	earlier, later := restore(), launch(t, restore())
@@ -189,7 +189,7 @@ func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	c.each([]string{"node-1", "node-2", "node-3"}, c.Kill)
 	admin, dir := newShell(t, c.Path("admin.toml")), t.TempDir()
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", c.Path("node-1/root-keys"), "--topology", grown}
-	admin.run(failed, restore...).says("still run", "stop anchor-1, anchor-2, anchor-3, node-4 for good")
+	admin.run(failed, restore...).says("still run", "stop node-4 for good")
 	c.each(append(c.Anchors(), "node-4"), c.Kill)
 
 	// Mistakes show before anything is confirmed.
@@ -197,7 +197,7 @@ func TestOneTopologyFileServesThroughAReplacementAndARestore(t *testing.T) {
 	admin.run(failed, append(restore, "--topology", file(t, nil))...).says("no [[node]]")
 	admin.run(failed, restore[:7]...).says("development cluster on loopback")
 	admin.run(failed, restore...).says("It will be at " + ports.Addresses[3])
-	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+	admin.run(ok, append(restore, oldClusterIsOff, "--confirm", admin.token(restore...))...)
 
 	restored := launch(t, dir)
 	restored.resize(failed, "node", "remove", "node-2").says("did you mean node-2-")
@@ -213,7 +213,7 @@ func TestMachinesThatAreAddedAfterARestoreGetItsTag(t *testing.T) {
 	admin.run(ok, "backup", "create", backup)
 	c.each(c.Machines(), c.Kill)
 	restore := []string{"restore", "--from", backup, "--dir", dir, "--root-keys", c.Path("node-1/root-keys")}
-	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+	admin.run(ok, append(restore, oldClusterIsOff, "--confirm", admin.token(restore...))...)
 
 	restored := launch(t, dir)
 	tag := strings.TrimPrefix(restored.Nodes()[0], "node-1")

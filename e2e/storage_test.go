@@ -156,7 +156,7 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 	admin.run(failed, append(restore[:5:5], "--root-keys", file(t, bytes.Repeat([]byte("ab"), 32)))...).says("does not open the backup", "it lacks the root key")
 	admin.run(failed, append(restore[:7:7], "--from", salvage)...).says("MISSING TOO", "shard 1")
-	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+	admin.run(ok, append(restore, oldClusterIsOff, "--confirm", admin.token(restore...))...)
 	restored := cluster{Cluster: must(local.Launch(dir, must(local.Binary()))), t: t}
 	t.Cleanup(func() { _ = restored.Close() })
 	check(t, restored.WaitHealthy(patient(t)))
@@ -209,7 +209,7 @@ func TestAcceptingTheLossOfAHaltedShard(t *testing.T) {
 	must(idle.Head(patient(t), "other")) // so that it holds keys which the cluster is about to forget
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
-	check(t, c.ConfirmMoves())
+	check(t, c.HideRestore(patient(t)))
 	c.each(c.Machines(), c.restart)
 	admin.run(failed, "get", "config").says("rolled back")
 

@@ -12,6 +12,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Shard {{ $labels.shard }} has no leader, and refuses service.
+      - alert: LedgerlockAnchorsCold
+        expr: count by (cluster_id) (ledgerlock_anchors_cold == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes wait, because their anchors have lost their memory. Run ledgerlock resume."
       - alert: LedgerlockShardOutOfSpace
         expr: group by (cluster_id, shard) (ledgerlock_replica_no_room == 1)
         for: 30s
@@ -71,6 +77,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.machine }} cannot reach {{ $labels.to }}, although that runs."
+      - alert: LedgerlockAnchorCutOff
+        expr: ledgerlock_anchor_peers_down > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} can't reach {{ $value }} of its peers, and may not be able to fill itself after a reboot."
+      - alert: LedgerlockAnchorDuplicated
+        expr: increase(ledgerlock_anchor_outranked_total[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: Another copy of {{ $labels.machine }} keeps taking its place.
       - alert: LedgerlockRotationLate
         expr: |
           time() - max by (cluster_id) (ledgerlock_key_rotation_time_seconds) > max by (cluster_id) (ledgerlock_key_rotation_period_seconds) + 60

@@ -101,6 +101,22 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="LedgerlockLinkBroken", machine="node-1"}'}
 
+  - name: most anchors have rebooted together, one is behind a firewall, and one runs twice
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_anchors_cold{machine="node-1"}', values: 0x9 1x6}
+      - {series: 'ledgerlock_anchor_peers_down{machine="anchor-1"}', values: 2x15}
+      - {series: 'ledgerlock_anchor_peers_down{machine="anchor-2"}', values: 0x9 1x6}
+      - {series: 'ledgerlock_anchor_outranked_total{machine="anchor-2"}', values: 0x5 1x10}
+      - {series: 'ledgerlock_anchor_outranked_total{machine="anchor-3"}', values: 0+1x15}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockAnchorsCold"}'}
+          - {value: 1, labels: '{alertname="LedgerlockAnchorCutOff", machine="anchor-1"}'}
+          - {value: 1, labels: '{alertname="LedgerlockAnchorDuplicated", machine="anchor-3"}'}
+
   - name: a slow node and a slow anchor, beside a hiccup and one slow link
     interval: 1m
     input_series:

@@ -60,6 +60,7 @@ func run() error {
 		if err != nil {
 			return err
 		}
+		defer cluster.Forget()
 		defer cluster.Close()
 		*profilePath = cluster.Path("admin.toml")
 	}

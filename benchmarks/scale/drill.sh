@@ -64,6 +64,17 @@ drill() {
 	exec "$dir/ledgerlock-faults" drill "${size[@]}" --steps "$(<"$dir/steps")" --start "$@"
 }
 
+# first_start gives the admin's word, once every anchor runs. A development cluster needs none.
+first_start() {
+	local resume=("$dir/ledgerlock" resume --profile "$dir/cluster/admin.toml" --state "$1/resume" --json) token=
+	for _ in $(seq 60); do
+		token=$("${resume[@]}" --confirm "$token" 2>"$1/resume.log" | jq --raw-output '.confirm // empty') && return
+		sleep 1
+	done
+	cat "$1/resume.log" >&2
+	return 1
+}
+
 play() {
 	(($# >= 4)) || usage
 	local start=$1 line=$2 work=$3 results=$4 role number
@@ -79,7 +90,10 @@ play() {
 		fi
 		drill "$start" serve "$work/$role-$number" --binary "$dir/ledgerlock" "$@"
 		;;
-	admin) drill "$start" admin "$dir/cluster/admin.toml" "$work" "$results/admin.digest" "$@" ;;
+	admin)
+		first_start "$work"
+		drill "$start" admin "$dir/cluster/admin.toml" "$work" "$results/admin.digest" "$@"
+		;;
 	fleet)
 		drill "$start" fleet "$dir/cluster/admin.toml" "$work" "$results/fleet-$number.digest" \
 			--part "$number/$(grep -c ^fleet "$dir/hosts")" "$@"

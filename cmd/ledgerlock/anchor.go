@@ -7,13 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
-	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 )
 
 func anchorCommand() *cobra.Command {
-	return parentCommand("anchor", "Replace or move an anchor, or add or remove a set of them",
-		anchorReplaceCommand(), anchorConfirmMoveCommand(), anchorAddCommand(), anchorRemoveCommand())
+	return parentCommand("anchor", "Replace an anchor, or add or remove a set of them",
+		anchorReplaceCommand(), anchorAddCommand(), anchorRemoveCommand())
 }
 
 func anchorReplaceCommand() *cobra.Command {
@@ -21,70 +19,38 @@ func anchorReplaceCommand() *cobra.Command {
 		Use:   "replace NAME --dir D",
 		Short: "Write the folder of an empty anchor in place of a dead one",
 		Long: `Write in D the folder of an empty anchor in place of a dead one, and tell the nodes its address.
-Any old folder goes to D/replaced. Replace one anchor of a set at a time, and wait until status shows it as ok.
-That takes a write from every node of the set, so the command refuses the next while one of them is down.`,
+Any old folder goes to D/replaced. The new anchor fills itself from the others, so most of its set must work.
+If the nodes wait for the dead anchor, first run: ledgerlock resume --without NAME`,
 		Args: arguments("NAME"),
 	}
 	var machine topology.Machine
-	var wish anchor.Replacement
 	addPlaceFlags(cmd, &machine, "the old one")
-	cmd.Flags().BoolVar(&wish.OthersIntact, "others-intact", false, "no other anchor of its set was emptied or restored: replace it at its old address, though the cluster waits for it")
-	cmd.Flags().BoolVar(&wish.ExceedBudget, "exceed-budget", false, "the nodes that are down will never return: replace it though other anchors lack their records")
-	cmd.MarkFlagsMutuallyExclusive("others-intact", "address")
+	autoResume := addAutoResumeFlag(cmd)
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if r.dir == "" {
 			return errNoDir
 		}
-		machine.Name, wish.Name, wish.Address = args[0], args[0], machine.Address
-		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, wish); err != nil {
+		machine.Name = args[0]
+		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, *autoResume); err != nil {
 			return err
 		}
-		return r.printFolders([]topology.Machine{machine}, "The nodes then fill it by themselves. It counts against anchor_budget until every node of its set has.")
+		return r.printFolders([]topology.Machine{machine}, "It then fills itself. Wait until status shows it as ok before you touch another anchor of its set.")
 	})
 }
 
-func anchorConfirmMoveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "confirm-move FOLDER...",
-		Short: "State that a stopped anchor's copied data is its newest",
-		Long: `An anchor notices when its data is a copy. With more such anchors than anchor_budget, their nodes wait.
-Run this on the anchor's host, as its user and while it is stopped, if the copy was made after the anchor last ran:
-as when it was moved to another disk. It holds for this copy only. Destroy the original.
-
-Never run it on data from an earlier time. The cluster could then report a committed change as closed.`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			return arguments("FOLDER")(cmd, args[:min(len(args), 1)])
-		},
-	}
-	earlier := cmd.Flags().Bool("earlier-copies", false, "the data was copied more than once, and each time was a move")
-	output := addJSONFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
-		for _, path := range folders {
-			marked, err := folder.ConfirmMove(path, *earlier)
-			if err != nil {
-				return err
-			}
-			text := quote(path) + " counts as moved. Start it with: " + commandLine("serve", []string{path}, nil)
-			if len(marked) > 0 {
-				text += "\nIt was a copy before that, and still counts as one for " + strings.Join(marked, ", ") + ". If that was a move too, add --earlier-copies."
-			}
-			if err := output.print(cmd, map[string]any{"folder": path, "still_a_copy_for": marked}, text); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return cmd
+func addAutoResumeFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("auto-resume", false, "give the word of resume in advance: only for anchors whose disks are never snapshotted")
 }
 
 func anchorAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add SET [ADDRESS]... --dir D",
 		Short: "Make another anchor set, for the nodes that are added next",
-		Long: `Make a set of 3 or 5 anchors at those addresses, and write their folders in D. A node keeps its set for life.
+		Long: `Make a set of 3, 5, 6 or 9 anchors at those addresses, and write their folders in D. A node keeps its set for life.
 In a cluster on loopback, no address means three on free ports.`,
 		Args: func(cmd *cobra.Command, args []string) error { return arguments("SET")(cmd, args[:min(len(args), 1)]) },
 	}
+	autoResume := addAutoResumeFlag(cmd)
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if _, _, err := net.SplitHostPort(args[0]); err == nil {
 			return usageErrorf("%s is an address: put a name for the set before it", quote(args[0]))
@@ -96,7 +62,7 @@ In a cluster on loopback, no address means three on free ports.`,
 		if len(addresses) == 0 {
 			addresses = make([]string, 3)
 		}
-		anchors, err := r.resizer.AddAnchors(r.ctx, r.dir, args[0], addresses)
+		anchors, err := r.resizer.AddAnchors(r.ctx, r.dir, args[0], addresses, *autoResume)
 		if err != nil {
 			return err
 		}

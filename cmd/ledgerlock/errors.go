@@ -29,6 +29,7 @@ const (
 	codeUnavailable errorCode = "unavailable"
 	codeUnhealthy   errorCode = "unhealthy"
 	codeUnconfirmed errorCode = "unconfirmed"
+	codeRefused     errorCode = "refused"
 	codeInterrupted errorCode = "interrupted"
 	codeFile        errorCode = "file"
 	codeFailed      errorCode = "failed"

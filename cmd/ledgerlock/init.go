@@ -37,7 +37,7 @@ func addMachineFlags(cmd *cobra.Command) *layoutFlags {
 	f, flags := new(layoutFlags), cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "", "the cluster's `directory`")
 	flags.IntVar(&f.nodes, "nodes", 3, "nodes on loopback")
-	flags.IntVar(&f.anchors, "anchors", 3, "anchors on loopback: 1, 3 or 5")
+	flags.IntVar(&f.anchors, "anchors", 3, "anchors on loopback: 1, 3, 5, 6 or 9")
 	flags.IntVar(&f.replicas, "replicas", 0, "replicas of each shard: 3 or 5 (default 3, or 1 on a single node)")
 	flags.IntVar(&f.basePort, "base-port", 0, "the first node's `port`; the other nodes and then the anchors follow (default: free ports)")
 	flags.StringVar(&f.topology, "topology", "", "a TOML `file` that names real hosts, in place of loopback")
@@ -111,7 +111,7 @@ func initCommand() *cobra.Command {
 Neither that key nor that profile can be revoked, so keep both safe, and off the nodes.
 Give people profiles of their own, with enroll --role.
 
-Without --topology it is a development cluster on loopback.`,
+Without --topology it is a development cluster on loopback. Any other starts only once you have run resume.`,
 		Args: arguments(),
 	}
 	f, output := addLayoutFlags(cmd), addJSONFlag(cmd)
@@ -137,9 +137,12 @@ func (f *layoutFlags) report(cmd *cobra.Command, output *clientFlags, t *topolog
 	if f.topology != "" {
 		next = "Copy each folder to its host, and start it there with: ledgerlock serve FOLDER"
 	}
+	if !t.Development {
+		next += "\nOnce they all run, start the cluster with: " + commandLine("resume", nil, []string{"--profile", f.adminProfile()})
+	}
 	if t.HasSetOfThree() {
-		note(cmd, "a set of three anchors can't survive a power cut, or another anchor's restart, while one of them is dead: "+
-			"its nodes then wait until an admin replaces the dead one. A set of five survives that, so use five in production")
+		note(cmd, "a set of three anchors can't survive another anchor's reboot while one of them is dead: "+
+			"its nodes then wait for an admin. A set of five survives that, so use five in production")
 	}
 	return output.print(cmd, map[string]any{"profile": f.adminProfile(), "machines": machines},
 		fmt.Sprintf("%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, next, quote(f.adminProfile())))

@@ -96,7 +96,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 			root.AddCommand(cmd)
 		}
 	}
-	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand())
+	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand(), resumeCommand())
 	group("Administration:", statusCommand(), pageCommand(), keysCommand(), finishUpgradeCommand())
 	group("Storage and disasters:", retentionCommand(), quotaCommand(), backupCommand(), acceptLossCommand(), restoreCommand())
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())

@@ -19,7 +19,7 @@ the machines that move, each with its name. A PATH is a machine's own folder, a 
 It needs no profile, and no running cluster.
 
 To move a whole cluster: stop every machine, run this on every folder and on the profiles, and start them again.
-The nodes then record the addresses, for good. If you have copied an anchor's data, run anchor confirm-move too.`,
+The nodes then record the addresses, for good. If most anchors of a set have moved together, then run: ledgerlock resume --moved`,
 		Example: `  # new.toml has, for each machine:
   #   [[node]]                  or [[anchor]]
   #   name = "node-1"

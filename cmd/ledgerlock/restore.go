@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,8 +24,10 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --from DIR --dir D --root-keys FILE",
 		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
 		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
-same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. Stop the old ones for good
-first, and those of any earlier restore that clients have written to. The profile is the old cluster's admin.toml.
+same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. The profile is the old cluster's admin.toml.
+
+Stop the old nodes first, and leave the old anchors running. The restore retires those, so that the old cluster can never
+serve again. If too few of them answer, it needs --old-cluster-is-off, and then takes two minutes more.
 
 To practise, add --rehearsal. That cluster gets a CA of its own, so it may run beside the real one and take any writes.
 
@@ -41,11 +42,14 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.Flags().Var(&layout.keepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
 	cmd.Flags().Var(&layout.keepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
 	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
+	cmd.Flags().BoolVar(&options.OldClusterIsOff, "old-cluster-is-off", false, "state that no machine of the old cluster will ever run again, if its anchors can't be retired")
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.rescue(cmd, func(c *invocation, rescuer *rescue.Admin) error {
 			c.timer.Stop() // Nothing here waits for a cluster.
+			progress := rescuer.Progress
+			rescuer.Progress = func(step string) { progress(step); c.timer.Stop() }
 			if f.piped != nil {
 				return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", errPiped)
 			}
@@ -71,28 +75,29 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if err != nil {
 				return err
 			}
+			var unended error
 			consequences := rehearsalConsequences
 			if !options.Rehearsal {
 				var planned *pb.ClusterMap
 				if layout.topology != "" { // It may be the old cluster's, and know of a move.
 					planned = t.ClusterMap()
 				}
-				if names := rescuer.Survivors(c.ctx, r.Backup, r.LastSeen, r.Noted, planned); c.ctx.Err() != nil {
-					return context.Cause(c.ctx)
-				} else if len(names) > 0 {
-					return fmt.Errorf("machines of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
-						strings.Join(names, ", "))
+				if err := r.FindOld(c.ctx, rescuer, planned); err != nil {
+					return err
 				}
-				consequences = lossConsequences + "\nThe old cluster must never serve again. If this is only practice, add --rehearsal."
+				unended, consequences = r.CheckEnding(), lossConsequences+"\n"+describeEnding(r)+" If this is only practice, add --rehearsal."
 			}
 			taken := time.UnixMilli(r.Backup.TakenMs)
 			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
-					"parts": reportParts(r)},
+					"parts": reportParts(r), "unreached_anchors": append([]string{}, r.Unreached()...)},
 					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
-				return errors.Join(shown, r.RootKeyDoubt, unconfirmed(*confirm, "add --confirm "+token))
+				return errors.Join(shown, r.RootKeyDoubt, unended, unconfirmed(*confirm, "add --confirm "+token))
+			}
+			if unended != nil {
+				return errors.Join(r.RootKeyDoubt, codedError{unended, codeRefused})
 			}
 			if err := r.Write(c.ctx, layout.dir, t); err != nil {
 				return err
@@ -104,6 +109,21 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 		})
 	}
 	return cmd
+}
+
+// describeEnding says what becomes of the old cluster.
+func describeEnding(r *deploy.Restore) string {
+	text := "The old cluster must never serve again."
+	if names := r.Retiring(); len(names) > 0 {
+		text += " It will retire " + strings.Join(names, ", ") + " for good."
+	}
+	if names := r.Unreached(); len(names) > 0 {
+		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached."
+	}
+	if r.Waits() {
+		text += fmt.Sprintf(" It will watch their addresses for %s.", deploy.MemoryWait)
+	}
+	return text
 }
 
 // describeInherited lists what the new cluster takes from the backup, and that an admin may have changed since.

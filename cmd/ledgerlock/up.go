@@ -1,19 +1,24 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/page"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -23,7 +28,8 @@ func upCommand() *cobra.Command {
 		Short: "Run every node and anchor of a cluster on this machine",
 		Long: `Run init if D holds no cluster, then every node and anchor in D, until interrupted.
 
-Each logs to D/NAME.log. One that ends is reported, and not restarted: start it again with serve.`,
+Each logs to D/NAME.log. One that ends is reported, and not restarted: start it again with serve.
+After this machine has rebooted, it shows the evidence of resume, and asks for your word.`,
 		Args: arguments(),
 	}
 	f := addLayoutFlags(cmd)
@@ -60,7 +66,6 @@ Each logs to D/NAME.log. One that ends is reported, and not restarted: start it 
 
 // supervise reports on a cluster until the command is interrupted, a machine can't start, or all have ended.
 func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error {
-	const startTimeout = 30 * time.Second
 	ctx := cmd.Context()
 	client, err := ledgerlock.New(cluster.AdminProfile())
 	if err != nil {
@@ -72,9 +77,7 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 		return err
 	}
 	defer statusPage.Close()
-	starting, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	switch err := cluster.WaitHealthy(starting); {
+	switch err := awaitStart(cmd, cluster); {
 	case ctx.Err() != nil:
 		return nil
 	case cluster.Crashed() != nil:
@@ -102,4 +105,48 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 			}
 		}
 	}
+}
+
+// awaitStart waits until the cluster is healthy. If its anchors have lost their memory, it asks for the word, and then waits without a limit.
+func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
+	const startTimeout, step = 30 * time.Second, time.Second
+	ctx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
+	defer cancel()
+	for ctx.Err() == nil && cluster.Crashed() == nil {
+		brief, cancel := context.WithTimeout(ctx, step)
+		err = cluster.WaitHealthy(brief)
+		if cancel(); err == nil {
+			return nil
+		}
+		r, failure := deploy.Resume(ctx, cluster.AdminProfile(), nil, new(pb.Resume))
+		isCold := func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != "attested" }
+		if failure == nil && len(r.SilentNodes)+len(r.Obstacles) == 0 && (len(r.Vetoes) > 0 || slices.ContainsFunc(r.Anchors, isCold)) {
+			askForWord(cmd, cluster.AdminProfile(), r)
+			return cluster.WaitHealthy(cmd.Context())
+		}
+	}
+	return cmp.Or(err, ctx.Err(), cluster.Crashed())
+}
+
+// askForWord shows the evidence, and gives the word in the background if the user types it.
+func askForWord(cmd *cobra.Command, admin *ledgerlock.Profile, r *deploy.Resumption) {
+	flags := []string{"--profile", admin.Path}
+	note(cmd, "the anchors have lost their memory, as after a reboot, so the cluster waits.\n\n%s\n", describeResumption(r, false))
+	if r.Token == "" {
+		note(cmd, "it can't resume, because %s.\nThe machines keep running. See: %s", strings.Join(r.Vetoes, ";\nand "), commandLine("resume", nil, flags))
+		return
+	}
+	note(cmd, "to confirm that, type yes, or run: %s", commandLine("resume", nil, append(flags, "--confirm", r.Token)))
+	local.AllowBackgroundReads()
+	go func() {
+		for answers := bufio.NewScanner(cmd.InOrStdin()); answers.Scan(); {
+			if !strings.EqualFold(strings.TrimSpace(answers.Text()), "yes") {
+				continue
+			}
+			if now, err := deploy.Resume(cmd.Context(), admin, nil, &pb.Resume{Confirm: r.Token}); err != nil || !now.Given {
+				note(cmd, "the word was not given. See why with: %s", commandLine("resume", nil, flags))
+			}
+			return
+		}
+	}()
 }

@@ -1,6 +1,6 @@
 # On slow disks, an ID from before a restored cluster's first write is too old
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the operator's tools.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Attempts.** None. The answer is the only safe one for that ID. To avoid it, minting an ID would have to make the date final, which only a write does.
 
-**Test.** `scenario.TestAFreshIDIsNotTooOldForARestoredClusterOnSlowDisks` is expected to fail.
+**Fix.** A restored cluster takes its date [once](../ending-a-cluster.md), and the repeated dating is deleted. No ID can be minted before that date.
 
-Known issue: While a restored cluster's syncs take about 150 ms or more, an ID from `ledgerlock id` or `NewID` that was made before its first write is too old to tell. No verdict is wrong. Make one write without an ID first.
+**Test.** `scenario.TestARestoredClusterServesOnSlowDisks` commits an ID that was minted before the first write.

@@ -1,6 +1,6 @@
 # Each quick spell of slow disks makes a restored cluster refuse reads
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the fix for [a first ID that was too old](first-id-after-restore-is-too-old.md), which brought it.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Attempts.** None. Asking for a longer quick spell only moves the limit, and a first write within that spell has its ID called too old. We kept the fix, since one write ends this bug for good.
 
-**Test.** `scenario.TestARestoredClusterKeepsServingThroughQuickSpellsOfItsDisks` is expected to fail.
+**Fix.** A restored cluster takes its date [once](../ending-a-cluster.md), and the repeated dating is deleted.
 
-Known issue: Until its first write, a restored cluster on slow disks refuses reads for some seconds each time that the disks have been quick for a moment. Nothing is lost. Make a write.
+**Test.** `scenario.TestARestoredClusterKeepsServingThroughQuickSpellsOfItsDisks` was the expected failure, and now asserts the promise.

@@ -1,6 +1,6 @@
 # A restored cluster on very slow disks refuses reads for over a minute after its start
 
-Status: open
+Status: fixed
 
 **Found by:** An independent check of the tests, in the simulator.
 
@@ -14,6 +14,6 @@ Each node may also propose a later date than the one before it. Refusals after t
 The first read then came after 56 to 86 s, and later than 70 s with 19 of 60 seeds. That was not worth a change to the rules for dates, so we left it out.
 Serving reads under the old date would skip those entries, but would give up the rule that each start takes a new date.
 
-**Test.** `scenario.TestARestoredClusterServesEveryReadOnVerySlowDisks` is expected to fail. `TestARestoredClusterServesOnSlowDisks/1.2s` fails with the same seeds, which its default is not among.
+**Fix.** A restored cluster takes its date [once](../ending-a-cluster.md), and the repeated dating is deleted. Its first start still takes about 50 syncs, one after another. Later starts take no date, and no read is refused once one has been served.
 
-Known issue: Until its first write, a restored cluster refuses reads after each start for as long as about 70 syncs take, and says that it is taking its date. With syncs of 1.2 s that is up to a minute and a half. Nothing is lost. Wait, and try again.
+**Test.** `scenario.TestARestoredClusterServesOnSlowDisks` asserts that, with syncs of up to 1.2 s. It passed with each of 40 seeds.

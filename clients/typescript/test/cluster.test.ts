@@ -114,7 +114,7 @@ test("a proof whose signer the present CA doesn't list still shows a loss", asyn
   client.close();
   await old.stop();
 
-  const restore = ["restore", "--from", backup, "--dir", restored.directory, "--root-keys", join(old.directory, "node-1", "root-keys")];
+  const restore = ["restore", "--old-cluster-is-off", "--from", backup, "--dir", restored.directory, "--root-keys", join(old.directory, "node-1", "root-keys")];
   const plan = (await old.run([...restore, "--json"], 1)).toString();
   await old.run([...restore, "--confirm", /after-\w+/.exec(plan)?.[0] ?? ""]);
   t.after(() => restored.stop());
@@ -430,7 +430,7 @@ for (const sign of ["DIVERGED", "an older state"]) {
     await rolled.stop();
     rmSync(rolled.directory, { recursive: true });
     cpSync(snapshot, rolled.directory, { recursive: true });
-    await rolled.run(["anchor", "confirm-move", `${rolled.directory}/anchor-1`]); // so that only the client can tell
+    rolled.claimMove(); // so that only the client can tell
     await rolled.start();
 
     const bystander = await openClient(t, rolled.profile);

@@ -13,8 +13,10 @@ import { parse, stringify } from "smol-toml";
 import { Client } from "../src/index.js";
 
 const scratch = mkdtempSync(join(tmpdir(), "ledgerlock-"));
+const memory = mkdtempSync(join(existsSync("/dev/shm") ? "/dev/shm" : tmpdir(), "ledgerlock-"));
 process.on("exit", () => {
   rmSync(scratch, { recursive: true, force: true });
+  rmSync(memory, { recursive: true, force: true });
 });
 
 const command = join(scratch, "ledgerlock");
@@ -52,6 +54,9 @@ export class Cluster {
   /** A client that may write under app/. */
   readonly profile = newPath();
   #up: ChildProcess | undefined;
+  /** The anchors keep their memory here. */
+  readonly #memory = join(memory, randomUUID());
+  #moved = false;
 
   get table(): ProfileTable {
     return parse(readFileSync(this.profile, "utf8")) as unknown as ProfileTable;
@@ -62,15 +67,30 @@ export class Cluster {
   }
 
   async start(...flags: string[]): Promise<void> {
-    const up = spawn(command, ["up", "--dir", this.directory, ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+    const up = spawn(command, ["up", "--dir", this.directory, ...flags], {
+      stdio: ["ignore", "ignore", "inherit"],
+      env: { ...process.env, LEDGERLOCK_MEMORY_DIR: this.#memory },
+    });
     this.#up = up;
     // A restored cluster's machines have a tag after their names.
     while (!(existsSync(this.directory) && readdirSync(this.directory).some((name) => /^node-1\b.*\.log$/.test(name)))) {
       assert.equal(up.exitCode, null, "ledgerlock up has ended");
       await sleep(20);
     }
+    while (this.#moved) {
+      const { confirm } = JSON.parse((await this.run(["resume", "--moved", "--json"], 1)).toString()) as { confirm?: string };
+      if (!confirm) continue;
+      await this.run(["resume", "--moved", "--confirm", confirm]);
+      this.#moved = false;
+    }
     await this.run(["status", "--wait", "30s"]);
     if (!existsSync(this.profile)) await this.run(["enroll", "app", "--write", "app/", "--read", "shared/", "--out", this.profile]);
+  }
+
+  /** Takes the stopped anchors' memory, and has the next start give the word that their data was only moved. */
+  claimMove(): void {
+    rmSync(this.#memory, { recursive: true });
+    this.#moved = true;
   }
 
   async stop(): Promise<void> {

@@ -13,10 +13,12 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // replacedDir gets the folders of anchors that were replaced.
@@ -24,15 +26,19 @@ const replacedDir = "replaced"
 
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
 // An empty address is a free port on loopback.
-func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string) (anchors []topology.Machine, _ error) {
-	c, err := r.forAnchors()
-	if err != nil {
-		return nil, err
-	}
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string, autoResume bool) (anchors []topology.Machine, _ error) {
 	m, err := r.Change(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
+	c, err := r.newCluster(m)
+	if err != nil {
+		return nil, err
+	}
+	if len(addresses) == 6 && m.LevelInUse() < pb.LivesLevel {
+		return nil, fmt.Errorf("a set of six anchors needs feature level %d: run ledgerlock finish-upgrade first", pb.LivesLevel)
+	}
+	c.autoResume = autoResume
 	t := topology.Of(m)
 	if members := t.AnchorsIn(set); len(members) > 0 {
 		if err := t.CheckMachines(); err != nil { // This fills in their defaults.
@@ -102,17 +108,15 @@ func (c newCluster) installAnchors(dir string, anchors []topology.Machine) error
 }
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
-// With OthersIntact it tells them nothing, since a cluster that waits for the anchor can't hear of a change.
-func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, wish anchor.Replacement) error {
+// The new folder keeps the old one's auto_resume, if that is in dir.
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, autoResume bool) error {
 	status, err := r.pool.ClusterStatus(ctx) // If too few anchors work, the control group can't answer.
 	if err != nil {
 		return err
 	}
+	wish := anchor.Replacement{Name: a.Name, Address: a.Address}
 	if _, err := wish.Plan(status, status.Map); err != nil {
 		return err
-	}
-	if wish.OthersIntact {
-		return r.writeAnchor(dir, status.Map, a)
 	}
 	m, err := r.Change(ctx, nil)
 	if err != nil {
@@ -121,7 +125,7 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	for written := false; ; written = true {
 		change, err := wish.Plan(status, m)
 		if err == nil && !written {
-			err = r.writeAnchor(dir, m, a)
+			err = r.writeAnchor(dir, m, a, autoResume)
 		}
 		if err != nil {
 			return err
@@ -136,11 +140,12 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 }
 
 // writeAnchor puts an anchor's folder aside, and writes one with no records.
-func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine) error {
-	c, err := r.forAnchors()
+func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine, autoResume bool) error {
+	c, err := r.newCluster(m.CloneVT())
 	if err != nil {
 		return err
 	}
+	c.replacesAnchor, c.autoResume = true, autoResume
 	t := topology.Of(m)
 	i := slices.IndexFunc(t.Anchors, func(old topology.Machine) bool { return old.Name == a.Name })
 	if i < 0 {
@@ -148,8 +153,10 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine)
 	}
 	old := t.Anchors[i]
 	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
-	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
-		a.Listen = cmp.Or(a.Listen, f.Listen)
+	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil {
+		if c.autoResume = c.autoResume || f.AutoResume; a.Address == old.Address {
+			a.Listen = cmp.Or(a.Listen, f.Listen)
+		}
 	}
 	t.Anchors[i] = *a
 	if err := t.CheckMachines(); err != nil {
@@ -159,15 +166,14 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine)
 		if err := t.CheckAliases(*a); err != nil {
 			return err
 		}
+		moved := c.clusterMap.Anchor(a.Name) // The folder has the set as the map will.
+		moved.Address, moved.Moves = a.Address, moved.Moves+1
 	}
 	if err := putAside(dir, a.Name); err != nil {
 		return err
 	}
 	return c.install(dir, pki.Anchor, a)
 }
-
-// forAnchors returns what writes an anchor's folder with no records. Each node then writes its own.
-func (r *Resizer) forAnchors() (newCluster, error) { return r.newCluster(new(pb.ClusterMap)) }
 
 // putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.
 func putAside(dir, name string) error {
@@ -188,4 +194,31 @@ func putAside(dir, name string) error {
 		return err
 	}
 	return os.Rename(home, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
+}
+
+// startUnusedSet gives the word for a set that no node uses, which has nothing to forget. M must be the control group's own map.
+// Whatever goes wrong here shows when the new node is registered.
+func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) {
+	used := slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, anchorName) })
+	if used || m.LevelInUse() < pb.LivesLevel {
+		return
+	}
+	const timeout = 5 * time.Second
+	set, caller := m.AnchorSetOf(anchorName), anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(r.profile.Credentials), Timeout: timeout}
+	for end := time.Now().Add(timeout); time.Now().Before(end); {
+		reports, _ := caller.InspectAll(ctx, set.Anchors)
+		filling := false
+		for i, report := range reports {
+			if report.GetLevel() == pb.PreviousLevel { // It was added before the upgrade.
+				report, _ = caller.Start(ctx, set.Anchors[i], set)
+			}
+			if state := report.GetLife().GetState(); state == pb.AnchorLifeState_LIFE_COLD || state == pb.AnchorLifeState_LIFE_ATTESTED {
+				_, _ = caller.Attest(ctx, set.Anchors[i], &pb.AnchorCall_Attest{Life: report.Id})
+				filling = true
+			}
+		}
+		if !filling || !host.Sleep(ctx, host.Real, 50*time.Millisecond) {
+			return
+		}
+	}
 }

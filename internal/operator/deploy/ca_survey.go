@@ -112,7 +112,7 @@ func SurveyCA(ctx context.Context, admin *profile.Profile) (CASurvey, error) {
 	return survey, dials.Wait()
 }
 
-// probe finds a machine's state and key. Even an anchor, which serves no admin, says so only to one that it trusts.
+// probe finds a machine's state and key. A machine greets or refuses only an admin that it trusts.
 func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 	const probeTimeout = 10 * time.Second
 	m.State = Silent
@@ -121,7 +121,11 @@ func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 		return
 	}
 	cert := transport.PeerCertificate(stream)
-	conn := transport.NewConn(host.Real, stream, new(pb.Hello))
+	greeting := new(pb.Hello)
+	if m.Role == pki.Anchor {
+		greeting.Purpose = pb.Hello_ANCHOR_ADMIN
+	}
+	conn := transport.NewConn(host.Real, stream, greeting)
 	defer conn.Close()
 	defer time.AfterFunc(probeTimeout, conn.Close).Stop()
 	if stream.Peer().Name != m.Name {

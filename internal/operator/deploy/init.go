@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -70,7 +71,17 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(scratch) }()
-	admin, err := writeCluster(scratch, t, begin)
+	c, err := begin(scratch)
+	if err != nil {
+		return nil, err
+	}
+	c.autoResume = t.AutoResume
+	admin, err := c.write(scratch, t)
+	if err != nil {
+		return nil, err
+	}
+	record := lineage.File{Dir: dir, CA: c.issuer.CA}
+	err = c.writeLineage(record)
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = os.Rename(filepath.Join(scratch, names[i]), filepath.Join(dir, names[i]))
 	}
@@ -78,18 +89,27 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 		for _, name := range names {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 		}
+		record.Remove()
 		return nil, err
 	}
 	admin.Path = filepath.Join(dir, profile.AdminFile)
 	return admin, nil
 }
 
-func writeCluster(dir string, t *topology.Topology, begin func(string) (newCluster, error)) (*profile.Profile, error) {
-	top, err := host.OpenDir(dir)
-	if err != nil {
-		return nil, err
+// writeLineage records that the cluster has yet to start, after those that it replaces.
+func (c newCluster) writeLineage(f lineage.File) error {
+	if c.lineage != nil {
+		return f.Write(c.lineage)
 	}
-	c, err := begin(dir)
+	own, err := lineage.New(c.clusterMap, f.Dir)
+	if err != nil {
+		return err
+	}
+	return f.Write(&lineage.Lineage{Clusters: []*lineage.Cluster{own}})
+}
+
+func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, error) {
+	top, err := host.OpenDir(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +141,10 @@ type newCluster struct {
 	issuer     *pki.Issuer
 	clusterMap *pb.ClusterMap
 	rootKeys   seal.RootKeys
+	// These are for anchors' folders. One that replaces another has no records, and never the word of a development cluster.
+	replacesAnchor, autoResume bool
+	// lineage is set by a restore, and includes the new cluster.
+	lineage *lineage.Lineage
 }
 
 func (c newCluster) issue(role pki.Role, name string) (*pki.Credentials, error) {
@@ -132,7 +156,10 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	if f.Credentials, err = c.issue(role, m.Name); err != nil {
 		return err
 	}
-	if role == pki.Node {
+	level2 := c.clusterMap.LevelInUse() >= pb.LivesLevel
+	if role == pki.Anchor && level2 {
+		f.Set, f.AutoResume = c.clusterMap.AnchorSetOf(m.Name), c.autoResume
+	} else if role == pki.Node {
 		f.Map, f.RootKeys = c.clusterMap, c.rootKeys
 		if f.Signer, err = c.issue(pki.Signer, m.Name); err != nil {
 			return err
@@ -150,10 +177,10 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 		return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, c.clusterMap.LevelInUse())
 	}
 	records, err := host.OpenDir(filepath.Join(path, folder.DataDir, folder.RecordsDir))
-	if err != nil {
+	if err != nil || c.replacesAnchor || !level2 {
 		return err
 	}
-	return anchor.Register(records, c.clusterMap, m.Name)
+	return anchor.RegisterLevel2(records, c.clusterMap, m.Name, c.clusterMap.Settings.Development)
 }
 
 // MustBeFree returns an error if anything is at a path.

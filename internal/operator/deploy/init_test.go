@@ -20,7 +20,7 @@ func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 	dir, killed := t.TempDir(), t.TempDir()
 	layout := func() *topology.Topology { return topology.Loopback([]string{"127.0.0.1:1", "127.0.0.1:2"}, 1) }
 	_, err := create(dir, layout(), func(scratch string) (newCluster, error) {
-		must.Do(os.Mkdir(filepath.Join(scratch, "node-1"), 0o700))
+		must.Do(os.MkdirAll(filepath.Join(scratch, "node-1"), 0o700))
 		for _, name := range []string{folder.ConfigFile, "leftover"} {
 			must.Do(os.WriteFile(filepath.Join(scratch, "node-1", name), nil, 0o600))
 		}
@@ -33,7 +33,7 @@ func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 
 	must.Get(Init(killed, layout()))
 	must.Equal(t, fmt.Sprint(folder.List(killed)), "[node-1] [anchor-1] <nil>")
-	must.Equal(t, len(must.Get(os.ReadDir(killed))), 5)
+	must.Equal(t, len(must.Get(os.ReadDir(killed))), 6)
 	must.Do(MustBeFree(filepath.Join(killed, "node-1", "leftover")))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -34,8 +35,12 @@ func (r copyRig) shell(script string) {
 	}
 }
 
-// run starts the anchor and the node's side, and reports whether the node trusts it. If so, it runs the steps while both are up.
-func (r copyRig) run(steps ...func()) (trusted bool) {
+// run starts the anchor with no memory, and reports whether it takes its data for its own.
+// If so, it gives the word, and runs the steps while the node has joined it.
+func (r copyRig) run(steps ...func()) (own bool) { return r.runAs(false, steps...) }
+
+// runAs is run, but with moved it gives the word for a copy too.
+func (r copyRig) runAs(moved bool, steps ...func()) (own bool) {
 	r.t.Helper()
 	home := filepath.Join(r.dir, "anchor-1")
 	a, n := must.Get(folder.Read(home)), must.Get(folder.Read(filepath.Join(r.dir, "node-1")))
@@ -48,25 +53,24 @@ func (r copyRig) run(steps ...func()) (trusted bool) {
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() {
-		must.Do(anchor.Serve(ctx, anchor.Config{Runtime: host.Real, Listener: listener, Dir: records, Identify: identify, Logger: log}))
+		must.Do(anchor.Serve(ctx, anchor.Config{Name: "anchor-1", Set: a.Set, Runtime: host.Real, Listener: listener, Dir: records, Identify: identify, Logger: log}))
 	})
+	network := transport.TLS{Credentials: n.Credentials}
+	caller := anchoradmin.Caller{Runtime: host.Real, Network: network, Timeout: time.Minute}
+	report := must.Get(caller.Inspect(ctx, n.Map.Anchors[0]))
+	if own = report.Life.Disk == pb.DiskEvidence_DISK_OWN; !own && !moved {
+		return false
+	}
+	must.Get(caller.Attest(ctx, n.Map.Anchors[0], &pb.AnchorCall_Attest{Life: report.Id}))
 	set := anchor.NewSet(ctx, tasks, anchor.SetConfig{
-		Runtime: host.Real, Network: transport.TLS{Credentials: n.Credentials}, Anchors: n.Map.Anchors, Timeout: 10 * time.Second,
+		Runtime: host.Real, Network: network, Anchors: n.Map.Anchors, Timeout: 10 * time.Second,
 		Anchored: func(uint64) {}, Superseded: func(error) {},
 	})
-	for host.Sleep(ctx, host.Real, 5*time.Millisecond) {
-		var status pb.NodeStatus
-		if set.Describe(&status); status.Problem == "" {
-			for _, step := range steps {
-				step()
-			}
-			return true
-		} else if strings.Contains(status.Problem, "run on copies") {
-			return false
-		}
+	must.Get(set.Join(ctx))
+	for _, step := range steps {
+		step()
 	}
-	r.t.Fatal("the node neither joins nor says that the anchor is a copy")
-	return false
+	return own
 }
 
 // fileSystems returns the usual temporary directory, a tmpfs, and any directories in $LEDGERLOCK_TEST_MOUNTS.
@@ -117,7 +121,7 @@ func TestAnAnchorNoticesThatItWasPutBack(t *testing.T) {
 			r.shell(way.putBack)
 			must.Equal(t, r.run(), false)
 			must.Equal(t, r.run(), false)
-			must.Equal(t, len(must.Get(folder.ConfirmMove(filepath.Join(r.dir, "anchor-1"), false))), 0)
+			must.Equal(t, r.runAs(true), false)
 			must.Equal(t, r.run(), true)
 		})
 	}

@@ -98,6 +98,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err != nil {
 		return err
 	}
+	r.startUnusedSet(ctx, m, info.Anchors[0])
 	for _, timeout := range []time.Duration{5 * time.Second, 15 * time.Second, transport.MaxDial} {
 		err = anchor.Introduce(ctx, anchor.SetConfig{
 			Runtime: host.Real, Network: transport.ClientTLS(credentials),

@@ -123,12 +123,15 @@ type Restore struct {
 	tag          string
 	registrar    *enrolment.Registrar
 	newCluster
+	ending
 }
 
 // RestoreOptions are an admin's choices for a restore.
 type RestoreOptions struct {
 	// Rehearsal gives the new cluster a CA of its own, so that it can neither pass for the real one nor harm it.
 	Rehearsal bool
+	// OldClusterIsOff is the admin's word that no machine of the old cluster will ever run again.
+	OldClusterIsOff bool
 	// RootKeysPath is a file with all the root keys that the backup needs.
 	RootKeysPath string
 	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
@@ -143,6 +146,7 @@ type RestoreOptions struct {
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
 func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
 	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+	r.record, r.OldClusterIsOff = lineageOf(admin), o.OldClusterIsOff
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
@@ -281,7 +285,8 @@ func (r *Restore) laterRootKey(admin *profile.Profile, file string) string {
 
 // Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
-// If ctx ends before the backup has been copied, it leaves nothing.
+// Unless it is a rehearsal, FindOld must have been called, and it ends the old cluster once the backup has been copied.
+// If ctx ends before that, it leaves nothing.
 func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) error {
 	if r.RootKeyDoubt != nil {
 		return r.RootKeyDoubt
@@ -293,9 +298,6 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
-			return c, err
-		}
 		for _, shard := range c.clusterMap.Shards[1:] {
 			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.First == shard.First })]
 			for _, m := range shard.Members {
@@ -304,6 +306,14 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 					return c, err
 				}
 			}
+		}
+		if c.issuer.CA.Rehearsal() == "" {
+			if c.lineage, err = r.endOld(ctx, c.clusterMap, dir); err != nil {
+				return c, err
+			}
+		}
+		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
+			return c, err
 		}
 		// The note comes before the profile, which may be used to restore this backup again. It is dated no later than what it is made from.
 		noted = true

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -38,7 +37,7 @@ func survivors(ctx context.Context, issuer *pki.Issuer, address string) string {
 	admin := must.Get(issuer.Issue(pki.Identity{Role: pki.Admin, Name: pki.FirstAdminName}, time.Now()))
 	rescuer := must.Get(Rescuer(&profile.Profile{Addresses: []string{address}, Credentials: admin}, func(string) {}))
 	defer rescuer.Close()
-	return strings.Join(rescuer.Survivors(ctx, &pb.Backup{Map: new(pb.ClusterMap)}), ", ")
+	return strings.Join(rescuer.FindOld(ctx).Running, ", ")
 }
 
 func TestOnlyTheClustersOwnNodesAreSurvivors(t *testing.T) {

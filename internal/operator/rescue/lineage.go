@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -70,8 +69,8 @@ func (c *Census) holds(part *pb.Part, shard *pb.ShardInfo) bool {
 func checkDescent(b *pb.Backup, part *pb.Part, cluster []byte, rehearsal bool, m *pb.ClusterMap, shard *pb.ShardInfo) error {
 	from, last, losses := part.LogOf().Id, part.Log.GetLastIndex(), lossesBefore(m, shard)
 	// A restored cluster's first epoch moves on with its date, while its tag stays.
-	tag := topology.TagOf(m)
-	sameLife := (part.FirstEpoch == m.Settings.FirstEpoch || tag != "" && tag == topology.TagOf(b.Map)) && b.Rehearsal == rehearsal
+	tag := m.RestoreTag()
+	sameLife := (part.FirstEpoch == m.Settings.FirstEpoch || tag != "" && tag == b.Map.RestoreTag()) && b.Rehearsal == rehearsal
 	restoredFrom := slices.ContainsFunc(losses, func(loss inheritance) bool { return loss.FirstEpoch == part.FirstEpoch && loss.Shard == from })
 	if !bytes.Equal(part.Cluster, cluster) || b.Rehearsal && !rehearsal || !sameLife && !restoredFrom {
 		return errForeign

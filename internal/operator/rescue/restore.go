@@ -1,20 +1,15 @@
 package rescue
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Restored returns the first map of a cluster that goes on from a backup, on the machines of a new cluster's map.
@@ -84,64 +79,4 @@ func CheckWhole(b *pb.Backup) error {
 
 func errOldName(name string) error {
 	return fmt.Errorf("the old cluster had a machine named %q, and a restored cluster needs new identities", name)
-}
-
-// Survivors returns the names of the machines that still run, at the admin's addresses, or at those of a backup's map or of any other.
-// They must be stopped for good before it is restored, since nothing else keeps the old cluster from serving beside the new one.
-// That goes for anchors too: nodes that are off can't be found, but can't serve without those when they return.
-// An address at which a machine can't be ruled out stands in place of a name.
-func (a *Admin) Survivors(ctx context.Context, b *pb.Backup, others ...*pb.ClusterMap) (names []string) {
-	addresses, anchors := slices.Clone(a.Addresses), []string(nil)
-	for _, m := range append(others, b.Map) {
-		for _, node := range m.GetNodes() {
-			addresses = append(addresses, node.Address)
-		}
-		for _, anchor := range m.GetAnchors() {
-			anchors = append(anchors, anchor.Address)
-		}
-	}
-	slices.Sort(addresses)
-	slices.Sort(anchors)
-	var mu sync.Mutex
-	dials := host.NewGroup(a.Runtime)
-	probe := func(address string, role pki.Role) {
-		dials.Go(func() {
-			if name := a.survivorAt(ctx, address, role); name != "" {
-				mu.Lock()
-				defer mu.Unlock()
-				names = append(names, name)
-			}
-		})
-	}
-	for _, address := range slices.Compact(addresses) {
-		probe(address, pki.Node)
-	}
-	for _, address := range slices.Compact(anchors) {
-		probe(address, pki.Anchor)
-	}
-	dials.Wait()
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// survivorAt names what may be a node or an anchor of the cluster at an address, or returns nothing.
-func (a *Admin) survivorAt(ctx context.Context, address string, role pki.Role) string {
-	// A node that is missed could serve beside the restored cluster, so each is given time for a slow name lookup.
-	const probeTimeout = 20 * time.Second
-	stream, err := a.dialer.Plain().Dial(ctx, address, role, probeTimeout)
-	if err == nil {
-		_ = stream.Close() // Nothing was sent.
-		return stream.Peer().Name
-	}
-	switch failed, accepted := errors.AsType[*transport.HandshakeError](err); {
-	case ctx.Err() != nil:
-		return "any machine at " + address
-	case accepted && failed.Presented != nil: // The profile may be from before a change of the CA.
-		if who, err := pki.IdentityOf(failed.Presented); err == nil && who.Role == role && a.CA.Kindred(failed.Presented) {
-			return fmt.Sprintf("%q at %s (under another CA than this profile's)", who.Name, address)
-		}
-	case accepted && errors.Is(err, context.DeadlineExceeded):
-		return "what listens at " + address + " (it does not answer, like a paused process)"
-	}
-	return ""
 }

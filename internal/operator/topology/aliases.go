@@ -17,7 +17,7 @@ var lookupHost = net.DefaultResolver.LookupHost
 // CheckAliases applies the rule of checkHosts to what the machines' addresses resolve to. It judges only the
 // new machines, so that two old ones on one host never keep an admin from changing the cluster.
 func (t *Topology) CheckAliases(added ...Machine) error {
-	if t.Development || len(added) == 0 {
+	if t.Development || t.SharesHosts || len(added) == 0 {
 		return nil
 	}
 	all := slices.Concat(t.Nodes, t.Anchors)

@@ -142,7 +142,7 @@ func AddressOrFreePort(t *Topology, address string) (string, error) {
 	}
 	var taken []string
 	for _, m := range t.machines {
-		if host, _ := HostOf(m.Address); host != "localhost" {
+		if !IsLoopback(m.Address) {
 			return "", errors.New("the cluster is not on loopback: give the machine's address, as host:port")
 		}
 		taken = append(taken, m.Address)
@@ -158,7 +158,7 @@ func AddressOrFreePort(t *Topology, address string) (string, error) {
 	return address, nil
 }
 
-// HasSetOfThree reports whether some set has three anchors, and so needs all of them after a power cut.
+// HasSetOfThree reports whether some set has three anchors, and so needs an admin if one reboots while another is dead.
 func (t *Topology) HasSetOfThree() bool {
 	return slices.ContainsFunc(t.Anchors, func(a Machine) bool { return len(t.AnchorsIn(a.AnchorSet)) == 3 })
 }

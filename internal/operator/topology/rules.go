@@ -117,6 +117,12 @@ func HostOf(address string) (string, error) {
 	return strings.ToLower(strings.TrimSuffix(host, ".")), nil
 }
 
+// IsLoopback reports whether only its own machine can reach an address.
+func IsLoopback(address string) bool {
+	host, _ := HostOf(address)
+	return host == "localhost"
+}
+
 // checkAddress says why others could not dial an address.
 func checkAddress(address string) error {
 	if address == "" {
@@ -151,10 +157,10 @@ func (t *Topology) completeAnchorSets() error {
 			continue
 		}
 		members := t.AnchorsIn(a.AnchorSet)
-		if !t.allows(len(members)) {
-			return entry{"anchor", i}.errorf("anchor_set", "a set has 3 or 5 anchors, and this one has %d: %s", len(members), strings.Join(members, ", "))
+		if !t.allows(len(members)) && len(members) != 6 && len(members) != 9 {
+			return entry{"anchor", i}.errorf("anchor_set", "a set has 3, 5, 6 or 9 anchors, and this one has %d: %s", len(members), strings.Join(members, ", "))
 		}
-		sets, spare = append(sets, a.AnchorSet), min(spare, len(members)/2)
+		sets, spare = append(sets, a.AnchorSet), min(spare, (len(members)-1)/2)
 	}
 	for i := range t.Nodes {
 		n := &t.Nodes[i]
@@ -177,7 +183,7 @@ func (t *Topology) completeAnchorSets() error {
 // checkHosts refuses a layout in which one restored host would take back a node together with an anchor,
 // or two anchors of one set.
 func (t *Topology) checkHosts() error {
-	if t.Development {
+	if t.Development || t.SharesHosts {
 		return nil
 	}
 	type hostInSet struct{ host, set string }

@@ -25,20 +25,11 @@ func addTag(name, tag string) string {
 
 // nameIn returns what a cluster calls a new machine. One that was restored adds the tag that all its machines have.
 func nameIn(m *pb.ClusterMap, name string) string {
-	tag := TagOf(m)
+	tag := m.RestoreTag()
 	if tag == "" {
 		return name
 	}
 	return addTag(strings.TrimSuffix(name, "-"+tag), tag)
-}
-
-// TagOf returns the tag of the restore that made a cluster, or nothing if none did.
-func TagOf(m *pb.ClusterMap) string {
-	if m.Settings.GetFirstEpoch() == 0 || len(m.Anchors) == 0 {
-		return ""
-	}
-	name := m.Anchors[0].Name
-	return name[strings.LastIndex(name, "-")+1:]
 }
 
 // tagged reports whether a name could be what a restore has made of another.

@@ -24,6 +24,12 @@ type Topology struct {
 	ContentsRetention Duration `toml:"contents_retention"`
 	HistoryRetention  Duration `toml:"history_retention"`
 	AnchorBudget      *int     `toml:"anchor_budget"`
+	// AutoResume gives the admin's word in advance, so that the cluster returns from a total power cut by itself. It is off because
+	// anchors that are put back from snapshots can then give wrong answers. Turn it on only if their disks are never snapshotted.
+	// See journal/resume.md.
+	AutoResume bool `toml:"auto_resume"`
+	// SharesHosts lets a cluster that is not for development run on one host. It is for tests, and no file can set it.
+	SharesHosts bool `toml:"-"`
 	// Addresses go into profiles. The default is every node's.
 	Addresses []string  `toml:"addresses"`
 	Nodes     []Machine `toml:"node"`

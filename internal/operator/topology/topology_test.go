@@ -73,7 +73,7 @@ func TestBrokenTopology(t *testing.T) {
 		{`zone = "b"`, `anchor_set = "west"`, `line 12: anchor_set of node 2: no anchor is in the set "west"`},
 		{`"a2.example:7401"`, `"N3.example.:7401"`, `line 22: address of anchor 2: anchor-2 shares the host n3.example with node-3`},
 		{`"a2.example:7401"`, `"a1.example:7402"`, `line 22: address of anchor 2: anchor-2 shares the host a1.example with anchor-1`},
-		{"[[anchor]]\naddress = \"a3.example:7401\"", ``, `a set has 3 or 5 anchors, and this one has 2: anchor-1, anchor-2`},
+		{"[[anchor]]\naddress = \"a3.example:7401\"", ``, `a set has 3, 5, 6 or 9 anchors, and this one has 2: anchor-1, anchor-2`},
 		{sample(t), ``, `it has no [[node]]`},
 	} {
 		_, err := load(t, strings.Replace(sample(t), c.old, c.broken, 1))

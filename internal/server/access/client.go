@@ -62,6 +62,8 @@ type Client struct {
 	Untimed bool
 	// Watches belongs to the node's watch.Hub.
 	Watches watch.Conn
+	// AskedForProofs belongs to the node's resume.Service, on the connection's event loop.
+	AskedForProofs uint64
 	// HeldUp is set by the router whenever it parks one of this connection's calls.
 	HeldUp atomic.Pointer[HoldUp]
 

@@ -22,7 +22,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	var allowed bool
 	var act string
 	switch request.Call.(type) {
-	case *pb.Request_Ping, *pb.Request_Unwatch:
+	case *pb.Request_Ping, *pb.Request_Unwatch, *pb.Request_ShowProof:
 		return pb.Reply_OK, nil
 	case *pb.Request_List:
 		return permitList(who, request)
@@ -35,10 +35,10 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		}
 	case *pb.Request_ClusterStatus:
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
-	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access:
+	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access, *pb.Request_Resume:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
-		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow:
+		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")

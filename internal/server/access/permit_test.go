@@ -22,6 +22,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"commit": "wan", "open": "wan", "resolve": "wan", "cluster_status": "a", "rotate_keys": "a",
 		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"use_root": "a", "access": "a",
+		"show_proof": "srwan", "resume": "a", "node_evidence": "n",
 		"change_map": "a", "split": "n",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()

@@ -118,7 +118,7 @@ func Serve(ctx context.Context, c Config) error {
 	s.goroutines.Go(func() { s.memory.keepAlive(ctx, c.Runtime) })
 	s.goroutines.Go(s.renewOutranked)
 	c.Runtime.Go(func() { _ = c.Listener.Serve(s.accept) })
-	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes), "level", s.level())
+	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes), "feature_level", s.level())
 	return s.run()
 }
 

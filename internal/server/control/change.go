@@ -149,7 +149,7 @@ func (d draft) addNode(n *pb.NodeInfo) error {
 	if err := d.checkFree(n.Name, n.Address, nil); err != nil {
 		return err
 	}
-	if found := len(d.AnchorsOf(n)); found%2 == 0 || found != len(n.Anchors) {
+	if found := len(d.AnchorsOf(n)); !isSetSize(found, d.LevelInUse()) || found != len(n.Anchors) {
 		return fmt.Errorf("%v is not a set of this cluster's anchors", n.Anchors)
 	}
 	if n.Id = uint32(len(d.Nodes) + len(d.FormerNodes) + 1); n.Id > pb.MaxNodeID {
@@ -157,6 +157,11 @@ func (d draft) addNode(n *pb.NodeInfo) error {
 	}
 	d.Nodes = append(d.Nodes, n)
 	return nil
+}
+
+// isSetSize reports whether a node may have so many anchors. An even set is safe only by the rules of level 2.
+func isSetSize(anchors int, level uint32) bool {
+	return anchors%2 == 1 || anchors > 0 && level >= pb.LivesLevel
 }
 
 // NextShard is the ID that a new shard gets.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
 	"github.com/ledgerlock/ledgerlock/internal/server/node"
@@ -62,13 +61,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	log.Info("listening", "address", f.Listen, "cluster", f.Credentials.CA.Cluster.String(), "release", monitor.Release())
 
 	if self.Role == pki.Anchor {
-		records, identify, err := folder.OpenRecords(path)
-		if err != nil {
-			return err
-		}
-		return anchor.Serve(ctx, anchor.Config{
-			Runtime: host.Real, Listener: listener, NewPoller: transport.NewSystemPoller, Dir: records, Identify: identify, Logger: log, Metrics: &watched.Anchor,
-		})
+		return serveAnchor(ctx, path, f, listener, &watched.Anchor, log)
 	}
 	i := slices.IndexFunc(f.Map.Nodes, func(n *pb.NodeInfo) bool { return n.Name == self.Name })
 	if i < 0 {

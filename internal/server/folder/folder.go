@@ -28,6 +28,8 @@ const (
 	ConfigFile      = "machine.toml"
 	CertificateFile = "certificate.pem"
 	keyFile         = "key.pem"
+	// SetFile is in the folder of an anchor that was made for feature level 2.
+	SetFile = "anchors.json"
 	// Nodes only:
 	SignerPrefix = "signer-"
 	MapFile      = "cluster.json"
@@ -41,6 +43,10 @@ const folderFormat = 1
 type Folder struct {
 	Listen      string
 	Credentials *pki.Credentials
+	// Set is an anchor's set as it was when the folder was written. Without it, the anchor has level 1 until it hears otherwise.
+	Set *pb.AnchorSet
+	// AutoResume gives the admin's word in advance, for an anchor whose disk is never put back.
+	AutoResume bool
 	// Only a node has the rest.
 	Signer      *pki.Credentials
 	Map         *pb.ClusterMap
@@ -60,13 +66,22 @@ func (f *Folder) Write(path string) error {
 		CertificateFile: profile.CertificatePEM(f.Credentials.Certificate),
 		keyFile:         profile.KeyPEM(f.Credentials.Key),
 	}
+	if f.AutoResume {
+		files[ConfigFile] = append(files[ConfigFile], "auto_resume = true\n"...)
+	}
+	asJSON := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
+	if f.Set != nil {
+		if files[SetFile], err = asJSON.Marshal(f.Set); err != nil {
+			return err
+		}
+	}
 	if f.Credentials.Identity.Role == pki.Node {
 		files[SignerPrefix+CertificateFile] = profile.CertificatePEM(f.Signer.Certificate)
 		files[SignerPrefix+keyFile] = profile.KeyPEM(f.Signer.Key)
 		for _, key := range f.RootKeys {
 			files[RootKeysFile] = fmt.Appendf(files[RootKeysFile], "%s\n", key.Line())
 		}
-		if files[MapFile], err = (protojson.MarshalOptions{Multiline: true, UseProtoNames: true}).Marshal(f.Map); err != nil {
+		if files[MapFile], err = asJSON.Marshal(f.Map); err != nil {
 			return err
 		}
 	}
@@ -80,17 +95,39 @@ func (f *Folder) Write(path string) error {
 
 // Read reads the folder at a path.
 func Read(path string) (f *Folder, err error) {
-	f = new(Folder)
-	if f.Listen, err = parseFile(path, ConfigFile, parseConfig); errors.Is(err, fs.ErrNotExist) {
+	if f, err = parseFile(path, ConfigFile, parseConfig); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not the folder of a node or an anchor: it has no %s", path, ConfigFile)
 	} else if err != nil {
 		return nil, err
 	}
-	if err = f.readSecrets(path); err != nil || f.Credentials.Identity.Role == pki.Anchor {
-		return f, err
+	switch err = f.readSecrets(path); {
+	case err != nil:
+	case f.Credentials.Identity.Role == pki.Anchor:
+		f.Set, err = readSet(path, f.Credentials.Identity.Name)
+	case f.AutoResume:
+		err = fmt.Errorf("%s: auto_resume is a setting of anchors", filepath.Join(path, ConfigFile))
+	default:
+		f.Map, err = readMap(filepath.Join(path, MapFile))
 	}
-	f.Map, err = readMap(filepath.Join(path, MapFile))
 	return f, err
+}
+
+// readSet returns nil if the folder has no such file.
+func readSet(path, anchor string) (*pb.AnchorSet, error) {
+	set, err := parseFile(path, SetFile, func(data []byte) (*pb.AnchorSet, error) {
+		set := new(pb.AnchorSet)
+		if err := protojson.Unmarshal(profile.Text(data), set); err != nil {
+			return nil, err
+		}
+		if set.Place(anchor) < 0 {
+			return nil, fmt.Errorf("it does not list %s", anchor)
+		}
+		return pb.NewAnchorSet(set.Anchors, set.Budget), nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return set, err
 }
 
 func readMap(path string) (*pb.ClusterMap, error) {
@@ -127,21 +164,22 @@ func parseFile[T any](folder, name string, parse func([]byte) (T, error)) (T, er
 	return profile.ParseFile(filepath.Join(folder, name), parse)
 }
 
-func parseConfig(data []byte) (listen string, err error) {
+func parseConfig(data []byte) (*Folder, error) {
 	var config struct {
-		Format int    `toml:"format"`
-		Listen string `toml:"listen"`
+		Format     int    `toml:"format"`
+		Listen     string `toml:"listen"`
+		AutoResume bool   `toml:"auto_resume"`
 	}
-	if err = profile.DecodeTOML(data, &config); err != nil && config.Format <= folderFormat {
-		return "", err
+	if err := profile.DecodeTOML(data, &config); err != nil && config.Format <= folderFormat {
+		return nil, err
 	}
 	if config.Format != folderFormat {
-		return "", fmt.Errorf("it has format %d, and this release reads format %d", config.Format, folderFormat)
+		return nil, fmt.Errorf("it has format %d, and this release reads format %d", config.Format, folderFormat)
 	}
 	if _, err := topology.HostOf(config.Listen); err != nil {
-		return "", fmt.Errorf("listen: %w", err)
+		return nil, fmt.Errorf("listen: %w", err)
 	}
-	return config.Listen, nil
+	return &Folder{Listen: config.Listen, AutoResume: config.AutoResume}, nil
 }
 
 func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {

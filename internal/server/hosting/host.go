@@ -69,6 +69,8 @@ type Host struct {
 	anchoredAtStart atomic.Uint64
 	lastLogged      atomic.Uint32 // This is the highest shard that the log had at the start.
 	failures        failures
+	// evidence is what the log held at the start, or once the node has joined its anchors, only its incarnation.
+	evidence atomic.Pointer[pb.NodeEvidence]
 	salvage
 	leftovers leftovers
 
@@ -120,6 +122,7 @@ type hosted struct {
 // Logs is what the node's log held for each shard.
 func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.lastLogged.Store(slices.Max(append(slices.Collect(maps.Keys(logs)), control.Group)))
+	h.evidence.Store(evidenceIn(logs))
 	if h.ReadOnly {
 		h.Logger.Error("the disk is read-only, so this node only offers it for a salvage")
 		h.offerDisk(h.Ctx, logs)
@@ -140,6 +143,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.startReplicas(record.Promises, logs)
 	clear(logs)
 	h.joined.Store(true)
+	h.evidence.Store(&pb.NodeEvidence{Incarnation: record.Version.Incarnation})
 	h.Goroutines.Go(h.reviewLeftovers)
 
 	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.awaitMap() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -29,14 +30,22 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		s.gauge("disk_free_bytes", "The space left on it.", float64(free))
 	}
 	if identity.Role == pki.Anchor {
-		s.syncs(c.Anchor.Syncs.Message())
+		s.anchor(&c.Anchor)
 	} else if view := c.node.Load(); view != nil {
 		s.node(view.Status(), view.Map())
+		s.flag("anchors_cold", "Whether the node waits because too many of its anchors have lost their memory.", view.AnchorsCold())
 	}
 }
 
 func (s scrape) syncs(h *pb.Histogram) {
 	s.histogram("sync_duration_seconds", "Each write and fsync of a node's log, or of an anchor's records.", h)
+}
+
+func (s scrape) anchor(m *anchor.Metrics) {
+	s.syncs(m.Syncs.Message())
+	s.flag("anchor_remembers", "Whether the anchor's memory outlasts its process.", m.Remembers.Load())
+	s.gauge("anchor_peers_down", "The other anchors of its set that do not answer it.", float64(m.PeersDown.Load()))
+	s.counter("anchor_outranked_total", "How often another copy of the anchor has taken its place.", m.Outranked.Load())
 }
 
 func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {

@@ -55,10 +55,14 @@ func (m *Machine) ready() error {
 		return errors.New("it is stopping")
 	case view != nil:
 		return view.Ready()
-	case !m.Anchor.Serving.Load():
-		return errors.New("it is starting")
+	case m.Anchor.Serving.Load():
+		return nil
+	case m.Anchor.Retired.Load():
+		return errors.New("a restore has retired it")
+	case m.Anchor.Level.Load() >= pb.LivesLevel:
+		return errors.New("it is not warm: it waits for its peers, or for ledgerlock resume")
 	}
-	return nil
+	return errors.New("it is starting")
 }
 
 // diskSpace returns the size of the data directory's file system, and what an ordinary user may still fill.

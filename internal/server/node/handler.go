@@ -24,6 +24,7 @@ func (h *handler) Handle(c *frontend.Call) {
 	if !from.Admit(c) {
 		return
 	}
+	h.resume.AskForProofs(from, c)
 	switch c.Request.Call.(type) {
 	case *pb.Request_Ping:
 		h.pong(from, c)
@@ -31,6 +32,8 @@ func (h *handler) Handle(c *frontend.Call) {
 		h.Runtime.Go(func() { c.Answer(h.cluster.AnswerStatus(c.Request.GetNodeStatus())) })
 	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap, *pb.Request_Access:
 		h.admin.Serve(from, c)
+	case *pb.Request_Resume, *pb.Request_NodeEvidence, *pb.Request_ShowProof:
+		h.resume.Serve(from, c)
 	case *pb.Request_Watch:
 		h.watches.Watch(&from.Watches, c)
 	case *pb.Request_Unwatch:

@@ -26,6 +26,9 @@ func (v View) Health() *pb.NodeStatus { return v.node.health() }
 // Map is the cluster's layout.
 func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
+// AnchorsCold reports whether the node waits for an admin's word.
+func (v View) AnchorsCold() bool { return v.node.anchors.Cold() }
+
 // Ready says why clients are better off at another node, if they are. A stale replica is no such reason:
 // the node forwards what it does not lead, and one refusing shard must not take every node out of service.
 func (v View) Ready() error {

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/resume"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -94,6 +95,7 @@ type node struct {
 	cluster  *cluster.Cluster
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
+	resume   *resume.Service
 
 	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
@@ -145,6 +147,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.cluster.Gossip)
 	n.Goroutines.Go(n.cluster.RecordAddresses)
 	n.Goroutines.Go(n.time.Run)
+	n.Goroutines.Go(n.resume.Run)
 	n.Goroutines.Go(n.shards.FinishSplits)
 	n.Goroutines.Go(n.router.Run)
 	n.Goroutines.Go(n.shards.Retain)
@@ -225,6 +228,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		Cluster: ca.Cluster, RootKeys: c.RootKeys, FolderMap: c.Map.Version, Anchors: n.anchors, WAL: disk, Log: n.log, LogDir: c.LogDir,
 		StoreFS: c.StoreFS, StoreDir: c.StoreDir, ReadOnly: c.ReadOnly, Sizes: c.Sizes, ReplicaFailed: c.ReplicaFailed, Stores: stores,
 	})
+	n.resume = resume.New(resume.Config{Env: env, Verifier: n.verifier, Cold: n.anchors.Cold, DescribeDisk: n.hosting.DescribeDisk})
 	n.router.OnMap(n.followMap)
 	return n, nil
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -25,4 +27,14 @@ func Decode(e *pb.Transfer_Entry) (decoded *Entry, err error) {
 		_, err = decoded.decode(e.Index, e.Data, wal.Place{})
 	}
 	return decoded, err
+}
+
+// LatestTime returns when the last of some entries that has a time was proposed, in milliseconds, or 0 if none has.
+func LatestTime(entries []*raftpb.Entry) int64 {
+	for _, e := range slices.Backward(entries) {
+		if decoded, err := Decode(toTransfer(e)); err == nil && decoded.TimeMillis != 0 {
+			return decoded.TimeMillis
+		}
+	}
+	return 0
 }

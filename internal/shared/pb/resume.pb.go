@@ -330,6 +330,7 @@ type ResumePlan_Anchor struct {
 	Life          uint64                 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	Budget        uint32                 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`                           // of the word
 	AutoResume    bool                   `protobuf:"varint,7,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its folder gives the word in advance
+	WrittenMs     int64                  `protobuf:"varint,8,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`    // when it got the newest record that it holds, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,13 @@ func (x *ResumePlan_Anchor) GetAutoResume() bool {
 		return x.AutoResume
 	}
 	return false
+}
+
+func (x *ResumePlan_Anchor) GetWrittenMs() int64 {
+	if x != nil {
+		return x.WrittenMs
+	}
+	return 0
 }
 
 type ResumePlan_Shard struct {
@@ -643,7 +651,7 @@ const file_resume_proto_rawDesc = "" +
 	"\x06Resume\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\tR\aconfirm\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\bR\x05moved\"\x9c\x05\n" +
+	"\x05moved\x18\x03 \x01(\bR\x05moved\"\xbb\x05\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -658,7 +666,7 @@ const file_resume_proto_rawDesc = "" +
 	"\arestore\x18\t \x01(\tR\arestore\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\tR\x05token\x12\x14\n" +
-	"\x05given\x18\v \x01(\bR\x05given\x1a\xb6\x01\n" +
+	"\x05given\x18\v \x01(\bR\x05given\x1a\xd5\x01\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -668,7 +676,9 @@ const file_resume_proto_rawDesc = "" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x1f\n" +
 	"\vauto_resume\x18\a \x01(\bR\n" +
-	"autoResume\x1ae\n" +
+	"autoResume\x12\x1d\n" +
+	"\n" +
+	"written_ms\x18\b \x01(\x03R\twrittenMs\x1ae\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\banchored\x18\x02 \x01(\x04R\banchored\x12\x17\n" +

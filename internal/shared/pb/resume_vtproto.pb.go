@@ -56,6 +56,7 @@ func (m *ResumePlan_Anchor) CloneVT() *ResumePlan_Anchor {
 	r.Life = m.Life
 	r.Budget = m.Budget
 	r.AutoResume = m.AutoResume
+	r.WrittenMs = m.WrittenMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -289,6 +290,9 @@ func (this *ResumePlan_Anchor) EqualVT(that *ResumePlan_Anchor) bool {
 		return false
 	}
 	if this.AutoResume != that.AutoResume {
+		return false
+	}
+	if this.WrittenMs != that.WrittenMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -655,6 +659,11 @@ func (m *ResumePlan_Anchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WrittenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.AutoResume {
 		i--
@@ -1174,6 +1183,9 @@ func (m *ResumePlan_Anchor) SizeVT() (n int) {
 	if m.AutoResume {
 		n += 2
 	}
+	if m.WrittenMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1685,6 +1697,25 @@ func (m *ResumePlan_Anchor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AutoResume = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenMs", wireType)
+			}
+			m.WrittenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3098,6 +3129,25 @@ func (m *ResumePlan_Anchor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AutoResume = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenMs", wireType)
+			}
+			m.WrittenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

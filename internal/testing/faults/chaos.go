@@ -71,9 +71,9 @@ func (c chaos) round() (nodes, anchors []string) {
 		if slices.Contains(c.cluster.Nodes(), machine) {
 			role, lost = "node", &nodes
 		}
-		f := machineFaults[c.random.IntN(len(machineFaults))]
+		f := c.draw(role)
 		for !c.allows(f, machine, role == "node", len(*lost)) {
-			f = machineFaults[c.random.IntN(len(machineFaults))]
+			f = c.draw(role)
 		}
 		if f.losesData {
 			*lost = append(*lost, machine)
@@ -95,10 +95,16 @@ func (c chaos) round() (nodes, anchors []string) {
 	return nodes, anchors
 }
 
+func (c chaos) draw(role string) machineFault {
+	f := machineFaults[c.random.IntN(len(machineFaults))]
+	f.losesData = f.losesData || f.endsMemory && role == "anchor"
+	return f
+}
+
 // allows reports whether a machine may have a fault, when so many others of its role lose data in this round.
 func (c chaos) allows(f machineFault, machine string, isNode bool, lost int) bool {
 	switch {
-	case c.banned(f), f.ofLinks && len(c.cluster.proxies) == 0:
+	case c.banned(f), f.anchorsOnly && isNode, f.ofLinks && len(c.cluster.proxies) == 0:
 		return false
 	case isNode && c.reckless:
 		return f.losesData || c.random.IntN(3) == 0

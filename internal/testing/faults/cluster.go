@@ -58,7 +58,7 @@ func startCluster(ctx context.Context, dir, binary string, l layout) (c *cluster
 	return c, err
 }
 
-// interpose points a node's own copy of the cluster map at new proxies. Anchors dial nobody.
+// interpose points a node's own copy of the cluster map at new proxies. Anchors learn those addresses from the nodes.
 func (c *cluster) interpose(ctx context.Context, dir, node string) error {
 	return editFile(filepath.Join(dir, node, "cluster.json"), func(data []byte) ([]byte, error) {
 		var m pb.ClusterMap
@@ -125,10 +125,10 @@ func (c *cluster) isolate(name string) (heal func(sever bool)) {
 	return c.afflict(weather{Cut: true}, func(from, to string) bool { return from == name || to == name })
 }
 
-// restore kills machines, puts back their saved data directories, and starts them.
+// restore reboots machines, puts back their saved data directories, and starts them.
 // A machine with no saved directory is wiped.
 func (c *cluster) restore(names []string, saved map[string]string) error {
-	err := each(names, c.Kill)
+	err := each(names, c.PowerOff)
 	if err == nil {
 		err = each(names, func(name string) error {
 			if saved[name] == "" {

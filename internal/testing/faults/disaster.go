@@ -44,15 +44,14 @@ func disaster(r *run) {
 		})
 	})
 
-	// If another anchor restarts, a set of three waits for the dead one, and its nodes can't hear of a new address.
 	anchor := r.cluster.Anchors()[0]
-	replace := []string{"anchor", "replace", anchor, "--others-intact"}
+	replace := []string{"anchor", "replace", anchor}
 	if o.chaos.spared = []string{anchor}; r.Seed%2 == 0 {
-		o.chaos.spared, replace = r.cluster.Anchors(), []string{"anchor", "replace", anchor, "--address", r.cluster.spare}
+		replace = append(replace, "--address", r.cluster.spare)
 	}
 	o.ask("status", "--strict", "--wait", o.Bound.String())
 	o.step("anchor replaced", func() {
-		r.must(r.cluster.Kill(anchor))
+		r.must(r.cluster.PowerOff(anchor))
 		o.interrupt(200*time.Millisecond, replace...)
 		o.insist(replace...)
 		r.must(r.cluster.start(anchor))

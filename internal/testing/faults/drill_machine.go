@@ -84,7 +84,11 @@ func (m *machine) offline(ctx context.Context, edit func() error) error {
 	if err := m.process.Kill(); err != nil {
 		return err
 	}
-	if err := edit(); err != nil {
+	f, err := folder.Read(m.folder)
+	if err == nil { // A host whose disk is put back has rebooted.
+		err = folder.EndMemory(folder.MemoryBase(), f.Credentials.CA, f.Credentials.Identity.Name)
+	}
+	if err := errors.Join(err, edit()); err != nil {
 		return err
 	}
 	sleep(ctx, time.Until(back))

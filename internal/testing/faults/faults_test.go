@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	m.Run()
+	local.WithOwnMemory(m.Run)
 }
 
 // TestScenarios runs each scenario at a small size.
@@ -91,7 +91,7 @@ func TestLoadShowsALoss(t *testing.T) {
 	var records []string
 	for round := range 2 {
 		must(c.restore(c.Machines(), empty))
-		must(c.hideRestore())
+		must(c.hideRestore(t.Context()))
 		must(c.WaitHealthy(t.Context()))
 		records = append(records, filepath.Join(t.TempDir(), "record"))
 		_, err := Load(t.Context(), LoadOptions{

@@ -21,7 +21,7 @@ var resizeSteps = []struct {
 		r.operate("node", "remove", "node-2", "--folder-destroyed")
 	}},
 	{"anchor replaced", func(r *run) {
-		r.must(r.cluster.Kill("anchor-1"))
+		r.must(r.cluster.PowerOff("anchor-1"))
 		r.operate("anchor", "replace", "anchor-1", "--address", r.cluster.spare)
 		r.must(r.cluster.start("anchor-1"))
 	}},

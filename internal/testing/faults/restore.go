@@ -31,7 +31,7 @@ func restoreCluster(r *run) {
 	r.wait(between(o.random, 500*time.Millisecond, time.Second)) // so that the appliances too have something to lose
 
 	loss := check.AcceptedLoss{Start: r.inject("cluster lost", r.cluster.Machines()), Safe: began}
-	r.must(errors.Join(r.cluster.Crashed(), each(r.cluster.Machines(), r.cluster.Kill), r.cluster.Panics()))
+	r.must(errors.Join(r.cluster.Crashed(), each(r.cluster.Machines(), r.cluster.PowerOff), r.cluster.Panics()))
 	loss.End = now()
 	if o.restore(backup); r.ctx.Err() != nil || !r.must(r.cluster.relaunch()) {
 		return
@@ -41,7 +41,7 @@ func restoreCluster(r *run) {
 	o.chaos.rounds(2 * o.share)
 	o.finish()
 	o.learnOfLoss(object, true)
-	o.commitIn(before.Shards[1]) // so the date is final
+	o.commitIn(before.Shards[1])
 
 	if inUse := o.do("keys", "root", "status", "--timeout", o.Bound.String()); r.ctx.Err() == nil && !strings.Contains(string(inUse), root+" is in use") {
 		o.fail(fmt.Errorf("the restored cluster has gone back from the root key %s:\n%s", root, inUse))
@@ -85,7 +85,7 @@ func (o *operator) restore(backup string) {
 		return
 	}
 	args := []string{
-		"restore", "--from", backup, "--dir", dir, "--topology", topology,
+		"restore", "--from", backup, "--dir", dir, "--topology", topology, "--old-cluster-is-off",
 		"--profile", filepath.Join(old, profile.AdminFile), "--root-keys", filepath.Join(old, o.cluster.Nodes()[0], "root-keys"),
 	}
 	var shown struct{ Confirm string }

@@ -109,7 +109,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 	if r.cluster, err = startCluster(ctx, filepath.Join(r.Dir, "cluster"), r.Binary, l); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, each(r.cluster.Machines(), r.cluster.Kill), r.cluster.Panics()) }()
+	defer func() { err = errors.Join(err, each(r.cluster.Machines(), r.cluster.PowerOff), r.cluster.Panics()) }()
 	record, err := check.Create(filepath.Join(r.Dir, "scenario"+recordSuffix))
 	if err != nil {
 		return err

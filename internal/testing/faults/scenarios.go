@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Scenario is one way to break a cluster.
@@ -82,8 +83,12 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 6 * time.Second}, script: restoreNodes, timeout: time.Second,
 	},
 	{
-		Name: "restore-all", About: "the anchors are restored too: they must refuse, and once an admin overrules them, clients' proofs must stop the shards",
+		Name: "restore-all", About: "the anchors are restored too: they and resume must refuse, and after a false word, clients' proofs must stop the shards",
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 6 * time.Second}, script: restoreAll, timeout: time.Second,
+	},
+	{
+		Name: "reboots", About: "the anchors' hosts reboot in turn, and then together: only that needs resume",
+		Size: Size{Clients: 1000, Rate: 2000, Duration: 12 * time.Second}, script: reboots, timeout: time.Second,
 	},
 	{
 		Name: "resize", About: "nodes are added and removed, shards are split, and an anchor is replaced",
@@ -273,8 +278,10 @@ func restoreAll(r *run) {
 	if err := r.probe(applianceObject("", 0)); err == nil || errors.Is(err, ledgerlock.ErrRolledBack) {
 		r.fail(errors.New("a shard answered although every machine runs on a copy of its data"))
 	}
-	r.inject("the restore is confirmed as a move", r.cluster.Anchors())
-	r.must(r.cluster.hideRestore())
+	r.awaitVeto(new(pb.Resume), "is a copy")
+	r.awaitVeto(&pb.Resume{Moved: true}, "has proof of entry")
+	r.inject("a false word is given", r.cluster.Anchors())
+	r.must(r.cluster.hideRestore(r.ctx))
 	began := time.Now()
 	r.awaitHalt()
 	r.say("every shard with an object has stopped, after %v", time.Since(began).Round(time.Millisecond))
@@ -286,9 +293,9 @@ func restoreAll(r *run) {
 	r.awaitHalt()
 }
 
-// hideRestore restarts restored anchors as a snapshot of their block devices would leave them, with no sign of a copy.
-func (c *cluster) hideRestore() error {
-	return errors.Join(each(c.Anchors(), c.Kill), c.ConfirmMoves(), each(c.Anchors(), c.start))
+// hideRestore has restored anchors serve, as a false word would that no evidence has refused.
+func (c *cluster) hideRestore(ctx context.Context) error {
+	return errors.Join(c.HideRestore(ctx), each(c.Anchors(), c.start))
 }
 
 // awaitHalt waits until appliances' objects are refused because their shards were rolled back.

@@ -24,11 +24,14 @@ type strike struct {
 type machineFault struct {
 	name string
 	// losesData faults are what the fault model limits.
-	losesData bool
-	lingers   bool // it may go unnoticed
-	nodesOnly bool
-	ofLinks   bool // it needs proxies
-	do        func(strike) error
+	losesData   bool
+	lingers     bool // it may go unnoticed
+	nodesOnly   bool
+	anchorsOnly bool
+	// endsMemory says that an anchor loses its memory, which counts as losing data. A limit on files holds on tmpfs too.
+	endsMemory bool
+	ofLinks    bool // it needs proxies
+	do         func(strike) error
 }
 
 var machineFaults = []machineFault{
@@ -49,7 +52,8 @@ var machineFaults = []machineFault{
 		s.hold()
 		return errors.Join(err, mend())
 	}},
-	{name: "disk full", do: strike.fillDisk},
+	{name: "disk full", endsMemory: true, do: strike.fillDisk},
+	{name: "rebooted", losesData: true, anchorsOnly: true, do: func(s strike) error { return s.during(s.cluster.PowerOff, s.cluster.start) }},
 	{name: "restored", losesData: true, do: func(s strike) error {
 		return s.offline(func() error { return s.cluster.RestoreData(s.machine, s.saved[s.random.IntN(len(s.saved))]) })
 	}},
@@ -70,10 +74,14 @@ func (s strike) during(do, undo func(string) error) error {
 	return undo(s.machine)
 }
 
-// offline changes the disk of a machine that has crashed.
+// offline changes the disk of a machine that has crashed. An anchor keeps its memory one time in four.
 func (s strike) offline(edit func() error) error {
+	crash := s.cluster.PowerOff
+	if s.random.IntN(4) == 0 {
+		crash = s.cluster.Kill
+	}
 	return s.during(func(name string) error {
-		if err := s.cluster.Kill(name); err != nil {
+		if err := crash(name); err != nil {
 			return err
 		}
 		return edit()

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Options describe a new cluster. Zero values mean the defaults: three nodes and three anchors.
@@ -27,6 +28,8 @@ type Options struct {
 	Dir string
 	// Binary is the ledgerlock command. The default is what the function Binary builds.
 	Binary string
+	// Production makes a cluster whose first start takes an admin's word, which Start gives. AutoResume is as in a topology.
+	Production, AutoResume bool
 	// Advertise returns the address that others dial to reach a machine, such as that of a proxy in front of it.
 	Advertise func(name, listen string) (string, error)
 }
@@ -35,6 +38,7 @@ type Options struct {
 // It is safe for concurrent use, as long as one caller at a time acts on each machine.
 type Cluster struct {
 	dir, binary    string
+	memory         string // The anchors keep their memory under this directory.
 	temporary      bool
 	ports          *topology.Ports
 	admin          *profile.Profile
@@ -52,7 +56,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	c := &Cluster{dir: o.Dir, binary: o.Binary, temporary: o.Dir == ""}
+	c := &Cluster{dir: o.Dir, binary: o.Binary, memory: folder.MemoryBase(), temporary: o.Dir == ""}
 	if c.temporary {
 		if c.dir, err = os.MkdirTemp("", "ledgerlock-"); err != nil {
 			return nil, err
@@ -61,18 +65,26 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if err = c.create(o); err == nil {
 		err = c.launch()
 	}
+	if err == nil && o.Production {
+		err = c.GiveWord(ctx, new(pb.Resume))
+	}
 	if err == nil {
 		err = c.await(ctx, flawless)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w\n%s", err, c.logTails()), c.Close())
+		return nil, errors.Join(fmt.Errorf("%w\n%s", err, c.logTails()), c.Close(), c.Forget())
 	}
 	return c, nil
 }
 
 // Launch starts every machine of the cluster that init made in dir, and does not wait for them.
 func Launch(dir, binary string) (*Cluster, error) {
-	c := &Cluster{dir: dir, binary: binary}
+	return LaunchApart(dir, binary, folder.MemoryBase())
+}
+
+// LaunchApart is Launch with a place of its own for the anchors' memory, so that copies of one cluster can run side by side.
+func LaunchApart(dir, binary, memory string) (*Cluster, error) {
+	c := &Cluster{dir: dir, binary: binary, memory: memory}
 	if err := c.launch(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -85,6 +97,7 @@ func (c *Cluster) create(o Options) (err error) {
 		return err
 	}
 	t := topology.Loopback(c.ports.Addresses, nodes)
+	t.Development, t.SharesHosts, t.AutoResume = !o.Production, true, o.AutoResume
 	t.Shards, t.Replicas, t.RotateEvery.Duration, t.ElectionTimeout.Duration = o.Shards, o.Replicas, o.RotateEvery, o.ElectionTimeout
 	for _, machines := range [][]topology.Machine{t.Nodes, t.Anchors} {
 		for i := 0; i < len(machines) && o.Advertise != nil; i++ {
@@ -173,7 +186,7 @@ func (c *Cluster) Close() (err error) {
 		c.ports.Release()
 	}
 	if c.temporary {
-		err = errors.Join(err, os.RemoveAll(c.dir))
+		err = errors.Join(err, c.Forget(), os.RemoveAll(c.dir))
 	}
 	return err
 }

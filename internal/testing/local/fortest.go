@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -41,7 +42,7 @@ func StartTest(t TB, o Options) *Cluster {
 		if t.Failed() {
 			t.Logf("the ends of the machines' logs:\n%s", c.logTails())
 		}
-		if err := c.Close(); err != nil {
+		if err := errors.Join(c.Close(), c.Forget()); err != nil {
 			t.Errorf("closing the cluster: %v", err)
 		}
 	})

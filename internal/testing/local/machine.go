@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 )
 
 // Process returns a machine's latest process, or nil.
@@ -84,15 +86,15 @@ func (c *Cluster) Restart(name string, wrapper ...string) error {
 	return nil
 }
 
-func (c *Cluster) serve(folder string, wrapper []string) (*Process, error) {
-	log, err := os.OpenFile(c.LogPath(folder), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (c *Cluster) serve(name string, wrapper []string) (*Process, error) {
+	log, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	command := slices.Concat(wrapper, []string{c.binary, "serve", "--", c.Path(folder)})
+	command := slices.Concat(wrapper, []string{c.binary, "serve", "--", c.Path(name)})
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), folder.MemoryVariable+"="+c.memory)
 	return Spawn(cmd)
 }
 

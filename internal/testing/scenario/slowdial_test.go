@@ -83,7 +83,8 @@ func TestAdminCopiesAndFindsNodesThroughSlowDials(t *testing.T) {
 	b := d.backUp(true)
 	must.Equal(t, b.Parts[0].Current, true)
 	must.Do(d.run(func(ctx context.Context, _ *machine.Process, admin *rescue.Admin) error {
-		must.Equal(t, len(admin.Survivors(ctx, b)), len(c.servers()))
+		old := admin.FindOld(ctx, b.Map)
+		must.Equal(t, len(old.Running)+len(old.Anchors), len(c.servers()))
 		return nil
 	}))
 }

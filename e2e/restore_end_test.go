@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// oldClusterIsOff is the flag for a restore that can retire no anchor.
+const oldClusterIsOff = "--old-cluster-is-off"
+
+// restoreArgs takes a backup, and returns the command that restores it into a new directory, which is its last word.
+func (c cluster) restoreArgs() []string {
+	backup := c.t.TempDir()
+	c.admin().run(ok, "backup", "create", backup)
+	return []string{"restore", "--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--dir", c.t.TempDir()}
+}
+
+func TestARestoreEndsTheOldCluster(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(cluster, string) error{
+		"retired": nil, "switched off": cluster.PowerOff, "only stopped": cluster.Stop,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Options{Production: true})
+			admin := c.admin()
+			admin.put("object", "kept")
+			swap, restore := c.snapshot(c.Anchors()...), c.restoreArgs()
+			dir := restore[len(restore)-1]
+			admin.run(failed, restore...).says("stop node-1, node-2, node-3 for good")
+			c.each(c.Nodes(), c.Kill)
+			confirmed := append(restore, "--confirm", admin.token(restore...))
+			if stop == nil {
+				check(t, c.Kill("anchor-3"))
+				admin.run(failed, restore...).says("It will retire anchor-1, anchor-2")
+			} else {
+				c.each(c.Anchors()[1:], func(name string) error { return stop(c, name) })
+				admin.run(failed, confirmed...).says("start anchor-2, anchor-3", oldClusterIsOff)
+				admin.run(failed, restore...).says("add --confirm", oldClusterIsOff)
+				check(t, stop(c, "anchor-1"))
+				confirmed = append(confirmed, oldClusterIsOff)
+			}
+			admin.run(ok, confirmed...)
+			restored := launch(t, dir)
+			witness := restored.admin()
+			v := witness.put("new", "committed")
+
+			// The original gives no second verdict, and the restored cluster's proof halts none of its shards.
+			c.each(c.Machines(), c.restart)
+			c.answersNothing("new", v.ID)
+			c.allAnswer()
+			admin.run(failed, "resume").says("a restore replaced this cluster")
+
+			// Snapshots from before the retirement don't bring it back, even for an admin whose register knows nothing.
+			c.each(c.Machines(), c.PowerOff)
+			swap()
+			c.each(c.Machines(), c.restart)
+			c.answersNothing("new", v.ID)
+			c.allAnswer()
+			admin.run(failed, "resume").says("a restore replaced this cluster")
+			check(t, os.RemoveAll(c.Path(profile.RegisterDir)))
+			witness.profile = c.Path("admin.toml")
+			witness.run(failed, "resume").says("proof of the later epoch")
+			restored.admin().holds("new", "committed")
+		})
+	}
+}
+
+func TestARestoreThatIsNotConfirmedRetiresNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, restore := c.admin(), c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	token := admin.token(restore...)
+	admin.run(failed, append(restore, "--confirm", "yes")...)
+	admin.run(failed, append(restore, "--confirm", token, "--anchors", "2")...).says("3, 5, 6 or 9")
+	admin.run(ok, append(restore, "--confirm", token, "--rehearsal")...)
+	c.each(c.Nodes(), c.restart)
+	c.flawless()
+}
+
+// The second restore is made from the original's directory, and the first one's own directory must hear of it.
+func TestASecondRestoreEndsTheFirst(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, restore := c.admin(), c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	confirmed := append(restore, "--confirm", admin.token(restore...))
+	admin.run(ok, confirmed...)
+	first := launch(t, restore[len(restore)-1])
+	c.each(c.Anchors(), c.PowerOff)
+
+	second := t.TempDir()
+	confirmed = append(confirmed, "--dir", second)
+	admin.run(failed, confirmed...).says("stop " + first.Nodes()[0])
+	first.each(first.Machines(), first.Kill)
+	if refused := admin.run(failed, confirmed...).says("start " + first.Anchors()[0]); refused.said("anchor-1,") {
+		t.Errorf("it asks for the original, which has ended: %s", refused)
+	}
+	admin.run(ok, append(confirmed, oldClusterIsOff)...)
+	v := launch(t, second).admin().put("object", "v1")
+
+	first.each(first.Machines(), first.restart)
+	first.answersNothing("object", v.ID)
+	first.allAnswer()
+	first.admin().run(failed, "resume").says("a restore replaced this cluster")
+}
+
+func TestARestoredProductionClusterStartsOnce(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true})
+	lost := c.admin()
+	lost.put("object", "kept")
+	backup, dir, kept, ports := c.restoreArgs()[2], t.TempDir(), t.TempDir(), must(topology.ReservePorts(6))
+	defer ports.Release()
+	lost.put("object", "lost")
+	c.each(c.Nodes(), c.Kill)
+
+	// No topology file puts a production cluster on one host.
+	layout := topology.Loopback(ports.Addresses, 3)
+	layout.Development, layout.SharesHosts = false, true
+	rescuer := must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
+	defer rescuer.Close()
+	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), folder.ReadOnly(backup), deploy.RestoreOptions{RootKeysPath: c.Path("node-1/root-keys")}))
+	check(t, r.FindOld(patient(t), rescuer, nil))
+	check(t, r.Write(patient(t), dir, layout))
+	check(t, local.CopyDir(dir, kept))
+
+	restored := launchWaiting(t, dir)
+	restored.statusSays("ledgerlock resume")
+	restored.allAnswer()
+	lost.profile = restored.Path("admin.toml") // Its proof of the old cluster is no veto.
+	lost.resume()
+	restored.flawless()
+	v := restored.admin().put("new", "committed")
+
+	restored.each(restored.Machines(), restored.PowerOff)
+	restored.each(restored.Machines(), func(name string) error { return restored.RestoreData(name, filepath.Join(kept, name, folder.DataDir)) })
+	restored.each(restored.Machines(), restored.restart)
+	restored.allAnswer()
+	restored.admin().run(failed, "resume").says("has been started before")
+	restored.answersNothing("new", v.ID)
+}

@@ -1,0 +1,154 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Invariant: two clusters of one CA serve only if an admin has stated something false.
+//
+// A restore retires most of each set of the old anchors. If it can't reach that many, the admin must state that the old cluster is off.
+// Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
+
+// ending is a restore's knowledge of the clusters that it replaces.
+type ending struct {
+	rescuer *rescue.Admin
+	record  lineage.File
+	known   *lineage.Lineage
+	// clusters are maps that name those clusters' machines. Addresses has more places at which to look for them.
+	clusters, addresses []*pb.ClusterMap
+	// old is what answered when the restore last looked.
+	old *rescue.OldMachines
+	// OldClusterIsOff is the admin's word for the anchors that can't be retired.
+	OldClusterIsOff bool
+}
+
+// FindOld looks for the machines of the clusters that the restore replaces, and fails if any must first be stopped.
+// Planned may be nil. It is the new cluster's layout, which may be the old one's, and know of a move.
+func (r *Restore) FindOld(ctx context.Context, rescuer *rescue.Admin, planned *pb.ClusterMap) (err error) {
+	if r.known, err = r.record.Read(); err != nil {
+		return err
+	}
+	r.rescuer, r.clusters, r.addresses = rescuer, []*pb.ClusterMap{r.Backup.Map, r.LastSeen, r.Access.Machines}, []*pb.ClusterMap{r.Noted, planned}
+	for _, c := range r.known.Clusters {
+		r.clusters = append(r.clusters, c.Machines())
+	}
+	return r.look(ctx)
+}
+
+func (e *ending) look(ctx context.Context) error {
+	if e.old = e.rescuer.FindOld(ctx, slices.Concat(e.clusters, e.addresses)...); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if len(e.old.Running) > 0 {
+		return fmt.Errorf("machines of the old cluster still run, and could serve beside the new one: first stop %s for good, or practise with --rehearsal",
+			strings.Join(e.old.Running, ", "))
+	}
+	return nil
+}
+
+// unreached returns the anchors whose silence keeps the restore from proving that the old clusters have ended.
+// An anchor that has moved is there once for each address.
+func (e *ending) unreached() (anchors []*pb.AnchorInfo) {
+	for _, m := range e.clusters {
+		anchors = append(anchors, e.old.Unreached(m)...)
+	}
+	return slices.DeleteFunc(anchors, func(a *pb.AnchorInfo) bool { return slices.Contains(e.known.EndedAnchors, a.Name) })
+}
+
+// Unreached names the anchors for which the restore needs OldClusterIsOff.
+func (e *ending) Unreached() []string { return namesOf(e.unreached()) }
+
+// Retiring names the anchors that the restore will retire.
+func (e *ending) Retiring() []string {
+	var anchors []*pb.AnchorInfo
+	for _, a := range e.old.Anchors {
+		anchors = append(anchors, a.AnchorInfo)
+	}
+	return namesOf(anchors)
+}
+
+func namesOf(anchors []*pb.AnchorInfo) (names []string) {
+	for _, a := range anchors {
+		names = append(names, a.Name)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// CheckEnding says why the restore can't end the old cluster, if it can't.
+func (e *ending) CheckEnding() error {
+	if names := e.Unreached(); len(names) > 0 && !e.OldClusterIsOff {
+		return fmt.Errorf("too few of the old anchors answer to end the old cluster: start %s, so that they can be retired. "+
+			"If every machine of that cluster is off for good, add --old-cluster-is-off", strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// MemoryWait is how long a restore watches the addresses of anchors that it can't retire. By then the memory of one that was only stopped has expired.
+const MemoryWait = 2 * anchor.MemoryExpiry
+
+// Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.
+func (e *ending) Waits() bool {
+	return slices.ContainsFunc(e.unreached(), func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
+}
+
+// endOld ends the old clusters, and records that a new one with that map replaces them. It can't be undone.
+func (r *Restore) endOld(ctx context.Context, first *pb.ClusterMap, dir string) (*lineage.Lineage, error) {
+	// A register that can't be written must show before anything has been retired.
+	if _, err := r.record.Change(ctx, func(*lineage.Lineage) error { return nil }); err != nil {
+		return nil, fmt.Errorf("a restore is recorded beside the profile, so copy that directory to where it can be written: %w", err)
+	}
+	reason := "it was replaced by the restore " + r.tag
+	for end := time.Now().Add(MemoryWait); ; {
+		if err := r.look(ctx); err != nil {
+			return nil, err
+		}
+		if err := r.CheckEnding(); err != nil {
+			return nil, err
+		}
+		if err := r.rescuer.Retire(ctx, r.old, reason); err != nil {
+			return nil, err
+		}
+		left := time.Until(end)
+		if !r.Waits() || left <= 0 {
+			break
+		}
+		r.rescuer.Progress(fmt.Sprintf("waiting %s more, until anchors that were only stopped have lost their memory", left.Round(time.Second)))
+		host.Sleep(ctx, host.Real, min(left, 10*time.Second))
+	}
+	for _, a := range r.unreached() {
+		if err := folder.EndMemory(folder.MemoryBase(), r.issuer.CA, a.Name); err != nil {
+			return nil, err
+		}
+	}
+	r.Access.Prove(r.old.Anchored(r.Access.Machines, reason))
+	return r.recordSuccessor(ctx, first, dir)
+}
+
+func (r *Restore) recordSuccessor(ctx context.Context, first *pb.ClusterMap, dir string) (*lineage.Lineage, error) {
+	successor, err := lineage.New(first, dir)
+	if err != nil {
+		return nil, err
+	}
+	var tags, anchors []string
+	for _, m := range r.clusters {
+		if anchors = append(anchors, namesOf(m.GetAnchors())...); m.GetSettings() != nil {
+			tags = append(tags, m.RestoreTag())
+		}
+	}
+	return r.record.Change(ctx, func(l *lineage.Lineage) error {
+		l.Replace(successor, tags, anchors, time.Now())
+		return nil
+	})
+}

@@ -1,0 +1,176 @@
+// Package lineage is the admin's record of the clusters that share a CA: the one that init made, and each restore.
+//
+// Machines can't know that they are a second copy of their folders, or that a restore has replaced them while they were off.
+// So ca.register/ records each cluster's first start and its end, and resume refuses a word that contradicts either.
+// Each of those clusters has a directory with its admin's profile. A change goes to all of them that are still in their places.
+package lineage
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+const (
+	format = 1
+	suffix = ".lineage"
+	// maxFile has room for hundreds of restores of the largest cluster.
+	maxFile = 64 << 20
+)
+
+// Lineage is the contents of the file.
+type Lineage struct {
+	Format   int        `json:"format"`
+	Clusters []*Cluster `json:"clusters"`
+	// EndedAnchors are those that a restore has retired, or was told are off for good.
+	EndedAnchors []string `json:"ended_anchors,omitempty"`
+}
+
+// Cluster is one that init or restore has made.
+type Cluster struct {
+	// Restore is the tag of the restore that made it, or empty for the one that init made.
+	Restore string `json:"restore"`
+	// Dir is where its admin's profile was written, if that is known.
+	Dir string `json:"dir,omitempty"`
+	// Unstarted is set from when the cluster is made until its first start. FirstStart is then the token of that start.
+	Unstarted  bool   `json:"unstarted,omitempty"`
+	FirstStart string `json:"first_start,omitempty"`
+	// Ended is when a restore replaced it.
+	Ended time.Time `json:"ended,omitzero"`
+	// These are the machines with which it was made.
+	Nodes   []*pb.NodeInfo   `json:"nodes,omitempty"`
+	Anchors []*pb.AnchorInfo `json:"anchors,omitempty"`
+}
+
+// New describes a cluster with that first map, whose admin's profile goes in dir.
+func New(first *pb.ClusterMap, dir string) (*Cluster, error) {
+	dir, err := host.Abs(dir)
+	return &Cluster{Restore: first.RestoreTag(), Dir: dir, Unstarted: true, Nodes: first.Nodes, Anchors: first.Anchors}, err
+}
+
+// Machines returns a map that has only the cluster's machines.
+func (c *Cluster) Machines() *pb.ClusterMap {
+	return &pb.ClusterMap{Nodes: c.Nodes, Anchors: c.Anchors}
+}
+
+// Find returns the cluster that a restore has made, or nil. The empty tag is that of the cluster which init made.
+func (l *Lineage) Find(restore string) *Cluster {
+	if i := slices.IndexFunc(l.Clusters, func(c *Cluster) bool { return c.Restore == restore }); i >= 0 {
+		return l.Clusters[i]
+	}
+	return nil
+}
+
+// Replace adds a restored cluster, and ends all the others. Those include the ones with these tags, which an earlier release may have made.
+func (l *Lineage) Replace(successor *Cluster, tags, anchors []string, now time.Time) {
+	for _, tag := range tags {
+		if l.Find(tag) == nil {
+			l.Clusters = append(l.Clusters, &Cluster{Restore: tag})
+		}
+	}
+	for _, c := range l.Clusters {
+		if c.Ended.IsZero() {
+			c.Ended = now.UTC().Truncate(time.Second)
+		}
+	}
+	l.Clusters, l.EndedAnchors = append(l.Clusters, successor), slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.EndedAnchors, anchors))))
+}
+
+// File is the lineage in one admin's directory.
+type File struct {
+	Dir string
+	CA  *pki.CA
+}
+
+// Path is the file's path.
+func (f File) Path() string { return filepath.Join(f.Dir, profile.RegisterDir, f.CA.FileTag()+suffix) }
+
+// Read returns an empty lineage if there is no file, as beside a cluster that an earlier release made.
+func (f File) Read() (*Lineage, error) {
+	l := &Lineage{Format: format}
+	data, err := profile.ReadFile(f.Path(), maxFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	switch err = json.Unmarshal(profile.Text(data), l); {
+	case l.Format > format:
+		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", f.Path(), l.Format, format)
+	case err != nil || slices.Contains(l.Clusters, nil):
+		return nil, fmt.Errorf("%s is damaged: put back a copy, or delete it and check yourself that no restore has replaced this cluster", f.Path())
+	}
+	return l, nil
+}
+
+// Write replaces the file durably.
+func (f File) Write(l *Lineage) error {
+	dir, err := host.OpenUsersDir(filepath.Dir(f.Path()))
+	if err != nil {
+		return err
+	}
+	l.Format = format
+	data, err := json.MarshalIndent(l, "", "  ")
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(f.Path())
+	return host.WriteUsersFile(dir, name, name+".tmp", append(data, '\n'))
+}
+
+// Remove takes back the file of a cluster that could not be made.
+func (f File) Remove() {
+	_ = os.Remove(f.Path())               // The error that matters is the one that led here.
+	_ = os.Remove(filepath.Dir(f.Path())) // It stays if it holds anything else.
+}
+
+// Change applies a change to this file, and returns the result. It then tries to apply it to the files in the other clusters'
+// directories, which may be gone or out of reach.
+func (f File) Change(ctx context.Context, change func(*Lineage) error) (*Lineage, error) {
+	l, err := f.change(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	own, _ := os.Stat(f.Path())
+	for _, c := range l.Clusters {
+		other := File{c.Dir, f.CA}
+		if found, err := os.Stat(other.Path()); c.Dir != "" && err == nil && !os.SameFile(own, found) {
+			_, _ = other.change(ctx, change)
+		}
+	}
+	return l, nil
+}
+
+func (f File) change(ctx context.Context, change func(*Lineage) error) (*Lineage, error) {
+	dir, err := host.OpenUsersDir(filepath.Dir(f.Path()))
+	if err != nil {
+		return nil, err
+	}
+	lock, err := dir.Lock()
+	for errors.Is(err, host.ErrLocked) && host.Sleep(ctx, host.Real, 5*time.Millisecond) {
+		lock, err = dir.Lock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	l, err := f.Read()
+	if err == nil {
+		err = change(l)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l, f.Write(l)
+}

@@ -1,0 +1,176 @@
+package resume
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// The word is about lives. It says that since the anchors were last ok, no more of them than the word's budget were put back,
+// emptied, or copied from one that may still run, and that no other copy of the cluster has served. This file finds the lives
+// that need it. Those that are attested but not yet warm need it again, since the word must reach back to their last fill.
+
+// plan judges a survey. An error means that the call is mistaken.
+func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
+	for _, name := range call.Without {
+		if v.Anchor(name) == nil {
+			return nil, fmt.Errorf("the cluster has no anchor %q", name)
+		}
+	}
+	p := &pb.ResumePlan{FirstStart: v.neverServed(), Restore: v.RestoreTag()}
+	for _, s := range v.sets {
+		v.planSet(p, s, call)
+	}
+	for i, e := range v.evidence {
+		if p.Clients += e.GetClients(); e == nil {
+			p.SilentNodes = append(p.SilentNodes, v.Nodes[i].Name)
+		}
+	}
+	anchored := v.anchored()
+	p.Shards, p.RestoredNodes = v.describeShards(anchored), v.restoredNodes(anchored)
+	if !slices.ContainsFunc(p.Anchors, (*pb.ResumePlan_Anchor).GetNeedsWord) {
+		p.FirstStart = false
+		return p, nil
+	}
+	// The first start is recorded once, so it can't be given to some sets now and to others later.
+	if p.Vetoes = append(p.Vetoes, v.rollbacks(anchored)...); len(p.Vetoes) == 0 && (!p.FirstStart || len(p.Obstacles) == 0) {
+		p.Token = tokenOf(p, call.Moved)
+	}
+	return p, nil
+}
+
+// planSet adds a set's anchors to a plan, with whatever stands in their way.
+func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
+	var waiting []*pb.ResumePlan_Anchor // These would be attested.
+	var silent, copies, empty []string
+	warm, level2 := 0, slices.ContainsFunc(s.reports, func(r *pb.AnchorReport) bool { return r.GetLevel() >= pb.LivesLevel })
+	for i, r := range s.reports {
+		a := describeAnchor(s.Anchors[i].Name, r, s.failures[i])
+		p.Anchors = append(p.Anchors, a)
+		switch life := r.GetLife(); {
+		case r.GetRetirement() != nil:
+			p.Vetoes = append(p.Vetoes, fmt.Sprintf("%s was retired for good by %s: %s", a.Name, r.Retirement.Admin, r.Retirement.Reason))
+		case r.GetLevel() >= pb.LivesLevel && life.GetState() == pb.AnchorLifeState_LIFE_WARM:
+			warm++
+		case slices.Contains(call.Without, a.Name):
+			a.State = "left out"
+		case r == nil, level2 && (r.Level < pb.LivesLevel || life.GetState() == pb.AnchorLifeState_LIFE_OUTRANKED):
+			silent = append(silent, a.Name)
+		case isCopy(r):
+			waiting, copies = append(waiting, a), append(copies, a.Name)
+		case level2 && life.GetDisk() == pb.DiskEvidence_DISK_EMPTY:
+			waiting, empty = append(waiting, a), append(empty, a.Name)
+		case level2:
+			waiting = append(waiting, a)
+		}
+	}
+	// A fill needs enough answers to meet every majority. A life that has not its own disk needs a whole majority.
+	needed := len(s.Anchors) - s.majority() + 1
+	if len(copies)+len(empty) > 0 {
+		needed = s.majority()
+	}
+	// Nothing can be lost by a set that no node uses, or by a cluster that has never served.
+	hasPast := len(s.nodes) > 0 && !p.FirstStart
+	budget, spare := int(s.Budget), warm+len(waiting)-needed
+	switch {
+	case !level2 && s.answers() > 0: // At level 1 only copies wait for an admin.
+		if len(copies) <= budget && !call.Moved {
+			return
+		}
+	case warm >= needed:
+		return
+	case warm+len(waiting) < s.majority():
+		p.Obstacles = append(p.Obstacles, fmt.Sprintf("a set needs %d of its %d anchors, and has %d. %s", s.majority(), len(s.Anchors), warm+len(waiting), adviseOnSilent(silent)))
+		return
+	case spare < budget && len(silent) > 0:
+		p.Obstacles = append(p.Obstacles, fmt.Sprintf("start %s. If that can't be done, and none of the other anchors was put back, add: --without %s",
+			strings.Join(silent, ", "), strings.Join(silent, ",")))
+		return
+	default:
+		budget = min(budget, spare)
+	}
+	if hasPast && len(copies) > 0 && !call.Moved {
+		p.Vetoes = append(p.Vetoes, fmt.Sprintf("the data of %s is a copy, and may be old. If it was only moved, and the original is off for good, add --moved. "+
+			"If it was put back, return the newer data, or leave it out with --without", strings.Join(copies, ", ")))
+	}
+	// A development cluster starts by the word that init leaves in its anchors' data, so without that data it is never new.
+	if len(empty) > budget && len(s.nodes) > 0 && (hasPast || v.Settings.Development) {
+		p.Vetoes = append(p.Vetoes, fmt.Sprintf("the data of %s is empty, which is more than this set can make up for", strings.Join(empty, ", ")))
+	}
+	for _, a := range waiting {
+		a.NeedsWord, a.Budget = true, uint32(budget)
+	}
+}
+
+func adviseOnSilent(silent []string) string {
+	if len(silent) == 0 {
+		return "Leave fewer out"
+	}
+	return "Start " + strings.Join(silent, ", ")
+}
+
+// isCopy reports whether an anchor's own checks say that its data may not be what it last wrote.
+func isCopy(r *pb.AnchorReport) bool {
+	if r.Level < pb.LivesLevel {
+		return slices.ContainsFunc(r.Nodes, func(n *pb.AnchorState_Node) bool { return n.Copies > 0 })
+	}
+	disk := r.Life.GetDisk()
+	return disk != pb.DiskEvidence_DISK_OWN && disk != pb.DiskEvidence_DISK_EMPTY
+}
+
+var diskDetails = map[pb.DiskEvidence]string{
+	pb.DiskEvidence_DISK_EMPTY:      "its data is empty",
+	pb.DiskEvidence_DISK_COPY:       "its data is a copy",
+	pb.DiskEvidence_DISK_UNREADABLE: "it can't check whether its data is a copy",
+	pb.DiskEvidence_DISK_LEVEL_1:    "its data is from before the upgrade",
+	pb.DiskEvidence_DISK_OUTRANKED:  "another copy of it has run since",
+}
+
+// describeAnchor takes either a report or a failure.
+func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePlan_Anchor {
+	if r == nil {
+		return &pb.ResumePlan_Anchor{Name: name, State: "unreachable", Detail: failure.Error()}
+	}
+	a := &pb.ResumePlan_Anchor{Name: name, Life: r.Id, AutoResume: r.AutoResume}
+	var details []string
+	switch {
+	case r.Retirement != nil:
+		a.State = "retired"
+	case r.Level < pb.LivesLevel:
+		if a.State = "level 1"; isCopy(r) {
+			details = append(details, diskDetails[pb.DiskEvidence_DISK_COPY])
+		}
+	default:
+		a.State = strings.ToLower(strings.TrimPrefix(r.Life.GetState().String(), "LIFE_"))
+		if detail := diskDetails[r.Life.GetDisk()]; detail != "" {
+			details = append(details, detail)
+		}
+	}
+	for _, peer := range r.Peers {
+		if peer.Problem != "" {
+			details = append(details, "it can't reach "+peer.Name)
+		}
+	}
+	for _, node := range r.Nodes {
+		a.WrittenMs = max(a.WrittenMs, node.WrittenMs)
+	}
+	a.Detail = strings.Join(details, "; ")
+	return a
+}
+
+// tokenOf names the lives, and what is said of them. So a token is good for one outage.
+func tokenOf(p *pb.ResumePlan, moved bool) string {
+	hash := sha256.New()
+	for _, a := range p.Anchors {
+		if a.NeedsWord {
+			_, _ = fmt.Fprintln(hash, a.Name, a.Life, a.Budget, moved) // Writing to a hash can't fail.
+		}
+	}
+	if p.FirstStart {
+		return fmt.Sprintf("first-start-%.6x", hash.Sum(nil))
+	}
+	return fmt.Sprintf("no-rollback-%.6x", hash.Sum(nil))
+}

@@ -1,0 +1,154 @@
+package resume
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// An entry is committed only once the anchors of most of its shard's nodes have it. And a node joins only once most of its
+// anchors have its claim. So a node or a client that knows of more than the anchors do proves that those have gone back.
+// The test is exact while nothing serves, because no index has been used again.
+
+// anchored is the most that any anchor knows.
+type anchored struct {
+	nodes  map[string]*pb.AnchorState_Node // These have the highest claim, and the newest record.
+	shards map[uint32]uint64               // This is the last index in any of those records.
+	// unknown are the nodes of the sets in which too few anchors answer, so that they may have anchored more.
+	unknown    map[string]bool
+	mapVersion uint64
+	nextShard  uint32 // This is above the ID of every shard in the records.
+}
+
+func (v *survey) anchored() anchored {
+	all := anchored{nodes: map[string]*pb.AnchorState_Node{}, shards: map[uint32]uint64{}, unknown: map[string]bool{}}
+	for _, s := range v.sets {
+		for _, name := range s.nodes {
+			if all.nodes[name] = new(pb.AnchorState_Node); s.answers() < s.majority() {
+				all.unknown[name] = true
+			}
+		}
+		for _, r := range s.reports {
+			for _, node := range r.GetNodes() {
+				if best := all.nodes[node.Name]; best != nil {
+					if best.Claimed = max(best.Claimed, node.Claimed); node.Record.GetVersion().Compare(best.Record.GetVersion()) > 0 {
+						best.Record = node.Record
+					}
+				}
+			}
+		}
+	}
+	for _, node := range all.nodes {
+		all.mapVersion = max(all.mapVersion, node.Record.GetMapVersion())
+		for _, promise := range node.Record.GetPromises() {
+			all.shards[promise.Shard], all.nextShard = max(all.shards[promise.Shard], promise.LastIndex), max(all.nextShard, promise.Shard+1)
+		}
+	}
+	return all
+}
+
+// neverServed reports whether nothing shows that any node has joined its anchors.
+func (v *survey) neverServed() bool {
+	joined := func(n *pb.AnchorState_Node) bool { return n.Record.GetVersion().GetIncarnation() > 0 }
+	for _, s := range v.sets {
+		if slices.ContainsFunc(s.reports, func(r *pb.AnchorReport) bool { return slices.ContainsFunc(r.GetNodes(), joined) }) {
+			return false
+		}
+	}
+	isFirstMap := v.Version == 0 || v.Settings.Provisional
+	return isFirstMap && !slices.ContainsFunc(v.evidence, func(e *pb.NodeEvidence) bool { return e.GetIncarnation() > 0 })
+}
+
+// rollbacks describes what the nodes and their clients know, and the anchors don't. It names each shard once.
+func (v *survey) rollbacks(all anchored) (found []string) {
+	shards := map[uint32]string{}
+	for i, e := range v.evidence {
+		name := v.Nodes[i].Name
+		if claimed := all.nodes[name].GetClaimed(); e.GetIncarnation() > claimed && !all.unknown[name] {
+			found = append(found, fmt.Sprintf("%s has run as incarnation %d, and its anchors know only of %d", name, e.Incarnation, claimed))
+		}
+		for _, l := range e.GetLogs() {
+			if shards[l.Shard] == "" && v.isBeyond(all, l.Shard, l.Committed) {
+				shards[l.Shard] = fmt.Sprintf("shard %d has gone back: %s knows that entry %d is committed, and the anchors know only of entry %d",
+					l.Shard, name, l.Committed, all.shards[l.Shard])
+			}
+		}
+		for _, shown := range e.GetProofs() {
+			if finding := v.judgeProof(all, shown); finding != "" {
+				shards[shown.Shard] = finding
+			}
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(shards)) {
+		found = append(found, shards[shard])
+	}
+	return found
+}
+
+// judgeProof says what a client's proof shows, if it shows a rollback or a later restore.
+func (v *survey) judgeProof(all anchored, shown *pb.NodeEvidence_Position) string {
+	made := time.UnixMilli(shown.TimeMs).UTC().Format(time.RFC3339)
+	latest, _ := control.LatestLoss(v.ClusterMap)
+	switch undated := v.Settings.Provisional; {
+	case shown.Epoch < v.Settings.FirstEpoch, undated && v.NodeNamed(shown.Signer) == nil: // It is of a cluster that this one has replaced.
+	case shown.Epoch > latest && !undated && v.Version >= all.mapVersion:
+		return fmt.Sprintf("the client %s has a proof of the later epoch %d, signed by %s at %s. Either a restore has replaced this cluster, or it has gone back past an accepted loss",
+			shown.Client, shown.Epoch, shown.Signer, made)
+	case v.isBeyond(all, shown.Shard, shown.Index):
+		return fmt.Sprintf("shard %d has gone back: the client %s has proof of entry %d, from %s, and the anchors know only of entry %d",
+			shown.Shard, shown.Client, shown.Index, made, all.shards[shown.Shard])
+	}
+	return ""
+}
+
+// isBeyond reports whether the anchors certainly lack a committed entry.
+func (v *survey) isBeyond(all anchored, shard uint32, index uint64) bool {
+	last, hosted := all.shards[shard]
+	info := v.Shard(shard)
+	if !hosted { // Either the shard has been dropped, or it was made after all that the anchors know.
+		dropped := info == nil && shard < control.NextShard(v.ClusterMap)
+		return index > 0 && !dropped && len(all.unknown) == 0 && shard >= all.nextShard
+	}
+	if info == nil && len(all.unknown) > 0 || slices.ContainsFunc(info.GetMembers(), func(m *pb.Member) bool { return all.unknown[v.Node(m.Node).GetName()] }) {
+		return false
+	}
+	if info.GetUnborn() { // Its first entries were committed by its parent.
+		last = max(last, all.shards[info.Parent])
+	}
+	return index > last
+}
+
+// describeShards says where each shard's log ends, for the admin to compare with the time of the outage.
+func (v *survey) describeShards(all anchored) (shards []*pb.ResumePlan_Shard) {
+	byID := map[uint32]*pb.ResumePlan_Shard{}
+	for _, info := range v.Shards {
+		byID[info.Id] = &pb.ResumePlan_Shard{Id: info.Id, Anchored: all.shards[info.Id]}
+		shards = append(shards, byID[info.Id])
+	}
+	for _, e := range v.evidence {
+		for _, l := range e.GetLogs() {
+			if s := byID[l.Shard]; s != nil && (l.Last > s.OnDisk || l.Last == s.OnDisk && s.TimeMs == 0) {
+				s.OnDisk, s.TimeMs = l.Last, l.TimeMs
+			}
+		}
+	}
+	return shards
+}
+
+// restoredNodes names the nodes whose disks lack something that they have promised. That is no veto: it is what anchors are for.
+func (v *survey) restoredNodes(all anchored) (names []string) {
+	for i, e := range v.evidence {
+		lacks := func(p *pb.Promise) bool {
+			has := func(l *pb.NodeEvidence_Log) bool { return l.Shard == p.Shard && l.Last >= p.Commit }
+			return p.Stamp.GetIncarnation() > 0 && !slices.ContainsFunc(e.Logs, has)
+		}
+		if name := v.Nodes[i].Name; e != nil && slices.ContainsFunc(all.nodes[name].GetRecord().GetPromises(), lacks) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,98 @@
+// Package resume brings back a cluster whose anchors have lost their memory, as after a power cut of their hosts.
+//
+// A disk can't show that it is the newest, so such anchors wait for an admin's word. The node that the admin calls gathers the
+// evidence (survey.go), which includes its clients' proofs (proofs.go). It judges that (plan.go, rollback.go), and passes
+// the word on to the anchors (word.go). Evidence can only refuse the word. It never stands in for it.
+//
+// A node has one Service, which any goroutine may use.
+package resume
+
+import (
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Config is what a Service runs on.
+type Config struct {
+	*nodeenv.Env
+	Verifier *proof.Verifier
+	// Cold reports whether the node waits because too few of its anchors are warm.
+	Cold func() bool
+	// DescribeDisk adds the node's incarnation and logs to its evidence.
+	DescribeDisk func(*pb.NodeEvidence)
+}
+
+// Service answers the calls Resume, NodeEvidence and ShowProof.
+type Service struct {
+	Config
+	// wait numbers the node's present wait for the word. It is 0 while the node does not wait.
+	wait   atomic.Uint64
+	proofs proofs
+}
+
+// New returns a Service that asks no client for proofs until Run.
+func New(c Config) *Service { return &Service{Config: c} }
+
+// Run notices when the node waits for the word, until the node stops.
+func (s *Service) Run() {
+	for waits := uint64(0); s.Sleep(s.Election / 2); {
+		switch cold, waiting := s.Cold(), s.wait.Load() != 0; {
+		case cold && !waiting:
+			waits++
+			wait := waits
+			s.wait.Store(wait)
+			s.Goroutines.Go(func() { s.resumeUnattended(wait) })
+		case !cold && waiting:
+			s.wait.Store(0)
+			s.proofs.forgetClients()
+		}
+	}
+}
+
+// Serve takes over one of its calls, which has been admitted. It never waits.
+func (s *Service) Serve(from *access.Client, c *frontend.Call) {
+	switch call := c.Request.Call.(type) {
+	case *pb.Request_ShowProof:
+		s.proofs.note(s.Verifier, call.ShowProof, from.Who.Name)
+		c.Answer(new(pb.Reply))
+	case *pb.Request_NodeEvidence:
+		s.Runtime.Go(func() { c.Answer(&pb.Reply{NodeEvidence: s.ownEvidence()}) })
+	case *pb.Request_Resume:
+		s.Runtime.Go(func() { s.resume(from, c, call.Resume) })
+	}
+}
+
+func (s *Service) resume(from *access.Client, c *frontend.Call, call *pb.Resume) {
+	found := s.survey()
+	checked := s.Access.View().Map.Version
+	switch revocable := from.Who.Revocable(); {
+	case from.Revoked():
+		c.Answer(from.Denial())
+		return
+	case found.hasNewerMap(), revocable && checked < found.Version: // It may have other anchors, or have revoked the caller.
+		c.Busy("this node has not heard of the latest map")
+		return
+	case revocable && checked < found.anchored().mapVersion:
+		c.Unavailable("no node that answers has the latest revocations, so only the first admin can resume")
+		return
+	}
+	plan, err := found.plan(call)
+	switch {
+	case err != nil:
+		c.Fail(pb.Reply_INVALID, "%v", err)
+		return
+	case plan.Token == "" || call.Confirm != plan.Token:
+	case plan.FirstStart && !from.Who.FirstAdmin():
+		c.Fail(pb.Reply_DENIED, "only the first admin, whose register records it, may start a cluster for the first time")
+		return
+	default:
+		s.Logger.Warn("passing an admin's word on to the anchors", "admin", from.Who.Name, "first_start", plan.FirstStart, "moved", call.Moved, "without", call.Without)
+		s.giveWord(found, plan)
+	}
+	c.Answer(&pb.Reply{ResumePlan: plan})
+}
