@@ -1,6 +1,6 @@
 // One TLS connection to a node, with many requests under way.
 import { once } from "node:events";
-import { type Socket, connect as dial } from "node:net";
+import { type Socket, connect as dial, isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
@@ -28,7 +28,8 @@ export class ConnectionError extends Error {
   readonly lasting: boolean;
 
   constructor(address: string, cause: unknown) {
-    super(`${address}: ${messageOf(cause)}`, { cause });
+    const hint = /wrong version number|packet length too long/.test(messageOf(cause)) ? "it does not answer in TLS, so it is no node, or a load balancer adds a PROXY header: " : "";
+    super(`${address}: ${hint}${messageOf(cause)}`, { cause });
     this.lasting = cause instanceof VerificationError || /alert (.*certificate|unknown ca)/.test(this.message);
   }
 }
@@ -177,8 +178,11 @@ export class Connection {
     this.#closed.signal.throwIfAborted();
     const proxy = proxyFor(this.address);
     this.#wire = proxy ? await tunnel(proxy, this.address, this.#closed.signal) : dial(parseAddress(this.address));
+    // An ingress may route the connection by this name. No node looks at it.
+    const { host } = parseAddress(this.address);
+    const servername = isIP(host) ? "" : host.replace(/\.$/, "");
     // OpenSSL would check dates and host names. The certificate is checked below in its place.
-    this.#socket = connect({ socket: this.#wire, secureContext: profile.identity, rejectUnauthorized: false });
+    this.#socket = connect({ socket: this.#wire, servername, secureContext: profile.identity, rejectUnauthorized: false });
     this.#socket.setNoDelay().on("error", (error) => {
       this.close(error);
     });
