@@ -1,0 +1,15 @@
+package daemon
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
+	const mib = 1 << 20
+	must.Equal(t, garbagePercent(450*mib, 20*mib), 100)
+	must.Equal(t, garbagePercent(2000*mib, 900*mib), 100) // Many connections make such a heap.
+	must.Equal(t, garbagePercent(900*mib, 20*mib), 50)
+	must.Equal(t, garbagePercent(8000*mib, 20*mib), 25)
+}
