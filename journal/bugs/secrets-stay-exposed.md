@@ -13,6 +13,9 @@ Status: open
 **Attempt.** We deleted `root-keys` from a node after its removal, as the node or the command could. `serve --salvage` then would not start from that folder, though its stores [may be a shard's last copy](removed-replica-deletes-last-copy.md).
 It could be made to start. But the file may also have the last copy of an older key that those stores or a backup need, and no machine can tell. Deleting it would trade a known exposure for a loss.
 
+**An unfinished removal.** The map records the root keys in a removed node's folder: the one in use when it is shut out, and all that it reported if it still ran. `status --strict` fails until none of those is in use, or `node remove --folder-destroyed` is given
+(`internal/server/control/removal.go`). `e2e.TestARemovalIsUnfinishedUntilItsFolderIsDestroyed` and `e2e.TestARemovalIsFinishedByARootKeyThatItsFolderLacks` cover it. Nodes that were removed before feature level 2 have no such record.
+
 **Why the rest can't be fixed.** A node is often removed because it is dead or stolen, and then no code of ours runs on it. So the operator has to destroy the folder or change the root key in any case, and `node remove` says to destroy it.
 A process can't change a file that is mounted read-only, or is another user's. The copies in the log and in a split's parent are encrypted, and lie only on nodes that were trusted with those contents.
 
