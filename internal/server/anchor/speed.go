@@ -19,6 +19,19 @@ func (l *link) noteReply(reply *pb.AnchorReply) {
 	}
 }
 
+// InReach reports whether the node is connected to a majority of its anchors, and may write to them.
+func (s *Set) InReach() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	usable := 0
+	for _, l := range s.links {
+		if l.conn != nil && l.listed() {
+			usable++
+		}
+	}
+	return usable >= s.majority()
+}
+
 // Sample ends an interval of the histories.
 func (s *Set) Sample(election time.Duration) {
 	s.mu.Lock()

@@ -25,6 +25,9 @@ func (n *node) watchHealth() {
 			return
 		}
 		runtime.Gosched() // A timer's goroutine jumps the queue.
+		if !n.anchors.InReach() {
+			n.log.NoteOutage()
+		}
 		now, sample := n.Runtime.Elapsed(), n.log.Sample()
 		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
 			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))

@@ -12,8 +12,8 @@ type timings struct {
 	// These are since the last sample. A write's sync counts from when it was submitted, so it includes the one before.
 	worstWrite, worstSync time.Duration
 	lastWrite             time.Duration
-	// fullAt is when the disk last had no room for a write. What began before then is not sampled, since a full disk is not a slow one.
-	fullAt time.Duration
+	// outageAt is when a write last could not be made at all. What began before then is not sampled, since an outage is not slowness.
+	outageAt time.Duration
 }
 
 // A write is expected to take up to lateRatio times as long as the one before, but never more than maxExpected.
@@ -27,7 +27,7 @@ func (l *Log) Sample() health.Sample {
 		l.noteSync(l.outstanding[i])
 	}
 	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
-	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.fullAt {
+	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.outageAt {
 		s.Write = max(s.Write, s.Waiting)
 	}
 	l.worstWrite, l.worstSync = 0, 0
@@ -49,13 +49,14 @@ func (l *Log) Overdue(timeout time.Duration) bool {
 
 // noteSync takes a write that is being synced, or has just been. The caller holds the lock.
 func (l *Log) noteSync(w *write) {
-	if w.submitted > l.fullAt {
+	if w.submitted > l.outageAt {
 		l.worstSync = max(l.worstSync, l.rt.Elapsed()-w.submitted)
 	}
 }
 
-func (l *Log) noteFull() {
+// NoteOutage says that no write can be made now, because the disk is full or the anchors are out of reach.
+func (l *Log) NoteOutage() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.fullAt = l.rt.Elapsed()
+	l.outageAt = l.rt.Elapsed()
 }
