@@ -42,7 +42,7 @@ func (c *Client) ListWithDeleted(ctx context.Context, prefix, after string) iter
 	return c.listing(ctx, prefix, after, &pb.List{Deleted: true})
 }
 
-// list is ListAfter, and can also yield everything else: deleted objects, and those that hold the records of rollouts.
+// list is ListAfter, and can also yield everything else: deleted objects, and the hidden ones.
 func (c *Client) list(ctx context.Context, prefix, after string, everything bool) iter.Seq2[Entry, error] {
 	return c.listing(ctx, prefix, after, &pb.List{RolloutRecords: everything, Deleted: everything})
 }
@@ -86,7 +86,8 @@ func (c *Client) readable(prefix string) (prefixes []string, err error) {
 type span struct {
 	entries []*pb.Listing_Entry // These have not been yielded yet.
 	rest    *pb.List            // This asks for the entries that follow. It is nil if none do.
-	ahead   *pageAhead          // This is the call with that request, if it has been started.
+	call    *pageCall           // This is the call with that request, if it has been asked for.
+	askAt   int                 // It is asked for once so few entries are left. A caller that wants only the first wastes no page.
 }
 
 // merge yields the entries of all spans in order. It reports whether it reached the end.
@@ -104,6 +105,9 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 				return false, nil
 			}
 			s.entries, ready, unsorted = s.entries[1:], slices.Delete(ready, 0, 1), append(unsorted, s)
+			if len(s.entries) <= s.askAt {
+				pages.ask(ctx, s)
+			}
 		}
 		last := len(unsorted) - 1
 		switch s := unsorted[last]; {
@@ -117,16 +121,15 @@ func (c *Client) merge(ctx context.Context, all *pb.List, yield func(Entry, erro
 			if err != nil {
 				return false, err
 			}
-			if beyond != nil {
-				unsorted = append(unsorted, beyond)
-			}
+			slices.Reverse(beyond) // The one that was asked for first is taken first.
+			unsorted = append(unsorted, beyond...)
 		}
 	}
 	return true, nil
 }
 
-// turn fetches a span's next entries. If its shard ends before it does, the result is the part beyond.
-func (p *pager) turn(ctx context.Context, s *span) (beyond *span, err error) {
+// turn fetches a span's next entries. If its shard ends before it does, it asks for the parts beyond, and returns those.
+func (p *pager) turn(ctx context.Context, s *span) (beyond []*span, err error) {
 	asked := s.rest
 	reply, err := p.fetch(ctx, s)
 	if err == nil {
@@ -140,11 +143,16 @@ func (p *pager) turn(ctx context.Context, s *span) (beyond *span, err error) {
 		return nil, fmt.Errorf("%w: the node did not answer with the page that was asked for", transport.ErrProtocol)
 	}
 	if s.entries, s.rest = page.Entries, nil; page.Next != "" {
-		s.rest = part(asked, page.Next, asked.First, page.Last)
-		p.fetchAhead(ctx, s)
+		s.rest, s.askAt = part(asked, page.Next, asked.First, page.Last), len(page.Entries)*3/4
+		if len(page.Entries) == 0 {
+			p.ask(ctx, s)
+		}
 	}
-	if page.Last < asked.Last {
-		beyond = &span{rest: part(asked, asked.After, page.Last+1, asked.Last)}
+	for last, ends := page.Last, append(page.LaterEnds, asked.Last); last < asked.Last; ends = ends[1:] {
+		if end := min(ends[0], asked.Last); end > last {
+			beyond, last = append(beyond, &span{rest: part(asked, asked.After, last+1, end)}), end
+			p.ask(ctx, beyond[len(beyond)-1])
+		}
 	}
 	return beyond, nil
 }

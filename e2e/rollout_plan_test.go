@@ -155,3 +155,24 @@ func TestARolloutOfThePreviousReleaseAcrossTheUpgrade(t *testing.T) {
 	c.holds(map[string]string{"s/1": "old", "s/2": "old", "t/1": "new"})
 	team.run(ok, rollout(team.newID(), "s/")...).says("2 committed")
 }
+
+// The plan has several pages, and more objects than are unpacked at a time.
+func TestALargePlanIsRunShownAndRevertedWhole(t *testing.T) {
+	long(t)
+	t.Parallel()
+	const sites = 40_000
+	c := start(t, local.Options{Nodes: 1})
+	c.populate(sites)
+	sh := c.admin()
+	id, last := sh.newID(), site(9999) // That name is the last in order.
+	rollout := []string{"rollout", file(t, []byte("two")), "--prefix", "site/", "--id", id, "--json"}
+	sh.run(ok, append(rollout, "--objects", names(t, site(9998), site(0)))...)
+	c.commitAll(map[string]string{last: "hotfix"})
+	sh.run(closed, rollout...).reports(map[string]any{"committed": sites - 1, "earlier": 2, "moved_objects": []string{last}})
+	c.commitAll(map[string]string{site(1): "hotfix"})
+	sh.run(ok, "rollouts", "show", id, "--json").reports(map[string]any{"objects": sites, "silent": sites - 1, "moved": 1})
+	sh.run(ok, "rollouts", "revert", id, "--id", sh.newID(), "--json").reports(map[string]any{"reverted": sites - 2, "moved": 1}).says(site(1))
+	if n := c.sitesAt(c.client(), 3); n != sites-1 {
+		t.Errorf("%d sites are at version 3", n)
+	}
+}

@@ -1,5 +1,5 @@
 // Command rollouts times the commands that change a fleet, on a cluster that it starts on this machine.
-// It checks the counts that each prints.
+// It checks the counts that each prints, and gives its peak memory.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -55,6 +56,7 @@ func main() {
 	must.Do(os.WriteFile(filepath.Join(r.dir, "canaries"), []byte(strings.Join(names[:*objects/100], "\n")), 0o600))
 
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
+	r.time("audit", "versions", *objects, "audit site/")
 	id, counted := newID(), "committed"
 	r.time("rollout --from", "committed", *objects, "rollout --from out --id", id)
 	if *reports {
@@ -67,13 +69,19 @@ func main() {
 	id = newID()
 	r.time("rollout of 1%", "committed", *objects/100, "rollout one --objects canaries --id", id)
 	r.time("rollouts abort", "closed", *objects-*objects/100, "rollouts abort", id)
+	id = newID()
+	r.time("rollout of one file", "committed", *objects, "rollout one --id", id)
+	r.time("its revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
 }
 
 // time runs a command from an empty state directory, and requires one of its counts.
 func (r rig) time(title, field string, want int, words ...any) {
 	state := filepath.Join(r.dir, "command-state")
 	must.Do(os.RemoveAll(state))
-	args := append(strings.Fields(fmt.Sprintln(words...)), "--prefix", "site/", "--json", "--profile", r.Path("admin.toml"), "--state", state)
+	args := append(strings.Fields(fmt.Sprintln(words...)), "--json", "--profile", r.Path("admin.toml"), "--state", state)
+	if args[0] != "audit" {
+		args = append(args, "--prefix", "site/")
+	}
 	cmd, notes := exec.Command(*binary, args...), new(bytes.Buffer)
 	cmd.Dir, cmd.Stderr = r.dir, notes
 	began := time.Now()
@@ -83,7 +91,8 @@ func (r rig) time(title, field string, want int, words ...any) {
 	if err != nil || json.Unmarshal(out, &counts) != nil || counts[field] != float64(want) {
 		panic(fmt.Sprintf("%s: want %d %s: %v: %s%s", title, want, field, err, out, notes))
 	}
-	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU\n", title, took.Seconds(), (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds())
+	usage, cpu := cmd.ProcessState.SysUsage().(*syscall.Rusage), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
+	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %4d MB\n", title, took.Seconds(), cpu.Seconds(), usage.Maxrss>>10)
 }
 
 // report commits what each appliance's agent would, once it had applied the head.

@@ -41,6 +41,7 @@ With --export, the argument is one OBJECT, whose history is also written to a fi
 			return usageErrorf("--with-contents needs --export")
 		}
 		return f.withClient(cmd, func(c *invocation) (err error) {
+			c.boundMemory()
 			plan := ledgerlock.Audit{Objects: args, SkipContents: *skip, Patience: f.timeout}
 			if *export != "" {
 				c.timer.Stop()

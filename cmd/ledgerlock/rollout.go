@@ -112,6 +112,7 @@ func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
 		plan.All, plan.Objects, plan.Include = true, nil, append(plan.Include, plan.Objects...)
 	}
 	return r.withClient(cmd, func(c *invocation) error {
+		c.boundMemory()
 		if plan.ID, err = c.loadID(r.ids); err == nil && plan.ID == (ledgerlock.ID{}) {
 			plan.ID, err = c.NewID(c.ctx)
 		}

@@ -26,7 +26,7 @@ type objectChoice struct {
 	create, openPrefix           bool
 	contents                     *contentsFlags
 
-	lines []string // These are those of --objects, once it has been read.
+	objectsText string // This is the file of --objects, once it has been read.
 }
 
 func (o *objectChoice) addFlags(cmd *cobra.Command) {
@@ -134,14 +134,20 @@ func (o *objectChoice) readObjects(cmd *cobra.Command) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(string(profile.Text(list))) {
-		o.lines = append(o.lines, strings.TrimSpace(line))
-	}
-	objects := slices.DeleteFunc(slices.Clone(o.lines), func(name string) bool { return name == "" })
+	o.objectsText = string(profile.Text(list))
+	objects := slices.DeleteFunc(o.lines(), func(name string) bool { return name == "" })
 	if len(objects) == 0 {
 		return nil, fmt.Errorf("%s names no object", quote(o.objects))
 	}
 	return objects, nil
+}
+
+func (o *objectChoice) lines() []string {
+	lines := strings.Split(o.objectsText, "\n")
+	for i := range lines {
+		lines[i] = strings.TrimSpace(lines[i])
+	}
+	return lines
 }
 
 // explain adds to a problem with one object where that was named, and how to mend it.
@@ -150,7 +156,7 @@ func (o *objectChoice) explain(err error) error {
 	if !ok {
 		return err
 	}
-	if i := slices.Index(o.lines, problem.Object); i >= 0 {
+	if i := slices.Index(o.lines(), problem.Object); i >= 0 {
 		err = fmt.Errorf("%s, line %d: %w", quote(o.objects), i+1, err)
 	} else if file, missing := o.fileOf(problem.Object); o.from != "" && missing == nil {
 		err = fmt.Errorf("the file %s: %w", quote(file), err)

@@ -173,7 +173,7 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		return err
 	}
 	return r.withClient(r.cmd, func(c *invocation) error {
-		if r.reverts() {
+		if c.boundMemory(); r.reverts() {
 			if own, err := c.loadID(r.revertIDs); err != nil {
 				return err
 			} else if own == id {

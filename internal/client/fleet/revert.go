@@ -24,6 +24,8 @@ type revert struct {
 	Query
 	undone *part
 	plan   *plan
+	// unstorable means that the cluster will not take the plan during this run, whatever room there is.
+	unstorable bool
 
 	// These are what the abort has found. There is a step for each object that is to be reported, in order.
 	chosen  []bool // There is one for each entry of the part. It is set if the object has a step.
@@ -76,7 +78,9 @@ func (r *revert) adopt(stored *plan, err error) error {
 	switch {
 	case errors.Is(err, errAbortedFirst):
 		r.plan.aborted = true
-	case errors.Is(err, errNoPlan), errors.Is(err, errNoLevel), errors.Is(err, link.ErrTooOld), errors.Is(err, link.ErrOverQuota):
+	case errors.Is(err, errNoLevel), errors.Is(err, link.ErrTooOld):
+		r.unstorable = true
+	case errors.Is(err, errNoPlan), errors.Is(err, link.ErrOverQuota):
 	case err != nil:
 		return err
 	case stored.Change != r.plan.Change || !strings.HasPrefix(r.undone.under, stored.prefix):
@@ -89,7 +93,7 @@ func (r *revert) adopt(stored *plan, err error) error {
 
 // store stores the revert's plan, unless that has been done or the cluster can't take it.
 func (r *revert) store(ctx context.Context) error {
-	if r.plan.name != "" || r.plan.aborted {
+	if r.plan.name != "" || r.plan.aborted || r.unstorable {
 		return nil
 	}
 	if err := r.checkLevel(ctx); err != nil {

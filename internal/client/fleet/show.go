@@ -125,21 +125,41 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 			return Report{}, err
 		}
 	}
-	statuses := make([]Status, 0, p.count)
-	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Lookup, q.ticker("checking", p.count), func(s Status) { statuses = append(statuses, s) })
-	if err == nil {
-		if p.old != nil && len(p.old.records) == 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return s.State != Pending && s.State != outside }) {
-			return Report{}, p.noRollout()
+	var listed *reportIndex
+	var held []Status // These wait for their reports, and for a sign that a rollout without a record has begun.
+	var unread error
+	each, asked, began := q.collect(&report), 0, p.old == nil || len(p.old.records) > 0
+	release := func() {
+		if listed == nil && unread == nil && slices.ContainsFunc(held, func(s Status) bool { return s.State == Committed }) {
+			listed, unread = f.listReports(ctx)
 		}
-		if err := f.newTally().count(ctx, statuses, q.Progress); err != nil {
-			return Report{}, fmt.Errorf("reading the reports: %w", err)
+		if listed != nil && unread == nil {
+			unread = f.newTally().count(ctx, listed, held, q.ticker("reading reports", len(held)))
 		}
+		for i := 0; i < len(held) && unread == nil; i++ {
+			each(held[i])
+		}
+		held = held[:0]
 	}
-	report.Objects = statuses[:0]
-	for each := q.collect(&report); len(statuses) > 0; statuses = statuses[1:] {
-		each(statuses[0])
+	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Lookup, q.ticker("checking", p.count), func(s Status) {
+		held, asked, began = append(held, s), asked+1, began || s.State != Pending && s.State != outside
+		if began && asked%batchSize == 0 {
+			release()
+		}
+	})
+	if !began {
+		return Report{}, p.noRollout()
 	}
-	return report, err
+	if err != nil { // The cluster does not answer, so it would not for the reports either.
+		for _, s := range held {
+			each(s)
+		}
+		return report, err
+	}
+	if release(); unread != nil {
+		return report, fmt.Errorf("reading the reports: %w", unread)
+	}
+	return report, nil
 }
 
 // author returns the name that stored a plan, as the cluster attests it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -43,11 +44,8 @@ func (f Fleet) newTally() *tally { return &tally{f, map[reportOn]reading{}} }
 
 // count fills in what has been reported for each of the objects that are Committed.
 // If several agents follow one object, it has failed if any of them says so, and is otherwise silent while any of them is.
-func (t *tally) count(ctx context.Context, statuses []Status, progress func(stage string, done, total int)) error {
-	sources, err := t.find(ctx, statuses)
-	if err != nil {
-		return err
-	}
+func (t *tally) count(ctx context.Context, listed *reportIndex, statuses []Status, tick func(done int)) error {
+	sources := listed.sourcesOf(statuses)
 	var changed []source
 	for _, s := range sources {
 		if known := t.known[s.reportOn]; known.version != s.version || s.shared && !known.shared {
@@ -55,8 +53,8 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 		}
 	}
 	readings := make([]reading, len(changed))
-	sweep := t.contentsSweep(Query{Progress: progress}.ticker("reading reports", len(changed)))
-	err = sweep.run(ctx, len(changed), func(ctx context.Context, i int) (err error) {
+	sweep := t.contentsSweep(tick)
+	err := sweep.run(ctx, len(changed), func(ctx context.Context, i int) (err error) {
 		readings[i], err = t.read(ctx, changed[i], sweep)
 		return err
 	})
@@ -83,40 +81,52 @@ func (t *tally) count(ctx context.Context, statuses []Status, progress func(stag
 	return nil
 }
 
-// find lists all that the profile may read, since a report may have any name. It resets the objects to Silent.
-func (t *tally) find(ctx context.Context, statuses []Status) (sources []source, err error) {
-	byName, byKey := map[string]*Status{}, map[string]*Status{}
-	for i := range statuses {
-		if s := &statuses[i]; s.State == Committed {
-			s.Report, s.ReportObject, s.Error, s.heard, s.lagging = Silent, "", "", false, false
-			byName[s.Object], byKey[reportKey(s.Object)] = s, s
-		}
-	}
-	if len(byName) == 0 {
-		return nil, nil
-	}
-	followers := map[*Status]int{}
+// reportIndex is what one listing has shown.
+type reportIndex struct {
+	reports map[string][]listedReport // These are keyed by the reportKey of the object that they are about.
+	deleted map[string]bool
+}
+
+// listedReport is a report, or the marker of one that has never had a version.
+type listedReport struct {
+	name            string
+	version, marker proof.Version
+}
+
+// listReports lists all that the profile may read, since a report may have any name.
+func (f Fleet) listReports(ctx context.Context) (*reportIndex, error) {
+	index := &reportIndex{map[string][]listedReport{}, map[string]bool{}}
 	var last Head // This is the last ordinary object.
-	err = t.list(ctx, "", func(head Head) {
-		if s := byName[head.Object]; s != nil {
-			s.deleted = head.Deleted
-		}
-		report, key, isMarker := cutMarker(head.Object)
-		if s := byKey[key]; isMarker && s != nil {
-			marker := head.Version
+	return index, f.list(ctx, "", func(head Head) {
+		if report, key, isMarker := cutMarker(head.Object); isMarker {
+			found := listedReport{head.Object, head.Version, head.Version}
 			if report == last.Object {
-				head = last
+				found.name, found.version = last.Object, last.Version
 			}
-			sources = append(sources, source{reportOn{head.Object, s.Object}, head.Version, marker, s, false})
-			followers[s]++
+			key = strings.Clone(key)
+			index.reports[key] = append(index.reports[key], found)
 		} else if !proof.IsRolloutRecord(head.Object) {
-			last = head
+			if last = head; head.Deleted {
+				index.deleted[head.Object] = true
+			}
 		}
 	})
-	for i := range sources {
-		sources[i].shared = followers[sources[i].about] > 1
+}
+
+// sourcesOf returns the reports on the objects that are Committed, and resets those to Silent.
+func (index *reportIndex) sourcesOf(statuses []Status) (sources []source) {
+	for i := range statuses {
+		s := &statuses[i]
+		if s.State != Committed {
+			continue
+		}
+		s.Report, s.ReportObject, s.Error, s.heard, s.lagging, s.deleted = Silent, "", "", false, false, index.deleted[s.Object]
+		reports := index.reports[reportKey(s.Object)]
+		for _, r := range reports {
+			sources = append(sources, source{reportOn{r.name, s.Object}, r.version, r.marker, s, len(reports) > 1})
+		}
 	}
-	return sources, err
+	return sources
 }
 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.

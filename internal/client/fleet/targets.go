@@ -102,8 +102,8 @@ func (r *run) findNamed() ([]entry, error) {
 			r.countEntry(e)
 		}
 		for ; len(places) > 0 && r.Objects[places[0]] <= e.Object; places = places[1:] {
-			if r.Objects[places[0]] == e.Object {
-				named[places[0]] = e
+			if n := &named[places[0]]; n.Object == e.Object {
+				n.Start, n.Digest, n.Skip = e.Start, e.Digest, e.Skip
 			}
 		}
 		if len(included) > 0 && included[0] == e.Object && e.Skip != skipNoContents && (e.Skip != skipDeleted || !r.IncludeDeleted) {

@@ -223,7 +223,11 @@ func (w *waves) await(ctx context.Context) error {
 func (w *waves) count(ctx context.Context) (awaited int, err error) {
 	slices.SortFunc(w.committed, func(a, b Status) int { return strings.Compare(a.Object, b.Object) })
 	statuses := w.committed
-	if err := w.tally.count(ctx, statuses, nil); err != nil {
+	listed, err := w.listReports(ctx)
+	if err == nil {
+		err = w.tally.count(ctx, listed, statuses, nil)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("reading the reports: %w", err)
 	}
 	byReport := map[State]int{}

@@ -138,7 +138,7 @@ func (h *Heads) Forget(lost proof.Head) {
 func (h *Heads) change(f func() (moved bool)) {
 	h.use()
 	h.mu.Lock()
-	first := f() && !h.dirty
+	first := f() && !h.dirty && (h.stored.Load() || !h.directory.names.full.Load())
 	h.dirty = h.dirty || first && h.directory.open != nil
 	h.mu.Unlock()
 	if d := h.directory; first && (d.open != nil || !h.stored.Load()) {
@@ -150,6 +150,7 @@ func (h *Heads) change(f func() (moved bool)) {
 		}
 		if h.size == 0 {
 			d.state.count(h, recordOverhead+len(h.object)+headsSize)
+			d.names.full.Store(d.limits.Admitted > 0 && len(d.state.all) >= d.limits.Admitted)
 			d.trim()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"weak"
 )
 
@@ -14,6 +15,9 @@ type Limits struct {
 	// Proven is how many it remembers with one. Those that have long been unused go first.
 	// The client then treats such an object as if its state directory were new.
 	Proven int
+	// Admitted, if set, is how many it may have before this process adds no more. It then remembers further heads
+	// only as it does blank ones. So a job that visits a million objects once neither grows with them nor displaces others.
+	Admitted int
 }
 
 // defaultLimits keep every head of the largest fleet that a cluster is meant for.
@@ -21,6 +25,9 @@ var defaultLimits = Limits{Blank: 16 << 10, Proven: 1_000_000}
 
 // SetLimits replaces the default limits. It comes before any other use.
 func (d *Directory) SetLimits(limits Limits) { d.limits = limits }
+
+// AdmitUpTo sets that limit alone. It comes before any call on an object.
+func (d *Directory) AdmitUpTo(objects int) { d.limits.Admitted = objects }
 
 // names finds an object's Heads.
 //
@@ -31,7 +38,8 @@ type names struct {
 	kept    map[string]*Heads
 	newest  []*Heads // These were the last to be added, oldest first. One that leaves this list is dropped, unless it is stored.
 	dropped map[string]weak.Pointer[Heads]
-	purgeAt int // The next purge comes when dropped has this size.
+	full    atomic.Bool // The directory has as many heads as it admits.
+	purgeAt int         // The next purge comes when dropped has this size.
 }
 
 // Heads returns an object's. They stay the object's for as long as the caller holds on to them.

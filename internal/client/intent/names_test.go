@@ -86,3 +86,14 @@ func TestOnlyTheLongestUnusedHeadsAreForgotten(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDirectoryAdmitsNoMoreHeadsAndKeepsItsOwn(t *testing.T) {
+	d := New(host.Real, pki.ClusterID{}, nil)
+	d.SetLimits(Limits{Blank: 2, Proven: 1000, Admitted: 3})
+	for i := range 3000 {
+		d.Heads(fmt.Sprint(i)).Printed(Mark{}, head(1))
+	}
+	if len(d.state.all) != 3 || d.state.all[0].object != "0" || len(d.names.kept) != 3+2 {
+		t.Errorf("it stores %d heads, and holds %d", len(d.state.all), len(d.names.kept))
+	}
+}

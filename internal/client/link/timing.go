@@ -56,6 +56,13 @@ type timing struct {
 	calmSince time.Duration // This is the time of the last reply that was slow, or that lowered alarms.
 }
 
+// RoundTrip is the time that the link has shown, or 0 before the first connection.
+func (p *Pool) RoundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.timing.roundTrip
+}
+
 // measure takes a time that is all network, or a busy node's delay in reading.
 func (t *timing) measure(sample time.Duration) {
 	if t.roundTrip != 0 {

@@ -23,7 +23,7 @@ const (
 	revokedGrace          = 1500 * time.Millisecond
 	// MaxLists bounds the pages that one node makes at once, or that wait for an entry.
 	MaxLists = 32
-	// maxListsOfName is ample, since a listing asks for at most three pages at a time.
+	// maxListsOfName is ample, since a listing paces its calls so that about three are at the node at a time.
 	maxListsOfName = MaxLists / 8
 	// A connection that has been quiet for deadAfter gives way to a watch of its name that finds no room.
 	deadAfter = 3 * time.Second

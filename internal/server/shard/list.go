@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -41,6 +43,18 @@ func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
 	case listing == nil:
 		c.Unavailable("shard %d no longer owns those objects", g.Id)
 	default:
+		listing.LaterEnds = endsBetween(g.set.Map(), listing.Last, c.Request.GetList().Last)
 		c.Answer(&pb.Reply{Listing: listing})
 	}
+}
+
+// endsBetween returns the last hashes of the shards that end above one hash and below another, in order.
+func endsBetween(m *pb.ClusterMap, above, below uint64) (ends []uint64) {
+	for _, s := range m.Shards {
+		if above < s.Last && s.Last < below {
+			ends = append(ends, s.Last)
+		}
+	}
+	slices.Sort(ends)
+	return ends
 }

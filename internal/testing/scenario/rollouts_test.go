@@ -54,6 +54,9 @@ func TestTwoMachinesThatStartOneIDWithDifferentContentsDoNotMixThem(t *testing.T
 func TestRolloutIsNotClosedByASessionThatOpensMeanwhile(t *testing.T) {
 	c := newCluster(t)
 	plan, k := ledgerlock.Rollout{ID: c.newID(), Objects: []string{object + "0", object}, Contents: []byte("v1"), Rate: 1}, c.newClient()
+	planned := plan
+	planned.PlanOnly = true
+	must.Get(k.rollout(planned).wait()) // The run then asks every object first, and so holds a fence that goes out of date.
 	begun := false
 	plan.Each = func(ledgerlock.Verdict) { begun = true }
 	running := k.rollout(plan)

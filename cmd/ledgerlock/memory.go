@@ -1,0 +1,17 @@
+package main
+
+import "runtime/debug"
+
+const (
+	// maxBulkHeads is how many heads a state directory may have before the commands on many objects add no more.
+	// Each takes over a kilobyte of memory.
+	maxBulkHeads = 64 << 10
+	// bulkGarbage is how far such a command's heap may grow between collections, in percent.
+	bulkGarbage = 50
+)
+
+// boundMemory prepares a command that may visit a million objects. See journal/rollout-plan.md.
+func (c *invocation) boundMemory() {
+	c.directory.AdmitUpTo(maxBulkHeads)
+	debug.SetGCPercent(bulkGarbage)
+}
