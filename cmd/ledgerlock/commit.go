@@ -26,8 +26,11 @@ An ID file names one change. Keep it with the job, and give the next change anot
 
 Without an ID, each run is a new change. If a run that has ended has left an unsettled intent for the
 object in the state directory, this one sends nothing, exits 4, and says how to repeat or settle that.`,
-		Example: `  until ledgerlock commit site/7/config config.toml --id-file job.id; [ $? != 4 ]; do sleep 1; done`,
-		Args:    arguments("OBJECT", "FILE"),
+		Example: `  for try in 1 2 3 4 5; do
+    ledgerlock commit site/7/config config.toml --id-file job.id
+    code=$?; [ $code = 4 ] || break
+  done`,
+		Args: arguments("OBJECT", "FILE"),
 	}
 	f, input, naming := addClientFlags(cmd), addContentsFlags(cmd), addChangeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -22,8 +22,6 @@ type idFlags struct {
 	text, file string
 	// id is zero if neither flag is given. That of a file is zero until invocation.loadID has run.
 	id ledgerlock.ID
-	// minted is set if this run has put the ID into its file, so that no earlier run has used it.
-	minted bool
 }
 
 // addIDFlags adds both flags. Whose says what the ID names, as in "the change's".
@@ -47,14 +45,14 @@ func (f *idFlags) parse(cmd *cobra.Command) (err error) {
 // loadID returns the ID that the flags name, or zero. An ID from a file is durable there by then.
 func (c *invocation) loadID(f *idFlags) (_ ledgerlock.ID, err error) {
 	if f.file != "" {
-		if f.id, f.minted, err = keepID(c.ctx, f.file, c.NewID); err != nil {
+		if f.id, _, err = keepID(c.ctx, f.file, c.NewID); err != nil {
 			return f.id, fmt.Errorf("nothing was sent: the ID file %s: %w", quote(f.file), err)
 		}
 	}
 	return f.id, nil
 }
 
-// keepID returns the ID in a file. If the file is missing or blank, as mktemp leaves it, it mints one first.
+// keepID returns the ID in a file. If the file is missing or blank, as mktemp leaves it, it mints one first, and says so.
 // Runs that start together take turns, and so get the same ID.
 func keepID(ctx context.Context, path string, mint func(context.Context) (ledgerlock.ID, error)) (id ledgerlock.ID, minted bool, err error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {

@@ -130,13 +130,7 @@ func (f *follower) run(ctx context.Context) error {
 		if !errors.Is(err, ledgerlock.ErrLost) { // The next round deals with a loss.
 			f.report(err)
 		}
-		limit := f.Heartbeat
-		if errors.Is(err, context.DeadlineExceeded) {
-			limit /= 4
-		} else if isRefusal(err) {
-			limit *= refusedHeartbeats
-		}
-		pause = min(pause, limit)
+		pause = min(pause, f.longestPause(err))
 		if f.rest(ctx, f.within(host.Jitter(pause)), tried) {
 			pause = time.Second
 		}

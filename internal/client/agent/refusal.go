@@ -17,6 +17,17 @@ const refusedHeartbeats = 60
 // isRefusal reports whether the cluster has turned the profile away, as when that has been revoked or has expired.
 func isRefusal(err error) bool { return errors.Is(err, ledgerlock.ErrDenied) || transport.IsAlert(err) }
 
+// longestPause bounds the pause after an error.
+func (c *Config) longestPause(err error) time.Duration {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return c.Heartbeat / 4
+	case isRefusal(err):
+		return c.Heartbeat * refusedHeartbeats
+	}
+	return c.Heartbeat
+}
+
 // isMistake reports whether the profile does not fit whatever answers at its addresses, and has never given this file a version.
 // An agent that has a version to keep goes on, since a renewed profile, or the end of a captive portal, may mend the same error.
 func (f *follower) isMistake(err error) bool {

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,8 +12,21 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
+
+func TestOnlyARefusalMakesAnAgentPauseForLong(t *testing.T) {
+	c := Config{Heartbeat: time.Minute}
+	for err, want := range map[error]time.Duration{
+		ledgerlock.ErrDenied: time.Hour,
+		&net.OpError{Op: "remote error", Err: tls.AlertError(42)}: time.Hour,
+		transport.ErrCertificate:                                  time.Minute, // This may be a node's own, which its admin is about to renew.
+		context.DeadlineExceeded:                                  15 * time.Second,
+	} {
+		must.Equal(t, c.longestPause(err), want)
+	}
+}
 
 func TestARestEndsOnceTheProfileHasAnotherCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -87,11 +87,7 @@ func (r *reporter) run(ctx context.Context) {
 		if r.rest(ctx, host.Jitter(pause), tried) {
 			pause = lookEvery
 		}
-		limit := max(r.Heartbeat, 2*time.Second)
-		if isRefusal(err) {
-			limit *= refusedHeartbeats
-		}
-		pause = min(2*pause, limit)
+		pause = min(2*pause, max(r.longestPause(err), 2*time.Second))
 	}
 }
 
