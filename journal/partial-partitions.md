@@ -45,6 +45,11 @@ A node of level 1 reports no links. Its links to newer nodes are named by the ot
 Such a node loses the lead with its first large entry. But as a follower it sends only acknowledgements, so it keeps up, and it was the preferred leader. It got the group back about 2 s later, and the next large commit caused another election.
 Health reports now list the nodes that their sender can't reach, and a leader hands nothing back to a follower that can't reach a live member.
 
+## A client's own path
+
+A client already left a node that fell silent behind a large frame. But a busy one dials each leader's node, and a greeting made it forget the failure. So it dialed again a second later, and in the simulator its calls stalled for 35 s of each minute.
+A connection that ends in silence now counts as a failed dial. That leaves 3.5 to 7 s in the first minute, and the pause between tries grows to about a minute.
+
 ## Results
 
 Real processes, each in a network namespace, on four cores of a busy machine. 36 new clients commit once, twelve at a time, half of them 200 KB. The fault begins just before, so the times include noticing it. Each row is one run.

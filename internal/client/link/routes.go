@@ -134,7 +134,7 @@ func (p *Pool) keep(ctx context.Context, l *leader, timeout time.Duration) {
 			}
 			p.unlocked(func() { host.Sleep(ctx, p.rt, idleAfter) })
 		}
-		if c.greeted {
+		if c.greeted && !errors.Is(c.doubt, errSilent) { // A path that drops large packets lets every dial through.
 			l.failures = 0
 		}
 	}

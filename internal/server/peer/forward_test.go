@@ -32,3 +32,15 @@ func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *
 		must.Equal(t, recall(2), "[2 2 2] []")
 	})
 }
+
+// A peer whose budget is full of large calls reads no ping, and has no progress to report.
+func TestEachLinkThatIsClosedBehindALargeCallGivesTheNextMoreTime(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		p, usual := New(r.Env, r.Map().Node(2), nil, nil, nil), 3*r.Timeout()
+		p.forwarded[1] = &frontend.Call{Size: 1 << 20}
+		must.Equal(t, p.givesUp(&p.requests, 2*usual, usual), true)
+		must.Equal(t, p.givesUp(&p.requests, 2*usual, usual), false)
+		must.Equal(t, p.givesUp(&p.requests, 5*usual, usual), true)
+		must.Equal(t, p.givesUp(&p.raft, 2*usual, usual), true)
+	})
+}

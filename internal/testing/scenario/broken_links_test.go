@@ -228,3 +228,49 @@ func TestANodeThatNobodyCanDialIsToldFromOneThatIsDown(t *testing.T) {
 	must.Equal(t, linksIn(status), "")
 	must.Equal(t, strings.HasPrefix(status.Nodes[2].Problem, "unreachable"), true)
 }
+
+func TestAWatchHearsOfLargeContentsBesideABrokenLink(t *testing.T) {
+	for _, link := range brokenLinks {
+		t.Run(link.name, func(t *testing.T) {
+			c := newCluster(t, withNodeD)
+			d, writer := c.nodes[3], c.newConfinedClient(applianceID, c.a)
+			w := c.newConfinedClient(applianceID, d).watch(ledgerlock.Head{})
+			c.ends(writer.put("one"), "v1")
+			w.hears("one")
+			link.do(c, c.a.Machine, d.Machine)
+			link.do(c, d.Machine, c.a.Machine)
+			c.ends(writer.put(largeContents), "v2")
+			began := c.Now()
+			heard := c.eventually(func() bool { return slices.Contains(w.told, largeContents) })
+			if took := c.Now() - began; !heard || took > 5*time.Second {
+				t.Errorf("after %v, the watch has heard of the version: %v (%v)", took, heard, w.err)
+			}
+		})
+	}
+}
+
+// A busy client dials the leader's node, or moves there, and small packets let it do that again and again.
+func TestABusyClientSeldomTriesAgainAPathThatDropsLargePackets(t *testing.T) {
+	for _, outward := range []bool{true, false} {
+		c := newCluster(t)
+		k := c.newClientAt(c.b)
+		if outward {
+			c.DropLarge(k.Machine, c.a.Machine, 4000)
+		} else {
+			c.DropLarge(c.a.Machine, k.Machine, 4000)
+		}
+		var stalled, longest time.Duration
+		for version := 1; c.Now() < time.Minute; version++ {
+			began := c.Now()
+			c.ends(k.put(largeContents[:20<<10]), fmt.Sprint("v", version))
+			get(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.Get(ctx, object) })
+			if took := c.Now() - began; took > 200*time.Millisecond {
+				stalled, longest = stalled+took, max(longest, took)
+			}
+			c.RunFor(80 * time.Millisecond)
+		}
+		if stalled > 10*time.Second || longest > 4*time.Second {
+			t.Errorf("in a minute its calls have stalled for %v, and one for %v", stalled, longest)
+		}
+	}
+}
