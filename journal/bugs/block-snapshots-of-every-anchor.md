@@ -1,8 +1,6 @@
 # Block snapshots of the nodes and too many anchors look like a restart
 
-Status: open
-
-Known issue: If the nodes and more anchors than the budget are all put back from snapshots of their block devices or virtual machines, the cluster serves the older history, and can sign `closed` for a commit that it had confirmed. Only a client that holds proof of a lost version exposes that. Keep the anchors on machines that are never snapshotted together.
+Status: fixed
 
 ## Who found it
 
@@ -38,4 +36,9 @@ The same argument covers an anchor's original directory that is put back after i
 
 ## Test
 
-`scenario.TestSnapshotsOfEveryMachineGiveNoSecondVerdict` is expected to fail.
+`scenario.TestSnapshotsOfEveryMachineGiveNoSecondVerdict` was expected to fail.
+
+## How it was closed
+
+The argument above assumes that a cluster must return from a total power cut by itself. At feature level 2 it does not: [only anchors that remember may vouch](../anchors-fill-themselves.md), and otherwise the nodes wait for `resume`.
+`scenario.TestSnapshotsOfEveryMachineGiveNoAnswer` and `TestAnchorsThatKeepTheirMemoryExposeSnapshotsOfEveryDisk` assert it. Until an upgrade is finished, the old rule and this bug stay.

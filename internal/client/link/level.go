@@ -39,8 +39,8 @@ func (p *Pool) UseLevel(ctx context.Context, level uint32) error {
 			change = &pb.MapChange{IfVersion: new(m.Version), Values: pb.LevelValues(level)}
 		}
 		if change != nil {
-			if _, err := p.ChangeMap(ctx, change); err == nil {
-				return nil
+			if m, err := p.ChangeMap(ctx, change); err == nil || m == nil { // A refusal without the map is for an anchor's sake.
+				return err
 			}
 		}
 		// The control group has yet to record the level, or the map has changed meanwhile.

@@ -14,6 +14,8 @@ type Metrics struct {
 	Serving atomic.Bool
 	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE at level 1.
 	Level, Life atomic.Int32
+	// Rank names the life.
+	Rank atomic.Uint64
 	// Outranked counts the lives that have ended because another copy of the anchor took their place.
 	Outranked atomic.Uint64
 	// PeersDown is the number of its peers that did not answer its latest greeting.
@@ -33,6 +35,7 @@ func (m *Metrics) publish(s *server) {
 	m.PeersDown.Store(int32(down))
 	m.Level.Store(int32(s.level()))
 	m.Life.Store(int32(s.mode.state))
+	m.Rank.Store(uint64(s.mode.rank))
 	m.Retired.Store(s.mode.retired)
 	m.Remembers.Store(s.memory.works())
 	m.Serving.Store(s.mode.serves())

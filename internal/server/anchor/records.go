@@ -10,17 +10,15 @@ import (
 
 // handle answers a node's request. The reply may leave only once the state has been saved.
 func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
+	if r.Boot != s.boot.Load() {
+		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_OTHER_BOOT}
+	}
 	if r.Set != nil {
 		s.addressed(r.Set)
 		s.useLevel2()
 	}
-	switch {
-	case r.Boot != s.boot.Load():
-		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_OTHER_BOOT}
-	case s.mode.retired:
-		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_RETIRED}
-	case !s.mode.serves():
-		return &pb.AnchorReply{Tag: r.Tag, Status: pb.AnchorReply_NOT_WARM}
+	if !s.mode.serves() {
+		return s.refusal(r.Tag)
 	}
 	node := s.node(name)
 	if r.Incarnation < node.Claimed || r.Incarnation == node.Claimed && r.Nonce != node.Nonce {
@@ -43,6 +41,18 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 		s.vouch(voucher{name, r.Moves})
 	}
 	return &pb.AnchorReply{Tag: r.Tag}
+}
+
+// refusal says why the anchor serves no node. One that has been replaced also sends the node on.
+func (s *server) refusal(tag uint64) *pb.AnchorReply {
+	if s.mode.retired {
+		return &pb.AnchorReply{Tag: tag, Status: pb.AnchorReply_RETIRED}
+	}
+	reply := &pb.AnchorReply{Tag: tag, Status: pb.AnchorReply_NOT_WARM}
+	if s.state.Set != nil && s.replaced(s.life.Place, s.moves) {
+		reply.Moved = latest(nil, s.state.Set.Anchors)
+	}
+	return reply
 }
 
 // node returns what is stored for a node, which may be nothing yet.

@@ -39,6 +39,9 @@ func (r Replacement) Plan(status *pb.ClusterStatus, m *pb.ClusterMap) (*pb.MapCh
 		if review.Reported && review.Problem == "" {
 			working++
 		}
+		if m.LevelInUse() >= pb.LivesLevel {
+			continue
+		}
 		if reason := r.counts(name, review, m); reason != "" {
 			spent = append(spent, reason)
 		} else if review.OK() {
@@ -59,7 +62,9 @@ func (r Replacement) Plan(status *pb.ClusterStatus, m *pb.ClusterMap) (*pb.MapCh
 	if review := status.ReviewAnchor(m, r.Name); review.Reported && review.Problem == "" && (r.Address == "" || r.Address == address) {
 		return nil, fmt.Errorf("stop %s first: it still serves its nodes at %s", r.Name, address)
 	}
-	change.Values = append(change.Values, &pb.Value{Name: replacedPrefix + r.Name, Data: []byte{1}})
+	if m.LevelInUse() < pb.LivesLevel {
+		change.Values = append(change.Values, &pb.Value{Name: replacedPrefix + r.Name, Data: []byte{1}})
+	}
 	return change, nil
 }
 

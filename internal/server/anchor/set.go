@@ -177,6 +177,7 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	switch {
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
 		l.conn.Close()
+	case s.move(reply.Moved):
 	case reply.Status == pb.AnchorReply_NOT_WARM || reply.Status == pb.AnchorReply_RETIRED:
 		l.refusal = reply.Status
 		s.closeRound()
@@ -186,7 +187,6 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.raiseIncarnation(reply.Claimed + 1)
 	case reply.Tag&confirmTag == confirmTag:
 		s.countConfirmation(l, reply)
-	case s.move(reply.Moved):
 	case reply.Tag == s.round:
 		l.claim = reply
 		s.closeRound()

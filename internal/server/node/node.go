@@ -220,7 +220,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.dismissRemoved(c.Map) // The saved map may have removed this node.
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
-		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
+		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses, Level: n.Map().LevelInUse(),
 		Anchored: n.log.Anchored, Superseded: n.Stop, AskPeers: sync.OnceFunc(func() { n.Goroutines.Go(n.askPeers) }),
 	})
 	n.hosting = hosting.New(hosting.Config{
@@ -246,6 +246,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.Access.FollowMap(latest)
 	n.dismissRemoved(old)
 	n.anchors.Move(latest.Anchors)
+	n.anchors.UseLevel(latest.LevelInUse())
 	n.clients.AnnounceNodes(old, latest)
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)

@@ -65,8 +65,9 @@ type server struct {
 	process           *machine.Process
 	err               error // with which it ended
 
-	moved   pb.Addresses // These are in a node's folder.
-	listens string       // If set, this is where it really is.
+	moved   pb.Addresses  // These are in a node's folder.
+	set     *pb.AnchorSet // This is in an anchor's folder, if that was made for level 2.
+	listens string        // If set, this is where it really is.
 
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
@@ -123,13 +124,24 @@ func (c *cluster) newServer(id pki.Identity, main func(*server, *machine.Process
 // register gives an anchor a new disk, with the first record of each node.
 func (s *server) register(layout *pb.ClusterMap) {
 	s.data = s.cluster.empty()
-	s.Do(s.identity, patience, func(p *machine.Process) { must.Do(anchor.Register(p.Dir(s.disk), layout, s.Name)) })
+	s.Reboot()
+	s.Do(s.identity, patience, func(p *machine.Process) {
+		if layout.LevelInUse() < pb.LivesLevel {
+			must.Do(anchor.Register(p.Dir(s.disk), layout, s.Name))
+		} else {
+			s.set = layout.AnchorSetOf(s.Name)
+			must.Do(anchor.RegisterLevel2(p.Dir(s.disk), layout, s.Name, true))
+		}
+	})
 }
 
 var quiet = slog.New(slog.DiscardHandler)
 
 func serveAnchor(s *server, p *machine.Process) error {
-	return anchor.Serve(p.Context(), anchor.Config{Runtime: p, Listener: p.Listen(s.Name), Dir: p.Dir(s.disk), Logger: quiet})
+	return anchor.Serve(p.Context(), anchor.Config{
+		Name: s.identity.Name, Runtime: p, Network: p, Listener: p.Listen(s.Name), Dir: p.Dir(s.disk), Logger: quiet,
+		Set: s.set, Memory: &anchor.Memory{Dir: p.Dir(s.Memory())},
+	})
 }
 
 // nodeMain runs a node whose log is compacted, and leaves its memory, every few commits.
@@ -203,11 +215,17 @@ func (s *server) kill() {
 	s.store = s.save().store
 }
 
-func (s *server) restart() { s.restore(s.save()) }
+// restart keeps the machine's memory, so an anchor stays warm.
+func (s *server) restart() {
+	s.kill()
+	s.data = s.save()
+	s.start()
+}
 
-// restore starts the server again on a copy of a snapshot.
+// restore reboots the server on a copy of a snapshot.
 func (s *server) restore(d data) {
 	s.process.Kill()
+	s.Reboot()
 	s.data = d.save()
 	s.start()
 }

@@ -329,7 +329,7 @@ func TestALossShowsAnUnnoticedRollbackWhateverARetentionHasDropped(t *testing.T)
 	for head, uncertain := range map[int]bool{3: false, 4: true} {
 		c := newCluster(t, controlOnA, retaining)
 		k, d := c.connected(), c.newDesk()
-		restoreAll := saveAll(c.servers())
+		restoreAll := c.saveForFalseWord()
 		c.ends(k.put("lost"), "v2")
 		restoreAll()
 		c.fill(2, head)
@@ -361,7 +361,7 @@ func (k *client) missed() string {
 func TestAVersionThatAForkReplacedIsReportedAfterTheLoss(t *testing.T) {
 	c := newCluster(t, controlOnA)
 	k, d := c.connected(), c.newDesk()
-	restoreAll := saveAll(c.servers())
+	restoreAll := c.saveForFalseWord()
 	c.ends(k.put("lost"), "v2")
 	c.ends(k.put("lost too"), "v3")
 	restoreAll()
@@ -380,7 +380,7 @@ func TestAClientTakesANewEpochsKeysThoughTheirGenerationIsLower(t *testing.T) {
 	c.fill(1, 1)
 	d := c.newDesk()
 	d.backUp(false)
-	restoreAll := saveAll(c.servers())
+	restoreAll := c.saveForFalseWord()
 	settings := c.change(new(pb.MapChange)).Settings
 	settings.LeastGeneration = 3 * ledger.GenerationGap
 	c.change(&pb.MapChange{Settings: settings})
@@ -400,7 +400,7 @@ func TestAReplicaOfANewEpochWaitsForItsMap(t *testing.T) {
 	c := newCluster(t, controlOnA)
 	k, d := c.connected(), c.newDesk()
 	d.backUp(false)
-	restoreAll := saveAll(c.servers())
+	restoreAll := c.saveForFalseWord()
 	c.ends(k.put("lost"), "v2")
 	restoreAll()
 	_, err := k.head()

@@ -56,6 +56,7 @@ func TestPowerFailsEverywhereOnTheAcknowledgement(t *testing.T) {
 	for last := 7; last <= 70; last += 7 {
 		c.fill(last-6, last)
 		each(c.servers(), (*server).losePower)
+		c.giveWord()
 	}
 	c.holds(70)
 }

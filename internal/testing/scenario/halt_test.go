@@ -20,7 +20,7 @@ func haltedCluster(t *testing.T) (*cluster, ledgerlock.Verdict) {
 	c := newCluster(t)
 	c.fill(1, 1)
 	c.RunFor(moment)
-	restore := saveAll(c.servers())
+	restore := c.saveForFalseWord()
 	k := c.newClient()
 	lost := c.ends(k.put("v2"), "v2")
 	restore()

@@ -21,15 +21,6 @@ func (c *cluster) secondVerdict(id ledgerlock.ID) error {
 	return nil
 }
 
-func TestSnapshotsOfEveryMachineGiveNoSecondVerdict(t *testing.T) {
-	c := newCluster(t)
-	k := c.connected()
-	restoreAll := saveAll(c.servers())
-	confirmed := c.ends(k.put("v2"), "v2")
-	restoreAll()
-	known.Issue(t, "block-snapshots-of-every-anchor", c.secondVerdict(confirmed.ID))
-}
-
 func TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict(t *testing.T) {
 	c, restore := backedUp(t)
 	original := folders{c.layout, c.nodes, c.anchors}

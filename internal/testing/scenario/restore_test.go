@@ -254,6 +254,7 @@ func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
 		c.RunFor(time.Duration(step*step*step) * time.Millisecond)
 		if step%2 == 0 {
 			each(c.servers(), (*server).losePower)
+			c.giveWord()
 		} else {
 			c.nodes[step%3].restore(c.empty())
 		}

@@ -314,7 +314,7 @@ func TestARestoredClusterGoesOnFromItsOwnBackupOrTheOneItCameFrom(t *testing.T) 
 		c.b.restart() // The cluster takes a new date.
 		c.RunFor(patience)
 		c.fill(4, 4)
-		restoreAll, k := saveAll(c.servers()), c.newClient()
+		restoreAll, k := c.saveForFalseWord(), c.newClient()
 		c.ends(k.put("lost"), "v5")
 		restoreAll()
 		_, err := k.head()

@@ -85,6 +85,7 @@ func (c *cluster) eachHasAll(versions int) {
 				s.restore(c.empty())
 			}
 		}
+		c.giveWord()
 		each(c.nodes, func(s *server) { must.Equal(c.t, s.joins(), true) })
 		k := c.newClient()
 		for version := range ledgerlock.Version(versions) {

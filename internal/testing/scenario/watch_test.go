@@ -222,7 +222,7 @@ func TestWatcherExposesARollbackOfEverything(t *testing.T) {
 	c := newCluster(t)
 	w := c.newClient().watch(ledgerlock.Head{})
 	c.fill(1, 1)
-	restore := saveAll(c.servers())
+	restore := c.saveForFalseWord()
 	c.fill(2, 2)
 	w.hears("v1 v2")
 	restore()

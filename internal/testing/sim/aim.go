@@ -17,6 +17,7 @@ const (
 	recordStored  moment = "record stored, anchor answers"
 	claimSent     moment = "claim sent"
 	claimAnswered moment = "claim answered"
+	peerCopied    moment = "anchor sends its state to a peer"
 	joined        moment = "node joins its anchors"
 	restamped     moment = "replica restamps its disk"
 	voteAsked     moment = "vote asked for"
@@ -36,7 +37,7 @@ const (
 )
 
 var allMoments = []moment{
-	logWritten, logSynced, logSynced, recordSent, recordStored, claimSent, claimAnswered, joined, restamped,
+	logWritten, logSynced, logSynced, recordSent, recordStored, claimSent, peerCopied, claimAnswered, joined, restamped,
 	voteAsked, voteGranted, voteGranted, elected, elected, handingOver, entriesSent, acknowledged, acknowledged,
 	repairAsked, logOffered, rowsSent, intentWritten, commitSent, callSent, proofSent, proofSent, keysSent,
 }
@@ -89,6 +90,10 @@ var themes = []theme{
 	{ // clones, and anchors that forget their claims
 		[]string{"node clone", "node restore", "node frames repeated", "anchor restore", "anchor wipe", "anchor kill", "anchor one link cut"},
 		[]moment{claimSent, claimAnswered, joined, recordSent, recordStored, restamped},
+	},
+	{ // anchors that begin new lives while writes are under way, and nodes that depend on them
+		[]string{"anchor restore", "anchor restore of several at once", "anchor wipe", "anchor twin", "anchor power loss", "anchor stream held", "node stream held", "node clone", "node restore"},
+		[]moment{claimAnswered, recordSent, recordStored, recordStored, peerCopied, peerCopied},
 	},
 	{ // repairs that never finish
 		[]string{"node restore", "node log and store from different times", "node power loss", "node kill", "node reset", "node full disk"},

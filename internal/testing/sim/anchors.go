@@ -15,8 +15,10 @@ type anchorSet struct {
 
 // forgetting is what an anchor has cost its set's budget.
 type forgetting struct {
-	newest *program  // once it has been replaced
-	owed   []*member // the nodes that have not written to it since it was restored or replaced
+	newest *program // once it has been replaced
+	// owed are the nodes that have not written to it since it was trusted on a disk that may have forgotten something.
+	// At level 2 a warm life in its place clears them all.
+	owed []*member
 	// unfilled are the nodes that have sent it no record since an admin replaced it.
 	unfilled []*member
 	planned  bool // that replacement went through the command's checks, so the next must know of it
@@ -29,10 +31,19 @@ type forgetting struct {
 func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 	set := new(anchorSet)
 	s.sets = append(s.sets, set)
-	for i := range max(pick(s, 3, 3, 3, 3, 5), 2*s.budget+1) {
+	size, level2 := pick(s, 3, 3, 3, 3, 5), s.current.LevelInUse() >= pb.LivesLevel
+	if level2 && s.Chance(0.15) {
+		size = pick(s, 6, 6, 6, 9)
+	}
+	for i := range max(size, 2*s.budget+1) {
 		m := s.newMember(pki.Identity{Role: pki.Anchor, Name: fmt.Sprint("anchor-", len(s.anchors)+1)}, i, s.runAnchor)
 		m.set, set.anchors, s.anchors = set, append(set.anchors, m), append(s.anchors, m)
 		listed = append(listed, &pb.AnchorInfo{Name: m.Name, Address: m.Name, Set: fmt.Sprint("set-", len(s.sets))})
+	}
+	for _, m := range set.anchors {
+		if m.newestDisk = m.programs[0].data; level2 {
+			m.programs[0].folderSet = pb.NewAnchorSet(listed, uint32(s.budget))
+		}
 	}
 	return listed
 }
@@ -47,8 +58,18 @@ func (set *anchorSet) enrol(node *member) *pb.NodeInfo {
 	return info
 }
 
+// place returns an anchor's index among the ranks, which go by name.
+func (set *anchorSet) place(anchor *member) (place int) {
+	for _, m := range set.anchors {
+		if m.Name < anchor.Name {
+			place++
+		}
+	}
+	return place
+}
+
 // replaced reports whether the program is an anchor whose place another has taken.
-func (p *program) replaced() bool { return p.newest != nil && p.newest != p }
+func (p *program) replaced() bool { return p.newest != nil && p.newest.listensAt() != p.listensAt() }
 
 // forgets charges an anchor's program to the budget.
 func (s *sim) forgets(p *program) {
@@ -56,7 +77,9 @@ func (s *sim) forgets(p *program) {
 		p.lapsed = true
 		s.note("a replaced anchor forgets", "on", p)
 	} else {
-		p.owed = slices.Clone(p.set.nodes)
+		if p.owed = slices.Clone(p.set.nodes); len(p.owed) == 0 {
+			p.newestDisk = p.data // There is nothing to forget.
+		}
 	}
 }
 
@@ -64,6 +87,9 @@ func (s *sim) forgets(p *program) {
 func (s *sim) withinBudget(anchor *member) bool {
 	others := 0
 	for _, m := range anchor.set.anchors {
+		for _, p := range m.programs {
+			s.followLife(p)
+		}
 		if m != anchor && (m.lapsed || len(m.owed) > 0) {
 			others++
 		}

@@ -7,8 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // copies is how a seed restores anchors: by copying files, which they notice, or from snapshots of block devices, which they don't.
@@ -24,28 +23,34 @@ func (s *sim) identify(d *data) anchor.Identify {
 	return func(string) (string, error) { return fmt.Sprint(slices.Index(s.identified, d)), nil }
 }
 
-// refuseCopies follows a restore of every machine. If the anchors can tell, nobody may be served. Then an admin
-// wrongly calls it a move, so that only the clients' proofs are left, as after snapshots of block devices.
-func (s *sim) refuseCopies(stranger *caller, object string) {
-	if !s.copiesFiles {
+// refuseRestored follows a restore of every machine. At level 2, or if the anchors can tell, nobody may be served.
+// Then an admin gives a false word, so that only the clients' proofs are left.
+func (s *sim) refuseRestored(stranger *caller, object string) {
+	if !s.copiesFiles && s.current.LevelInUse() < pb.LivesLevel {
 		return
 	}
-	s.note("every anchor knows that it is a copy")
+	s.note("a cluster that was put back waits", "copies", s.copiesFiles)
 	stranger.within(20*s.election, func(ctx context.Context) {
 		if head, err := stranger.Head(ctx, object); err == nil {
-			s.failf("a cluster that was put back from copies answered %v", head)
+			s.failf("a cluster that was put back answered %v", head)
 		}
 	})
-	for _, p := range s.programs(pki.Anchor) {
-		s.kill(p)
-		p.data.disk.OnSync = nil // the watchers know only the programs
-		admin := s.NewMachine("console").Start(pki.Identity{}, func(process *machine.Process) {
-			_, err := anchor.ConfirmMove(process.Dir(p.data.disk), s.identify(p.data), true)
-			s.log.Info("move confirmed", "on", p, "error", err) // an anchor that no node uses has no record
-		})
-		for admin.Alive() {
-			host.Sleep(context.Background(), stranger.process, s.election/10)
+	s.overruleAnchors(stranger)
+}
+
+// overruleAnchors attests every anchor, whatever its disk holds, until all serve.
+func (s *sim) overruleAnchors(waiting *caller) {
+	liar := s.startAsAdmin("liar", func(c *caller) {
+		for done := false; !done; host.Sleep(context.Background(), c.process, s.election) {
+			caller, listed, reports := s.inspectAnchors(c.process, s.anchors)
+			done = true
+			for i, report := range reports {
+				_, err := caller.Attest(context.Background(), listed[i], &pb.AnchorCall_Attest{Life: report.GetId(), Budget: uint32(s.budget)})
+				done = done && err == nil && (report.GetLevel() < pb.LivesLevel || report.Life.GetState() == pb.AnchorLifeState_LIFE_WARM)
+			}
 		}
-		s.start(p)
+	})
+	for liar.Alive() {
+		host.Sleep(context.Background(), waiting.process, s.election/10)
 	}
 }

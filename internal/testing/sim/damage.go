@@ -50,17 +50,8 @@ func (s *sim) copySlowly(m *member, from *data) {
 	step(0)
 }
 
-// mayForget keeps damage within what the design covers: any client, the nodes that this seed has drawn,
-// and no more anchors at once than the budget. An anchor counts until every node of its set has written to it again.
-func (s *sim) mayForget(m *member) bool {
-	switch m.Role {
-	case pki.Node:
-		return slices.Contains(s.victims, m)
-	case pki.Anchor:
-		return s.withinBudget(m)
-	}
-	return true
-}
+// mayForget keeps damage within what the design covers: any client and any anchor, and the nodes that this seed has drawn.
+func (s *sim) mayForget(m *member) bool { return m.Role != pki.Node || slices.Contains(s.victims, m) }
 
 // replace restarts a program on what change makes of a copy of its disk.
 func (s *sim) replace(p *program, change func(current *data) *data) bool {
@@ -72,13 +63,21 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 	} else {
 		s.powerOff(p)
 	}
+	defer s.startAfter(p, s.downtime())
 	next := change(p.data.copy())
-	p.saved, p.data, p.damaged = append(p.saved, p.data), next, true
-	if p.Role == pki.Anchor {
+	// An anchor is trusted with no admin at level 1, and on init's word. Only as many as the budget may then forget.
+	trusted := p.Role == pki.Anchor && !s.atLevel2(p, next)
+	if trusted && !s.withinBudget(p.member) {
+		return false
+	}
+	if s.replaceData(p, next); trusted {
 		s.forgets(p)
 	}
-	s.startAfter(p, s.downtime())
 	return true
+}
+
+func (s *sim) replaceData(p *program, next *data) {
+	p.saved, p.data, p.damaged = append(p.saved, p.data), next, true
 }
 
 func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }

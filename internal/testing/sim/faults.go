@@ -60,6 +60,8 @@ func allFaults() (all []fault) {
 
 	add("restore", (*sim).restore, node, node, node, anchor, anchor, client)
 	add("restore of every node", (*sim).restoreNodes, node)
+	add("restore of several at once", (*sim).restoreAnchors, anchor)
+	add("twin", (*sim).twin, anchor)
 	add("wipe", (*sim).wipe, node, anchor, client)
 	add("corruption", (*sim).corrupt, node, anchor, client)
 	add("log and store from different times", (*sim).mix, node)

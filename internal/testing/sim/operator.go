@@ -212,10 +212,10 @@ func (s *sim) rollBackEverything(c *caller) {
 	restart(func(i int, p *program) { snapshots[i] = p.data.copy() })
 	c.within(progressBound, func(ctx context.Context) { s.mustCommit(ctx, c, object) })
 	s.blind = true
-	restart(func(i int, p *program) { p.data = snapshots[i] })
+	restart(func(i int, p *program) { p.data = snapshots[i]; p.machine.Reboot() })
 
 	stranger := s.newCaller(c.process, s.appliances[0].credentials, s.NewDisk("empty"))
-	s.refuseCopies(stranger, object)
+	s.refuseRestored(stranger, object)
 	if s.Chance(0.5) { // the chain forks, and is as long as before
 		stranger.within(progressBound, func(ctx context.Context) { s.mustCommit(ctx, stranger, object) })
 	}
@@ -225,6 +225,8 @@ func (s *sim) rollBackEverything(c *caller) {
 				s.failf("a rolled-back shard answered %v, %v", head, err)
 			}
 		})
-		restart(func(int, *program) {})
+		if restart(func(int, *program) {}); !s.anchorsRemember {
+			s.overruleAnchors(asker)
+		}
 	}
 }

@@ -33,6 +33,7 @@ type member struct {
 	heldDown            bool            // it stays down through an admin's change
 	leftWith            seal.RootKeys   // of a node that had left the cluster when the others' root keys changed
 	forgetting
+	truth
 }
 
 // program is a member installed on a machine, under a supervisor that starts it again whenever it ends.
@@ -43,6 +44,9 @@ type program struct {
 	process *machine.Process // the latest; nil before the first
 	removed bool
 	address string // if it is not the member's name
+	// folderSet is in the folder of an anchor that was made for level 2.
+	folderSet *pb.AnchorSet
+	metrics   *anchor.Metrics // of an anchor, while it runs
 	// finished is set once an appliance has ended its calls, and committed after the storm.
 	finished bool
 	seen     // by the watchers, of the latest process
@@ -128,6 +132,8 @@ func (s *sim) replicaFailed(p *program, process *machine.Process, err error) {
 
 // kill ends the process at once. What it wrote stays, synced or not.
 func (s *sim) kill(p *program) {
+	s.followLife(p)
+	p.metrics = nil
 	if p.alive() {
 		p.process.Kill()
 		p.data.detachStore(true)
@@ -136,6 +142,9 @@ func (s *sim) kill(p *program) {
 
 // powerOff ends every process that uses the program's disk, and loses some of what was not synced.
 func (s *sim) powerOff(p *program) {
+	s.followLife(p)
+	p.metrics = nil
+	p.machine.Reboot()
 	for _, other := range p.programs {
 		if other.data == p.data && other.alive() {
 			other.process.PowerOff()
@@ -148,7 +157,13 @@ func (s *sim) powerOff(p *program) {
 
 func (s *sim) runAnchor(p *program) error {
 	process := p.process
+	var memory *anchor.Memory
+	if s.anchorsRemember {
+		memory = &anchor.Memory{Dir: process.Dir(p.machine.Memory())}
+	}
+	p.metrics = new(anchor.Metrics)
 	return anchor.Serve(process.Context(), anchor.Config{
+		Name: p.Name, Network: process, Timeout: 4 * s.election, Memory: memory, Set: p.folderSet, Metrics: p.metrics,
 		Runtime: process, Listener: process.Listen(p.listensAt()), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
 		Identify: s.identify(p.data),
 	})

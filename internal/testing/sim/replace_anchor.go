@@ -39,6 +39,7 @@ func (a reshaper) planReplacement(m *member) *pb.MapChange {
 	a.change(nil)
 	spent := 0
 	for _, other := range m.set.anchors {
+		s.followLife(other.inPlace()[0])
 		i := slices.IndexFunc(other.unfilled, func(node *member) bool { return s.current.NodeNamed(node.Name) != nil })
 		if i < 0 {
 			continue
@@ -52,7 +53,7 @@ func (a reshaper) planReplacement(m *member) *pb.MapChange {
 	}
 	change, err := anchor.Replacement{Name: m.Name, Address: "elsewhere"}.Plan(status, s.current)
 	switch {
-	case spent < s.budget:
+	case spent < s.budget || s.current.LevelInUse() >= pb.LivesLevel:
 	case err == nil:
 		s.failf("%s may be replaced, although %d other anchors of its set have yet to be filled", m.Name, spent)
 	default:
@@ -64,10 +65,10 @@ func (a reshaper) planReplacement(m *member) *pb.MapChange {
 // moveAnchor starts an empty one at another address. The old process lives on, answers whoever dials it, and may forget.
 func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 	s := a.sim
-	if !s.mayForget(m) || len(m.programs) > 2 {
+	if !s.withinBudget(m) || len(m.programs) > 2 || len(m.inPlace()) > 1 {
 		return false
 	}
-	m.lapsed = m.lapsed || len(m.owed) > 0 // it has forgotten something, and no node will ever tell it again
+	m.lapsed = m.lapsed || len(m.owed) > 0 && !s.atLevel2(m.inPlace()[0], m.inPlace()[0].data) // it has forgotten something, and no node will ever tell it again
 	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
 	p.address = p.machine.Name
 	if s.Chance(0.2) { // back to a process that has been running all along
@@ -75,6 +76,11 @@ func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 			s.remove(p)
 			p = old
 		}
+	}
+	if s.current.LevelInUse() >= pb.LivesLevel && p.process == nil {
+		next := s.current.AnchorSetOf(m.Name)
+		next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.address, Moves: s.current.Anchor(m.Name).Moves + 1}
+		p.folderSet = next
 	}
 	m.newest, m.unfilled, m.planned = p, slices.Clone(m.set.nodes), values != nil
 	s.forgets(p)

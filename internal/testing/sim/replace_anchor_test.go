@@ -10,6 +10,7 @@ func TestTheBudgetHoldsWhileANodeStaysDown(t *testing.T) {
 		t.Run(fmt.Sprint("budget-", budget), func(t *testing.T) {
 			s := newSim(t, 1, nil)
 			s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes = 3, 3, 1, budget, false
+			s.beingUpgraded = true
 			s.begin()
 			s.RunFor(10 * s.election)
 			s.holdDown(s.nodes[2])

@@ -31,6 +31,8 @@ type shape struct {
 	minContents, maxContents   int
 	retention                  time.Duration // of replaced contents; 0 is for ever
 	reshapes, splitsWithGrowth bool
+	beingUpgraded              bool          // It starts at level 1.
+	anchorsRemember            bool          // through a restart of their processes
 	keepHistory                time.Duration // the history retention; 0 is for ever
 }
 
@@ -58,7 +60,8 @@ func (s *sim) drawShape() {
 	}
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
-	s.copiesFiles = s.Chance(0.5)
+	s.copiesFiles, s.anchorsRemember = s.Chance(0.5), s.Chance(0.8)
+	s.beingUpgraded = s.Chance(0.4)
 	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 4, 16)
 	if conn := pick(s, 0, 3<<10, 8<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
 		s.limits = frontend.Limits{Conn: conn, Name: conn * pick(s, 1, 2), Node: conn * pick(s, 2, 8), Floor: 3 << 10, Stall: s.elections(40, 200)}
@@ -86,9 +89,10 @@ func (s *sim) build() {
 		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
 	}}
 	s.retain(s.cluster.Settings)
-	if s.cluster.Values = pb.LevelValues(pb.PreviousLevel); s.Chance(0.5) {
+	if s.cluster.Values = pb.LevelValues(pb.PreviousLevel); !s.beingUpgraded {
 		s.cluster.Values = pb.FirstValues()
 	}
+	s.current = s.cluster
 	for range s.setCount {
 		s.cluster.Anchors = append(s.cluster.Anchors, s.newAnchorSet()...)
 	}
@@ -99,7 +103,6 @@ func (s *sim) build() {
 		s.cluster.Nodes = append(s.cluster.Nodes, s.sets[i%s.setCount].enrol(m))
 	}
 	s.cluster.Shards = control.Place(s.cluster.Nodes, s.shards, s.replicas)
-	s.current = s.cluster
 	for i := range s.applianceCount {
 		m := s.newMember(pki.Identity{Role: pki.Client, Name: fmt.Sprint("appliance-", i+1), Write: []string{objectPrefix}}, i, s.runAppliance)
 		m.credentials = s.issue(m.Identity)
@@ -108,7 +111,12 @@ func (s *sim) build() {
 
 	registrar := s.NewMachine("init").Start(pki.Identity{}, func(p *machine.Process) {
 		for _, m := range s.anchors {
-			s.must(anchor.Register(p.Dir(m.programs[0].data.disk), s.cluster, m.Name))
+			dir := p.Dir(m.programs[0].data.disk)
+			if m.programs[0].folderSet != nil {
+				s.must(anchor.RegisterLevel2(dir, s.cluster, m.Name, true))
+			} else {
+				s.must(anchor.Register(dir, s.cluster, m.Name))
+			}
 		}
 	})
 	s.RunUntil(time.Minute, func() bool { return !registrar.Alive() })

@@ -1,7 +1,7 @@
 // Package sim runs the real client, node and anchor on simulated machines, under faults that a seed draws.
 //
 // A run draws a cluster (shape.go, anchors.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
-// while faults strike (faults.go, damage.go, replay.go), many of them in the protocol's narrow windows (aim.go).
+// while faults strike (faults.go, damage.go, lives.go, replay.go), many of them in the protocol's narrow windows (aim.go).
 // Then the faults stop, the cluster must recover, and the history must pass the checker (operator.go).
 // All along, watchers check the protocol's rules from outside, by its frames and disks (tap.go, watch_*.go).
 package sim
@@ -85,6 +85,7 @@ func (s *sim) begin() {
 	s.log.Info("shape", "drawn", fmt.Sprintf("%+v", s.shape))
 	s.build()
 	s.startWatchers()
+	s.startWarden()
 	for _, m := range s.members() {
 		s.startAfter(m.programs[0], s.Between(time.Microsecond, s.election/2))
 	}

@@ -43,6 +43,7 @@ func (s *sim) startWatchers() {
 type link struct {
 	purpose pb.Hello_Purpose
 	writes  map[uint64]recordWrite // to an anchor, by tag
+	life    *pb.AnchorLife         // as the anchor last described it
 	claims  []claim                // that it has yet to answer
 	shard   uint32                 // of a transfer
 	heir    uint32                 // that asks its parent for one
@@ -60,7 +61,7 @@ func (s *sim) tap(out *machine.Pipe) {
 		if group, _ := binary.Uvarint(frame); group == peer.HealthGroup {
 			return // It carries no promise, and so many would crowd out the frames that are worth repeating.
 		}
-		if l.purpose != pb.Hello_TRANSFER && len(frame) > 0 && !s.calm && !testsLink(dialer, l, frame) {
+		if l.purpose != pb.Hello_TRANSFER && l.purpose != pb.Hello_ANCHOR_ADMIN && l.purpose != pb.Hello_ANCHOR_PEER && len(frame) > 0 && !s.calm && !testsLink(dialer, l, frame) {
 			s.recorded = append(s.recorded, recording{dialer.member, listener.member, l.purpose, frame})
 		}
 		switch at := (scene{dialer, listener, out}); l.purpose {
@@ -82,6 +83,10 @@ func (s *sim) tap(out *machine.Pipe) {
 		switch at := (scene{listener, dialer, out.Back}); l.purpose {
 		case pb.Hello_ANCHOR:
 			s.anchorReply(at, l, decode[pb.AnchorReply](s, frame))
+		case pb.Hello_ANCHOR_PEER:
+			if len(decode[pb.AnchorGreeting](s, frame).Nodes) > 0 {
+				s.reach(peerCopied, at)
+			}
 		case pb.Hello_TRANSFER:
 			s.transfer(at, l, decode[pb.Transfer](s, frame))
 		case pb.Hello_REQUESTS:
@@ -140,6 +145,8 @@ func (s *sim) synced(process *machine.Process, durable bool) {
 		s.reach(logSynced, at)
 	case p.Role == pki.Node:
 		s.reach(logWritten, at)
+	case p.Role == pki.Anchor:
+		s.followLife(p)
 	case p.Role == pki.Client && durable:
 		p.keepDurable()
 	case p.Role == pki.Client:

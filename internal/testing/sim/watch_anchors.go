@@ -15,6 +15,7 @@ import (
 //   - a node uses only its own set;
 //   - a promise leaves for an anchor only after the node's own fsync;
 //   - an anchor acknowledges a record only once that is durable on its disk, and never goes back on it;
+//   - at level 2 only a warm life answers, and a record is anchored only by answers of which none outranks another;
 //   - a node writes to an anchor only after a sufficient round of claims that began after that anchor did;
 //   - a node's incarnations form one history: each starts from all that the earlier ones ever anchor.
 type anchorWatcher struct {
@@ -26,7 +27,7 @@ type incarnation struct {
 	number uint64
 	data   *data
 	first  *pb.Record
-	stored []*pb.Record // the newest that each anchor has acknowledged
+	stored []acknowledgement // of records that are not anchored yet
 	// anchored is the newest that a majority has acknowledged, or nil.
 	anchored *pb.Record
 }
@@ -86,7 +87,7 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		return
 	}
 	if node.incarnation == nil || node.incarnation.number != request.Incarnation {
-		node.incarnation = &incarnation{request.Incarnation, node.data, record, make([]*pb.Record, len(node.set.anchors)), nil}
+		node.incarnation = &incarnation{request.Incarnation, node.data, record, nil, nil}
 		s.incarnations[node.index] = append(s.incarnations[node.index], node.incarnation)
 	}
 	s.checkAdmitted(at)
@@ -162,28 +163,16 @@ func (p *program) hasOnDisk(stamp *pb.Stamp) bool {
 
 // holdsDurably looks in the durable bytes of an anchor's files for a node's record, or a later one.
 func (p *program) holdsDurably(node string, version *pb.Stamp) bool {
-	const header = 12 // a checksum, the length and the format
-	for _, name := range []string{"promises-0", "promises-1"} {
-		file, state := p.data.disk.Durable(name), new(pb.AnchorState)
-		if len(file) < header {
-			continue
-		}
-		if end := header + int(binary.BigEndian.Uint32(file[4:])); end > len(file) || state.UnmarshalVT(file[header:end]) != nil {
-			continue
-		}
-		if slices.ContainsFunc(state.Nodes, func(n *pb.AnchorState_Node) bool {
-			return n.Name == node && n.Record.GetVersion().Compare(version) >= 0
-		}) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(newestState(p.data).Nodes, func(n *pb.AnchorState_Node) bool {
+		return n.Name == node && n.Record.GetVersion().Compare(version) >= 0
+	})
 }
 
 func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	anchor, node := at.actor, at.other
 	w, isWrite := l.writes[reply.Tag]
 	delete(l.writes, reply.Tag)
+	l.life = cmp.Or(reply.Life, l.life)
 	var c claim
 	if !isWrite {
 		c, l.claims = l.claims[0], l.claims[1:]
@@ -191,6 +180,9 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	if reply.Status != pb.AnchorReply_OK {
 		s.counts["anchor answers "+reply.Status.String()]++
 		return
+	}
+	if l.life != nil && l.life.State != pb.AnchorLifeState_LIFE_WARM {
+		s.failf("%s answered %s in the life {%v}", anchor, node, l.life)
 	}
 	if c.confirm {
 		if node.confirmed == nil {
@@ -222,15 +214,15 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
 		anchor.data.acknowledged[node.member] = w.record.Version
 	}
-	if !anchor.replaced() {
-		anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead })
+	if !anchor.replaced() && l.life == nil {
+		if anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead }); len(anchor.owed) == 0 {
+			anchor.newestDisk = anchor.data
+		}
 	}
-	if w.record.Version.Compare(w.stored[anchor.index].GetVersion()) > 0 {
-		w.stored[anchor.index] = w.record
-	}
-	byVersion := func(a, b *pb.Record) int { return a.GetVersion().Compare(b.GetVersion()) }
-	majority := slices.SortedFunc(slices.Values(w.stored), byVersion)[len(w.stored)/2]
-	if byVersion(majority, w.anchored) <= 0 {
+	w.stored = append(w.stored, acknowledgement{node.set.place(anchor.member), w.record, l.life})
+	w.stored = slices.DeleteFunc(w.stored, func(a acknowledgement) bool { return a.record.Version.Compare(w.anchored.GetVersion()) <= 0 })
+	majority := newestAnchored(w.stored, len(node.set.anchors))
+	if majority == nil {
 		s.reach(recordStored, at)
 		return
 	}

@@ -1,0 +1,95 @@
+package scenario
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// giveWord attests every anchor, as resume does, but with no look at the evidence. So the word may be false.
+func (c *cluster) giveWord() {
+	c.RunFor(moment)
+	c.NewMachine("console").Do(pki.Identity{Role: pki.Admin, Name: "admin"}, patience, func(p *machine.Process) {
+		caller := anchoradmin.Caller{Runtime: p, Network: p, Timeout: time.Second}
+		each(c.anchors, func(s *server) {
+			info := &pb.AnchorInfo{Name: s.identity.Name, Address: s.Name}
+			report := must.Get(caller.Inspect(p.Context(), info))
+			must.Get(caller.Attest(p.Context(), info, &pb.AnchorCall_Attest{Life: report.Id, Budget: c.layout.Settings.AnchorBudget}))
+		})
+	})
+}
+
+// saveForFalseWord takes a snapshot of every machine. The result restores them, and an admin then says that nothing was put back.
+func (c *cluster) saveForFalseWord() (rollBack func()) {
+	restore := saveAll(c.servers())
+	return func() {
+		restore()
+		c.giveWord()
+	}
+}
+
+func TestSnapshotsOfEveryMachineGiveNoAnswer(t *testing.T) {
+	c := newCluster(t)
+	k := c.connected()
+	restoreAll := saveAll(c.servers())
+	confirmed := c.ends(k.put("v2"), "v2")
+	putNewestBack := saveAll(c.servers())
+	restoreAll()
+	c.ends(c.newClient().resolve(confirmed.ID), "unknown")
+	_, err := c.newClient().head()
+	must.Equal(t, err != nil, true)
+
+	putNewestBack()
+	c.giveWord()
+	c.ends(c.newClient().resolve(confirmed.ID), "v2")
+}
+
+func TestAnchorsThatKeepTheirMemoryExposeSnapshotsOfEveryDisk(t *testing.T) {
+	c := newCluster(t)
+	k := c.connected()
+	saved := map[*server]data{}
+	each(c.servers(), func(s *server) { saved[s] = s.save() })
+	confirmed := c.ends(k.put("v2"), "v2")
+	putNodesBack := saveAll(c.nodes)
+	each(c.servers(), (*server).kill)
+	each(c.servers(), func(s *server) { s.data = saved[s]; s.start() })
+	c.ends(c.newClient().resolve(confirmed.ID), "unknown")
+
+	putNodesBack()
+	c.ends(c.newClient().resolve(confirmed.ID), "v2")
+}
+
+// The node that takes the admin's call gets the anchors ready, so commits go on, and no word is needed.
+func TestFinishingAnUpgradeMakesTheAnchorsWarm(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	c.fill(1, 1)
+	officer := c.officer()
+	finish := func(ctx context.Context) (err, _ error) {
+		_, err = officer.Admin().FinishUpgrade(ctx)
+		return err, nil
+	}
+	heal := c.anchors[0].part(c.anchors[1])
+	must.Fail(t, get(officer, finish), "anchors must be able to dial each other")
+	each(c.servers(), (*server).losePower)
+	c.fill(2, 2)
+
+	heal()
+	restoreAnchors := saveAll(c.anchors)
+	must.Do(get(officer, finish))
+	c.fill(3, 3)
+	each(c.nodes, (*server).kill)
+	each(c.anchors, func(s *server) {
+		s.restore(c.empty())
+		c.RunFor(3 * time.Second)
+	})
+	each(c.nodes, (*server).start)
+	c.holds(3)
+	restoreAnchors()
+	c.ends(c.newClient().put("v4"), "unknown")
+}
