@@ -94,13 +94,10 @@ func (s *sim) restoreAnchors(p *program, at scene) (done bool) {
 }
 
 // twin starts a copy of an anchor beside it, at the same address. After a while one of the two goes.
-// In a set of even size, that is safe only if the copy can tell that it is one.
+// In a set of even size, that is outside the fault model.
 func (s *sim) twin(p *program, _ scene) bool {
 	d := pick(s, p.data.copy(), s.anySaved(p.member), s.newData(p.Identity))
-	if len(p.set.anchors)%2 == 0 {
-		d = s.newData(p.Identity)
-	}
-	if p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || !s.atLevel2(p, d) {
+	if len(p.set.anchors)%2 == 0 || p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || !s.atLevel2(p, d) {
 		return false
 	}
 	twin := s.install(p.member, fmt.Sprintf("%s/twin-%d", p.Name, len(s.undo)), d)

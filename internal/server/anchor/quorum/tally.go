@@ -82,10 +82,12 @@ func (t *Tally) Counts(place int) bool { return t.votes[place].state == Warm }
 func (t *Tally) intact() int {
 	var warm, attested, budget int
 	for _, v := range t.votes {
-		if v.state == Warm {
+		switch v.state {
+		case Warm:
 			warm++
-		} else if v.state == Attested {
+		case Attested:
 			attested, budget = attested+1, max(budget, int(v.budget))
+		default:
 		}
 	}
 	return warm + attested - min(attested, budget)
