@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
@@ -41,7 +42,7 @@ func (a *API) startLevel2(c *frontend.Call, change *pb.MapChange) {
 		}
 	}
 	reply := await(change)
-	if m = reply.Control.GetMap(); m.LevelInUse() >= pb.LivesLevel {
+	if m = cmp.Or(reply.Control.GetMap(), a.Map()); m.LevelInUse() >= pb.LivesLevel {
 		if err := anchors.FinishUpgrade(a.Ctx, m); err != nil {
 			a.Logger.Warn("an anchor has yet to hear of feature level 2, and will from its nodes or its peers", "error", err)
 		}

@@ -256,3 +256,11 @@ func TestAnAnchorWaitsForRoomOnItsDisk(t *testing.T) {
 	r.become(warm, s)
 	r.life(2, 3, 1)
 }
+
+func TestInitsWordIsUsedUp(t *testing.T) {
+	r := newLevel2Rig(t, 3)
+	r.reboot(r.anchors...)
+	r.become(warm, r.anchors...)
+	r.reboot(r.anchors...)
+	r.stay(cold, r.anchors...)
+}
