@@ -109,15 +109,15 @@ func (s *Set) explainWaitAtLevel1(usable int) string {
 	withOneMore := tally{now.replies + 1, now.suspects + 1, now.copies, now.empty + 1}
 	switch {
 	case len(copies) > s.Budget:
-		return fmt.Sprintf("%s run on copies of their data, which may be old. If one was only moved, stop it and run: ledgerlock anchor confirm-move FOLDER. "+
-			"If they were restored, put back their newest data and confirm that, or see: ledgerlock restore --help", strings.Join(copies, ", "))
+		return fmt.Sprintf("%s run on copies of their data, which may be old. If they were only moved, run: ledgerlock resume --moved. "+
+			"If they were restored, first put back their newest data, or see: ledgerlock restore --help", strings.Join(copies, ", "))
 	case len(lost) > s.Budget && len(down) == 0:
 		return fmt.Sprintf("its record is lost on %s, which is more than anchor_budget allows. Put back their data, or remove this node, "+
 			"or see: ledgerlock restore --help", strings.Join(lost, ", "))
 	case len(down) == 0:
 		return count
 	case len(lost) < s.Budget && now.replies+len(down) == len(s.links) && withOneMore.sufficient(len(s.links), s.Budget):
-		return fmt.Sprintf("%s. Start %s. If it is gone for good, and no other anchor was emptied or restored, run: ledgerlock anchor replace %[2]s --others-intact", count, down[0])
+		return fmt.Sprintf("%s. Start %s. If it is gone for good, and no other anchor was emptied or restored, start its folder with an empty data/ at its old address", count, down[0])
 	}
 	return fmt.Sprintf("%s. Start %s", count, strings.Join(down, ", "))
 }

@@ -1,12 +1,10 @@
 package anchor
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -84,40 +82,4 @@ func (s *server) prepare(call *pb.AnchorCall_Prepare) error {
 	s.addressed(call.Set)
 	s.life.Attest(uint8(call.Set.Budget))
 	return nil
-}
-
-// ConfirmMove takes an admin's word that the directory of a stopped anchor holds all that the anchor ever stored, though it is a copy.
-// That covers the latest copying, or with earlier set, every one. It returns the nodes whose records are still marked.
-func ConfirmMove(dir host.Dir, identify Identify, earlier bool) (marked []string, err error) {
-	d, err := openDisk(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer d.close()
-	if d.state.Level >= pb.LivesLevel {
-		return nil, errors.New("at feature level 2, start the anchor. If its nodes then wait, run: ledgerlock resume --moved")
-	}
-	if !slices.ContainsFunc(d.state.Nodes, func(n *pb.AnchorState_Node) bool { return n.Record != nil }) {
-		return nil, errors.New("it holds no record, so it can't be the anchor's data")
-	}
-	w := &witness{dir: dir, identify: identify, disk: d}
-	found, err := w.judge(d.state)
-	if err != nil {
-		return nil, err
-	}
-	if err := w.replace(); err != nil {
-		return nil, err
-	}
-	for _, node := range d.state.Nodes {
-		if earlier {
-			node.Copies = 0
-		} else if found == pb.DiskEvidence_DISK_OWN && d.state.UnconfirmedCopy && node.Copies > 0 {
-			node.Copies--
-		}
-		if node.Copies > 0 {
-			marked = append(marked, node.Name)
-		}
-	}
-	d.state.UnconfirmedCopy, d.state.Witnessed = false, true
-	return marked, d.save()
 }

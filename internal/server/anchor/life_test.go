@@ -264,3 +264,13 @@ func TestInitsWordIsUsedUp(t *testing.T) {
 	r.reboot(r.anchors...)
 	r.stay(cold, r.anchors...)
 }
+
+func TestAnUnreadableWitnessIsKeptAsEvidence(t *testing.T) {
+	r := newWarmRig(t, 3)
+	s := r.anchors[0]
+	s.disk, s.badReads = s.disk.Copy(), map[string]int{"witness": 2}
+	r.reboot(r.anchors...)
+	r.stay(cold, s)
+	r.restart(s, s.disk)
+	must.Equal(t, r.inspect(s).Life.Disk, pb.DiskEvidence_DISK_COPY)
+}

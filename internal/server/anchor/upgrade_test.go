@@ -97,11 +97,13 @@ func TestAnEmptiedAnchorWithAnOldFolderLearnsItsSetFromItsPeers(t *testing.T) {
 	r.life(1, 2)
 }
 
-func TestAtLevel1TheWordConfirmsAMove(t *testing.T) {
+func TestAtLevel1TheWordConfirmsOneMove(t *testing.T) {
 	r := newWitnessedRig(t, 3)
 	r.copyAnchors(r.anchors...)
 	n := r.start()
 	must.Equal(t, n.joins(), false)
 	r.giveWord(1, r.anchors...)
-	n.joinsWith(1)
+	n.joinsWith(1).crash()
+	r.copyAnchors(r.anchors...)
+	r.waits("resume --moved")
 }

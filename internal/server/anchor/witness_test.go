@@ -43,15 +43,6 @@ func (r *rig) copyAnchors(anchors ...*server) {
 	}
 }
 
-func (r *rig) confirmMove(s *server, earlier bool) (marked []string) {
-	s.process.Kill()
-	s.Do(pki.Identity{}, patience, func(p *machine.Process) {
-		marked = must.Get(anchor.ConfirmMove(p.Dir(s.disk), r.identify(s.disk), earlier))
-	})
-	r.restart(s, s.disk)
-	return marked
-}
-
 // waits requires that a new start of the node does not join, and that its status says why.
 func (r *rig) waits(reason string) {
 	r.t.Helper()
@@ -131,29 +122,6 @@ func TestEmptyAnchorsCountAgainstTheBudget(t *testing.T) {
 		}
 		r.waits("its record is lost on anchor-0, anchor-1")
 	}
-}
-
-func TestAConfirmedMoveHoldsForThatCopyOnly(t *testing.T) {
-	r := newWitnessedRig(t, 1)
-	s := r.anchors[0]
-	r.copyAnchors(s)
-	r.waits("confirm-move")
-	must.Equal(t, len(r.confirmMove(s, false)), 0)
-	r.life(1, 2)
-
-	s.process.Kill()
-	s.disk = s.disk.Copy()
-	must.Equal(t, len(r.confirmMove(s, false)), 0) // before its first start
-	r.copyAnchors(s)
-	r.waits("confirm-move")
-
-	r.copyAnchors(s)
-	for range 2 {
-		must.Equal(t, len(r.confirmMove(s, false)), 1)
-	}
-	r.waits("confirm-move")
-	must.Equal(t, len(r.confirmMove(s, true)), 0)
-	r.life(2, 3)
 }
 
 func TestALossOfPowerLeavesNoMark(t *testing.T) {

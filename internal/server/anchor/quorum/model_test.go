@@ -326,10 +326,10 @@ func (m *model) giveWord(w, to *world) {
 	news, count := false, 0
 	for i := range m.anchors + m.twins {
 		a := &to.anchors[i]
-		if !a.Filling() {
+		if a.State == 0 || a.State == Warm {
 			continue
 		}
-		if copied := m.twinOf(w, i) >= 0 && m.flaw != freshCopy; (copied || a.putBack && !a.covered) && !doubtful[a.Place] {
+		if copied := a.Filling() && m.twinOf(w, i) >= 0 && m.flaw != freshCopy; (copied || a.putBack && !a.covered) && !doubtful[a.Place] {
 			doubtful[a.Place] = true
 			count++
 		}
