@@ -145,7 +145,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Open bugs
 
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
-- [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
@@ -198,6 +197,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [backup-with-fast-clock-cannot-be-restored](bugs/backup-with-fast-clock-cannot-be-restored.md): A backup taken on a fast clock could not be restored.
 - [bad-sector-on-leader-hangs-reads](bugs/bad-sector-on-leader-hangs-reads.md): A bad sector on the leader made an object unreadable until the next scrub.
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
+- [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.

@@ -221,7 +221,7 @@ func (c *cluster) sendAfter(delay time.Duration, as pki.Identity, to *server, re
 			return
 		}
 		for reply := new(pb.Reply); e.reply == nil && conn.Receive(reply, transport.MaxFrame) == nil; reply = new(pb.Reply) {
-			if reply.Nodes == nil { // A notice of new nodes may come first.
+			if reply.Nodes == nil && !reply.WantsProofs { // A notice may come first.
 				e.reply = reply
 			}
 		}

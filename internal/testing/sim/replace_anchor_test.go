@@ -10,7 +10,7 @@ func TestTheBudgetHoldsWhileANodeStaysDown(t *testing.T) {
 		t.Run(fmt.Sprint("budget-", budget), func(t *testing.T) {
 			s := newSim(t, 1, nil)
 			s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes = 3, 3, 1, budget, false
-			s.beingUpgraded = true
+			s.beingUpgraded, s.neverFinished = true, true
 			s.begin()
 			s.RunFor(10 * s.election)
 			s.holdDown(s.nodes[2])
@@ -22,4 +22,21 @@ func TestTheBudgetHoldsWhileANodeStaysDown(t *testing.T) {
 			s.finish()
 		})
 	}
+}
+
+func TestEveryAnchorIsReplacedWhileANodeStaysDown(t *testing.T) {
+	s := newSim(t, 1, nil)
+	s.nodeCount, s.replicas, s.setCount, s.reshapes, s.beingUpgraded = 3, 3, 1, false, false
+	s.begin()
+	s.RunFor(10 * s.election)
+	s.holdDown(s.nodes[2])
+	for _, m := range s.anchors {
+		s.RunFor(10 * s.election)
+		s.does(func(a reshaper) {
+			if a.planReplacement(m) == nil || !a.moveAnchor(m, nil) {
+				t.Errorf("%s can't be replaced", m.Name)
+			}
+		})
+	}
+	s.finish()
 }

@@ -32,6 +32,7 @@ type shape struct {
 	retention                  time.Duration // of replaced contents; 0 is for ever
 	reshapes, splitsWithGrowth bool
 	beingUpgraded              bool          // It starts at level 1.
+	neverFinished              bool          // It stays there.
 	anchorsRemember            bool          // through a restart of their processes
 	keepHistory                time.Duration // the history retention; 0 is for ever
 }

@@ -235,7 +235,7 @@ func (s *sim) startAdmin() {
 			c.within(s.elections(1, 10), func(ctx context.Context) {
 				if s.Chance(0.4) {
 					_, _ = c.Status(ctx)
-				} else if s.Chance(0.15) {
+				} else if s.Chance(0.15) && !s.neverFinished {
 					_, err := c.library.Admin().FinishUpgrade(ctx)
 					s.note("upgrades finished", "error", err)
 				} else if s.Chance(0.6) {
