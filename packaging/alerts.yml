@@ -105,6 +105,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.machine }} has {{ $value | humanizePercentage }} of its disk left, and is running out."
+      - alert: LedgerlockDiskInodes
+        # A node refuses commits below a quarter of its inodes, or below 4,096 if that is fewer.
+        expr: |
+          ledgerlock_disk_free_inodes / ledgerlock_disk_inodes < 0.1
+          or ledgerlock_disk_free_inodes / ledgerlock_disk_inodes < 0.4 and ledgerlock_disk_free_inodes < 8192
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.machine }} has {{ $value | humanizePercentage }} of its inodes left, and is running out."
       - alert: LedgerlockCertificateExpiring
         expr: ledgerlock_certificate_expiry_time_seconds - time() < 30 * 86400
         labels: {severity: warning}

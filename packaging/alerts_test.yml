@@ -201,6 +201,19 @@ tests:
           - {value: 1, labels: '{alertname="LedgerlockDiskSpace", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockShardOutOfSpace", shard="1"}'}
 
+  - name: inodes run out beside plenty of bytes
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_disk_inodes{machine="small"}', values: 16000x10}
+      - {series: 'ledgerlock_disk_free_inodes{machine="small"}', values: 4500x10}
+      - {series: 'ledgerlock_disk_inodes{machine="roomy"}', values: 1000000x10}
+      - {series: 'ledgerlock_disk_free_inodes{machine="roomy"}', values: 200000x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockDiskInodes", machine="small"}'}
+
   - name: a long split
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -28,6 +29,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if size, free := c.diskSpace(); size > 0 {
 		s.gauge("disk_size_bytes", "The size of the data directory's file system.", float64(size))
 		s.gauge("disk_free_bytes", "The space left on it.", float64(free))
+	}
+	if space := host.SpaceOf(c.dataDir); space.Inodes > 0 {
+		s.gauge("disk_inodes", "The files that the file system can hold, if it has a limit.", float64(space.Inodes))
+		s.gauge("disk_free_inodes", "How many more it can hold.", float64(space.FreeInodes))
 	}
 	if identity.Role == pki.Anchor {
 		s.anchor(&c.Anchor)
