@@ -22,7 +22,7 @@ func ForAdmin(c *frontend.Call) bool {
 	return c.Request.ForAdmin
 }
 
-// HideAlarm is called where a reply is made, and where a forwarded one arrives, since either node may be of the first release.
+// HideAlarm takes the alarm out of a reply that is being made, unless it is for an admin.
 func HideAlarm(c *frontend.Call, reply *pb.Reply) {
 	if reply.Status == pb.Reply_HALTED && !ForAdmin(c) {
 		reply.Detail = publicAlarm

@@ -9,7 +9,7 @@ import (
 // reportLife is how long a report counts, in election time-outs.
 const reportLife = 3
 
-// Condition is what is known of a node's speed. The zero value stands for a node that does not report, as an older release.
+// Condition is what is known of a node's speed. The zero value stands for a node that has not reported.
 type Condition struct {
 	// Slow is set from when the node finds itself much slower than its peers, until it has proved healthy.
 	Slow bool

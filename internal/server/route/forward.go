@@ -76,6 +76,5 @@ func (r forwarding) Answered(p *peer.Peer, c *frontend.Call, reply *pb.Reply) {
 	g.served.Store(leader)
 	info := g.Info()
 	reply.Route, reply.Certificates = &pb.Route{First: info.First, Last: info.Last, Node: leader, Address: byID(r.layout.Load().nodeByID, leader).GetAddress()}, nil
-	access.HideAlarm(c, reply)
 	c.Answer(reply)
 }
