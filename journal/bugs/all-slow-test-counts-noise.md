@@ -23,3 +23,5 @@ We kept neither change to the product. Both leave the spread as wide, and both w
 **Test.** `scenario.TestNobodyGivesWayWhenAllAreSlow`, which passes with `-seed 9`.
 
 **Cost.** The test takes four times as long.
+
+**Later.** That fix made the test looser, so it was [replaced](../quick-ci.md#tests-that-are-strict-again).

@@ -13,3 +13,5 @@ Pausing a node or the anchors gave none. Nor did steady starvation, under which 
 **Fix.** The load counts from the start of the call before. It still requires two rotations since the writer's last commit.
 
 **Cost.** None, since the product did not change.
+
+**Later.** That fix made the test looser, so it was [replaced](../quick-ci.md#tests-that-are-strict-again).

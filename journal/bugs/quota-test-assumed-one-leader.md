@@ -16,3 +16,5 @@ Our first guess was that a node had yet to hear of the quota. But `quota` waits 
 It no longer needs a second commit to fit, since a request that is sent again counts again. `scenario.TestClientOverItsGrowthLimitStillLearnsEveryVerdict` checks the exact count, on three nodes.
 
 **Cost.** None, since the product did not change.
+
+**Later.** That fix made the test looser, so it was [replaced](../quick-ci.md#tests-that-are-strict-again).

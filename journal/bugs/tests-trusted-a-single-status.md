@@ -12,3 +12,5 @@ Eleven other places asked once, and required a healthy cluster or certain words.
 **Fix.** Those that need a healthy cluster use `--wait`. The others ask until one status has all their words, and then require the same exit code as before.
 
 **Cost.** None, since the product did not change.
+
+**Later.** That fix made the test looser, so it was [replaced](../quick-ci.md#tests-that-are-strict-again).

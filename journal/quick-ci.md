@@ -1,0 +1,56 @@
+# CI that takes minutes
+
+## The problem
+
+`.ci/run` took 33 to 39 minutes, and the README's test command 9. The 578 scenarios ran on one core, because each seeds `crypto/rand` for its
+whole process. The steps ran one after another, and the linter came ninth of eleven. Each run broke an eighth of the rules, whatever had changed.
+
+## Whole runs
+
+Each figure is one run on 32 quiet cores, with an empty build cache.
+
+| Layout | `go test -short ./...` | `.ci/run` |
+|---|--:|--:|
+| 1. Lint and all builds first. Then the tests, and after them the race detector, beside the other steps. Rules for 3 minutes. | 136 s | 726 s, with 261 processor minutes |
+| 2. Fixtures side by side, and fewer tests in `-short`. Only lint and the tests' builds come first. | 124 s, of which about 41 s were compiling | The first stage fell from 164 s to 92 s. A lint error ended the run. |
+| 3. Still fewer tests in `-short`. The tests run beside their run with the race detector. | Stopped after 200 s, with `e2e` unfinished. Every other package took at most 55 s. | Stopped after 660 s |
+
+The product was being changed during runs 2 and 3, and some tests failed even alone. So run 3 is a poor measure. But tests that take 2 s alone took 22 to 59 s in it,
+and the packaging got so little time that it took 550 s. We had guessed that two suites would fit, since their servers are mostly idle. They now take turns again, as in run 1, where no test failed for want of time.
+**That last layout has not been timed as a whole.** Nor has a run on two cores been seen to its end.
+
+## What each change gained
+
+| Change | Before | After |
+|---|--:|--:|
+| A process for each simulated test, on a busy machine: the scenarios | 891 s, as the sum of the tests | 65 s |
+| The same for `sim` | 605 s | 122 s |
+| A network namespace for each fixture, on a busy machine: three fixtures and a new one | 54 s | 34 s |
+| Broken rules by what has changed | 88 rules, chosen blindly | The changed ones. 93 rules took 214 s in run 1. |
+
+A test process starts in 13 ms, so each test gets its own. That needs no table of times to balance shares, and a test that dies takes no other with it.
+
+The simulated tests and the compilers run under `nice`, the latter through `-toolexec`, which leaves the build cache valid.
+
+The base for changed rules is a recorded commit, `.ci/long-passed`. A branch's merge base is empty in a fresh clone of main, and the parent commit would miss most of a submission.
+
+Page faults take much of the time: 16 of 44 processor minutes in `-short` are the kernel's. `GOGC` from 100 to 400 and `madvdontneed=0` helped some of four scenarios and hurt others, so neither changed.
+
+## Tests that age
+
+A fixture that is older than its rotation period rotates 2 s after its start, and `TestFixtures` raced that. It now reads from the status whether the cluster has rotated since its launch,
+and requires exactly the stored generation or exactly the next. It checks again later, and a new fixture must not rotate at all.
+
+To find others, we compiled the tests with `time.Now` twelve years ahead, through `go test -overlay`. That is past the ten years of a certificate.
+The fixtures passed, and so did the short tests of every package but `e2e`, `faults` and the simulator's two, which were not run. The TypeScript client reads no clock.
+
+## Tests that are strict again
+
+| Test | What is back |
+|---|---|
+| The load in `e2e` | A closure is excused by its own call's time. The call before it adds only the measured stalls of the test's process, and no longer its whole length. |
+| Twelve checks of `status` | Each asks once. |
+| The quota's growth | Three nodes, and a second commit that must fit. It tries again only if the shard's term has changed. |
+| `TestNobodyGivesWayWhenAllAreSlow` | 40 commits in every run. Of seeds 1 to 33, seed 9 [still makes 38](bugs/all-slow-test-counts-noise.md). |
+
+`TestTwoFlippedBitsStopNoShardOnDisksThatAreOverHalfFull` shows [that bug's case](bugs/flipped-bit-on-half-full-disk.md). Its first form passed with the rule broken, since a copy's tables took no space on the simulated disk.
