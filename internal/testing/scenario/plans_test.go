@@ -223,6 +223,7 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 			each([]*server{c.b, c.c}, (*server).kill)
 			c.a.kill()
 			c.a.start()
+			must.Equal(t, c.a.joins(), true) // A node that has yet to join its anchors can take no new replica.
 			must.Do(d.acceptLoss())
 
 			r.admin = c.newClientOn(adminID, c.NewDisk("state"))
