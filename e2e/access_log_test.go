@@ -73,6 +73,57 @@ func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
 	admin.run(ok, "status", "--strict")
 }
 
+func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
+	t.Parallel()
+	for _, noted := range []bool{true, false} {
+		t.Run(fmt.Sprint("ca.register has the revocation: ", noted), func(t *testing.T) {
+			t.Parallel()
+			c, backup, dir := start(t, local.Options{}), t.TempDir(), t.TempDir()
+			admin := c.admin()
+			stolen, honest, alice := admin.enroll("a1", "--write", "a1/"), admin.enroll("a2", "--write", "a2/"), admin.enroll("alice", "--role", "admin")
+			admin.run(ok, "backup", "create", backup)
+			if alice.run(ok, "revoke", "a1"); noted {
+				admin.run(ok, "clients")
+			}
+			admin.run(ok, "shard", "split", "1") // A later map need not have later access.
+			if !noted {
+				check(t, os.Remove(c.accessCopy()))
+			}
+			c.each(c.Nodes(), c.Kill)
+
+			args := []string{"restore", "--dir", dir, "--from", backup, "--root-keys", c.Path("node-1/root-keys")}
+			written := admin.run(ok, append(args, "--confirm", admin.token(args...))...)
+			restored := launch(t, dir)
+			if noted {
+				stolen.at(restored).isRevoked("a1/x")
+				honest.at(restored).commits("a2/x")
+			} else {
+				written.says("MISSING: 1 change of access, after change 3")
+				stolen.at(restored).run(failed, "get", "a1/x", "--timeout", "2s").says("clients --confirm")
+			}
+		})
+	}
+}
+
+func TestThePreviousReleasesCommandsLoseNoRevocation(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	c, own, old, dir := start(t, local.Options{Nodes: 1}), t.TempDir(), t.TempDir(), t.TempDir()
+	admin := c.admin()
+	admin.enroll("a1", "--write", "a1/")
+	admin.using(released).run(failed, "revoke", "a1").says("upgrade the ledgerlock command")
+	admin.run(ok, "revoke", "a1")
+	admin.run(ok, "backup", "create", own)
+	admin.using(released).run(failed, "backup", "verify", own).says("this release reads formats up to")
+	admin.using(released).run(ok, "backup", "create", old)
+	admin.run(failed, "backup", "verify", old).says("its access log is incomplete")
+	c.each(c.Machines(), c.Kill)
+
+	args := []string{"restore", "--dir", dir, "--from", old, "--root-keys", c.Path("node-1/root-keys")}
+	admin.using(released).run(ok, append(args, "--confirm", admin.using(released).token(args...))...)
+	admin.run(failed, "serve", must(filepath.Glob(filepath.Join(dir, "node-1-*")))[0]).says("leaves the revocations out")
+}
+
 func TestTheAdminsCopyOfTheAccessLogMendsItselfAndTheCluster(t *testing.T) {
 	t.Parallel()
 	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()

@@ -95,7 +95,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 		t.Fatal("the first run must make a new CA, and the second must keep it")
 	}
 
-	// The old CA now counts only for clients.
+	// The old CA now counts only for the listed clients.
 	leakedWatch.exits(failed)
 	leaked.failsWith("denied", "status")
 	alice.failsWith("denied", "status")

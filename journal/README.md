@@ -145,7 +145,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Open bugs
 
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
-- [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
@@ -203,6 +202,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.
 - [ca-retire-misses-old-clients](bugs/ca-retire-misses-old-clients.md): `keys ca retire` shut out connected appliances without `--force`.
 - [ca-rotate-breaks-old-anchors](bugs/ca-rotate-breaks-old-anchors.md): `keys ca rotate` went ahead with anchors of the first release.
+- [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [ca-status-goes-by-old-map](bugs/ca-status-goes-by-old-map.md): `keys ca status` left out a node.
 - [ca-test-left-a-client-open](bugs/ca-test-left-a-client-open.md): The test of a leaked CA left a client open.
 - [cancelled-open-keeps-its-turn](bugs/cancelled-open-keeps-its-turn.md): A cancelled Open holds its object for a turn.

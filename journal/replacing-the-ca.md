@@ -32,8 +32,28 @@ The list adds about 80 bytes for each key to the CA's certificate, and so to eve
 Between the two steps a client's handshake checks its certificate twice.
 
 A client of the first release knows no list, so it can use a new profile only once the nodes have new certificates.
-Until then the thief can pose as a client. We weighed holding such clients to the register, but the first release's clients are not in it, so a thief would simply take a new name.
+At first the thief could pose as a client until then. We weighed holding such clients to the register, but the first release's clients are not in it, so a thief would simply take a new name.
 `renew` does check the register, since there a forged profile would be made good for ever.
+
+## Listing the clients
+
+Feature level 2 gave the cluster a place for a long list, the [access log](access-log.md).
+
+| Question | Option | Outcome |
+|---|---|---|
+| Where is the list? | In the CA's certificate | Tried before: 6.2 MB for 60,000, in every profile. |
+| | In a file in each node's folder | An admin who copied only `ca.pem`, as the manual had always said, would shut out the fleet. |
+| | **In the access log, in parts that the new CA signs** | Chosen. It is stored before the new CA is written, so no node has the CA for long without it. The thief can append parts too, but only under another key. |
+| What is listed? | The key's hash, with the rights beside it | It needs a second parser of rights, and a rule for a key with two certificates. |
+| | **16 bytes of the hash of the key and the identity's URI** | Chosen. The name, the rights and the revocation number are then fixed, and a renewal keeps the hash. A million take 16 MB. |
+| Whose word? | The cluster's register | The thief could write to it. It only counts those who would be shut out. |
+| | One file of every key that the admin has ever certified | A second rotation would list keys again that were given up in the first. |
+| | **A file for each CA, and `--clients`** | Chosen. |
+| Who checks? | Each request, as for revocations | It would cost every commit something, for a few days in a cluster's life. |
+| | **The listener** | Chosen. It hashes each certificate once, since the CA may change while the connection lasts. |
+
+A node that lacks the list closes an old client's connection without a TLS alert. With one, the client would take itself for denied, and not try another node.
+The CA's certificate says whether it has a list, so a rotation that the previous release began goes on serving its clients after an upgrade.
 
 ## What went wrong
 

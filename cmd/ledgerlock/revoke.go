@@ -116,10 +116,11 @@ func (c *invocation) holdersOf(paths []string) (map[string]string, error) {
 	}
 	roles := map[string]string{}
 	for _, file := range files {
-		who, err := enrolment.HolderIn(file, p.Credentials.CA)
+		found, err := enrolment.CertificateIn(file, p.Credentials.CA)
 		if err != nil {
 			return nil, err
 		}
+		who := found.Identity
 		if !who.Revocable() {
 			return nil, fmt.Errorf("%s is the certificate of %s, who %w. Nothing has changed", file, who, admin.ErrNotRevocable)
 		}

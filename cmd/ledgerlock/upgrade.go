@@ -19,6 +19,7 @@ It names any machine that still runs one, and then changes nothing. It is safe t
 			if err != nil {
 				return err
 			}
+			c.noteAccess()
 			return c.print(cmd, map[string]uint32{"level": level}, "The upgrade is finished. No machine can go back to an earlier release.")
 		})
 	}

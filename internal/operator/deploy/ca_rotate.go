@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Machines learn of a new CA only from their folders. The cluster itself can't carry the news, since a thief is an admin too.
@@ -76,10 +77,19 @@ func (r *CARotation) CAPath() string {
 	return filepath.Join(filepath.Dir(r.Admin.Path), profile.CAFile)
 }
 
+// RotateOptions are an admin's choices for a rotation. Its paths are as for enrolment.Certificates.
+type RotateOptions struct {
+	// Keep names more certificates of machines and signers to list. Drop names signers that are to be listed no more.
+	Keep, Drop []string
+	// Clients names more certificates of clients to list. Force shuts out any other client that the admin has not noted.
+	Clients []string
+	Force   bool
+}
+
 // Rotate makes the new CA, unless an earlier rotation has yet to be finished, and reports whether it did.
-// Keep names more certificates to list, as enrolment.Certificates does. Drop names signers that are to be listed no more.
 // It does not need the old CA's key.
-func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool, err error) {
+func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, err error) {
+	keep, drop := o.Keep, o.Drop
 	survey, err := SurveyCA(ctx, r.Admin)
 	if r.Admin.Credentials.CA.Former != nil && (err != nil || r.unfinished(survey)) {
 		if len(keep)+len(drop) > 0 {
@@ -108,7 +118,24 @@ func (r *CARotation) Rotate(ctx context.Context, keep, drop []string) (made bool
 	if !survey.isOf(m) {
 		return false, errors.New("nothing has changed, since the cluster's machines were changed meanwhile: run this again")
 	}
-	return true, r.replace(holders, drop)
+	if err := m.RequireLevel(register.Level); err != nil {
+		return false, err
+	}
+	clients, err := r.ownClients(ctx, o.Clients)
+	if err == nil && !o.Force {
+		err = checkListed(ctx, pool, clients)
+	}
+	if err != nil {
+		return false, err
+	}
+	issuer, err := r.Admin.Credentials.CA.Successor(holders, time.Now(), drop...)
+	if err == nil {
+		err = listClients(ctx, pool, issuer, clients)
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, r.replace(issuer)
 }
 
 // dropped adds to the signers that the admin has named those of the nodes that have gone since the last rotation, whose keys may have leaked.
@@ -229,12 +256,8 @@ func (r *CARotation) checkOwnFiles() error {
 }
 
 // replace writes the new CA's key, and a profile with a new key of its own. Replacing the profile is the step that counts.
-func (r *CARotation) replace(holders []pki.Holder, drop []string) error {
+func (r *CARotation) replace(issuer *pki.Issuer) (err error) {
 	old := r.Admin
-	issuer, err := old.Credentials.CA.Successor(holders, time.Now(), drop...)
-	if err != nil {
-		return err
-	}
 	issuer.Restore = old.Credentials.Restore()
 	admin := &profile.Profile{Addresses: old.Addresses, Path: old.Path}
 	if admin.Credentials, err = issuer.Issue(pki.Identity{Role: pki.Admin, Name: old.Credentials.Identity.Name}, time.Now()); err != nil {

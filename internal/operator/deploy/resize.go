@@ -57,7 +57,7 @@ func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.Cluster
 	}
 	m, err := r.pool.ChangeMap(ctx, change)
 	if err == nil { // A restore looks for the machines there. The change stands even if it can't be noted.
-		_ = enrolment.NoteMap(ctx, r.profile, m)
+		_ = enrolment.NoteMap(ctx, r.profile, r.pool, m)
 	}
 	return m, err
 }

@@ -134,6 +134,7 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
 		return err
 	}
+	e.Registrar.noteIssued(ctx, issuedOf(p.Credentials))
 	return (&newFile{path: path, data: p.Marshal()}).write()
 }
 

@@ -24,7 +24,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	if err := e.Registrar.lookUp(ctx, names); err != nil {
 		return err
 	}
-	certificates := make([]pki.Identity, len(names))
+	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		p, err := e.profile(names[i])
 		if err != nil {
@@ -36,14 +36,20 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		case err != nil:
 			return nil, err
 		case old == nil, e.online() && e.revoked(old.Credentials.Identity), !p.Credentials.CA.Issued(old.Credentials.Certificate):
-			certificates[i] = p.Credentials.Identity
+			certificates[i], issued[i] = p.Credentials.Identity, issuedOf(p.Credentials)
 			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}
-		certificates[i] = old.Credentials.Identity
+		certificates[i], issued[i] = old.Credentials.Identity, issuedOf(old.Credentials)
 		return nil, e.checkNotEnded(p, old)
-	}, func() error { return e.record(ctx, certificates) })
+	}, func() error {
+		err := e.record(ctx, certificates)
+		if err == nil {
+			e.Registrar.noteIssued(ctx, issued...)
+		}
+		return err
+	})
 }
 
 func sameTerms(old, p *profile.Profile) bool {

@@ -7,19 +7,21 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// HolderIn returns whose certificate a file has. That must be from a CA or the one that it has replaced, and may have expired.
-func HolderIn(path string, ca *pki.CA) (pki.Identity, error) {
-	return profile.ParseFile(path, func(text []byte) (who pki.Identity, err error) {
-		_, err = profile.ReplaceCertificate(profile.Text(text), func(der []byte) (*pki.Credentials, error) {
-			cert, err := x509.ParseCertificate(der)
-			if err != nil {
+// CertificateIn returns the holder's certificate in a profile or a PEM file. It must be from a CA or the one that this has replaced, and may have expired.
+func CertificateIn(path string, ca *pki.CA) (*pki.Credentials, error) {
+	return profile.ParseFile(path, func(text []byte) (*pki.Credentials, error) {
+		c := &pki.Credentials{CA: ca}
+		_, err := profile.ReplaceCertificate(text, func(der []byte) (_ *pki.Credentials, err error) {
+			if c.Certificate, err = x509.ParseCertificate(der); err != nil {
 				return nil, err
 			}
-			if who, err = ca.Check(cert); ca.FormerIssued(cert) {
-				who, err = pki.IdentityOf(cert)
+			if ca.FormerIssued(c.Certificate) {
+				c.Identity, err = pki.IdentityOf(c.Certificate)
+			} else {
+				c.Identity, err = ca.Check(c.Certificate)
 			}
-			return &pki.Credentials{Certificate: cert}, err
+			return c, err
 		})
-		return who, err
+		return c, err
 	})
 }

@@ -63,6 +63,7 @@ func (r *Registrar) lookUpInCopy(names []string) error {
 			keep(&revocation.Names)
 		}
 		keep(&change.Connected)
+		change.FormerClients = nil
 		r.inLog.Apply(change)
 	})
 }

@@ -76,6 +76,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 		return first, err
 	}
 	now, renewed := time.Now().UTC().Truncate(time.Second), make([]pki.Identity, len(files))
+	issued := make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
 			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
@@ -88,7 +89,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				if err != nil {
 					return nil, err
 				}
-				renewed[i] = old.Identity
+				renewed[i], issued[i] = old.Identity, issuedOf(old)
 				renewed[i].Expires = now.Add(cmp.Or(term, old.Term()))
 				return issuer.Renew(old, now, renewed[i].Expires)
 			})
@@ -100,6 +101,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 		return &newFile{files[i], data, info}, err
 	}, func() error {
 		first = slices.MinFunc(renewed, func(a, b pki.Identity) int { return a.Expires.Compare(b.Expires) }).Expires
+		r.noteIssued(ctx, issued...)
 		return r.renewed(ctx, renewed)
 	})
 	return first, err

@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -26,13 +28,22 @@ func settingsOf(m *pb.ClusterMap) *pb.ClusterMap {
 	return &pb.ClusterMap{Version: m.Version, Settings: m.Settings, Values: slices.Clone(m.ValuesUnder(pb.QuotaPrefix)), Nodes: m.Nodes, Anchors: m.Anchors}
 }
 
-// NoteMap keeps that part of a map which the cluster has shown, if the profile is the first admin's.
-func NoteMap(ctx context.Context, admin *profile.Profile, m *pb.ClusterMap) error {
-	r := &Registrar{admin: admin, inMap: new(pb.ClusterMap), settings: settingsOf(m)}
+// NoteMap keeps that part of a map which the cluster has shown, and the access log up to there, if the profile is the first admin's.
+func NoteMap(ctx context.Context, admin *profile.Profile, pool *link.Pool, m *pb.ClusterMap) error {
+	r, err := OpenRegistrar(admin, func(string, ...any) {})
+	if err != nil {
+		return err
+	}
+	r.pool, r.timeout, r.cluster, r.settings = pool, time.Minute, m, settingsOf(m)
 	if saved, err := r.readSettings(); err == nil && !later(m, saved) {
 		return nil
 	}
-	return r.withCopy(ctx, r.writeSettings)
+	return r.withCopy(ctx, func(dir host.Dir) error {
+		if err := r.writeSettings(dir); err != nil || m.Access == nil {
+			return err
+		}
+		return r.updateLogCopy(ctx, dir)
+	})
 }
 
 // Machines returns a map with the nodes and anchors that were last seen, if any.

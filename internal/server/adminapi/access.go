@@ -18,7 +18,8 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 	change := new(pb.ControlCall)
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_Record:
-		change.Record, _ = (&pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations()}).MarshalVT() // It can't fail.
+		given := &pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations(), FormerClients: call.Record.GetFormerClients()}
+		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
 	}

@@ -24,7 +24,7 @@ import (
 
 // The formats. Only a manifest that has a part with a source needs the second, since earlier releases would skip that field.
 // A part with remade heads has the third, since they would seed a repair with it.
-// A part with holes has the fourth, and so has the manifest of any whose records stand for missing versions.
+// A part with holes has the fourth, and so has the manifest of any whose records stand for missing versions, or of a backup with an access log.
 const plainFormat, sourceFormat, remadeFormat, holesFormat = 1, 2, 3, 4
 
 const (
@@ -81,7 +81,7 @@ func SaveManifest(dir host.Dir, b *pb.Backup) error {
 	if slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Source != nil }) {
 		format = sourceFormat
 	}
-	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) {
+	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) || b.Map.GetAccess() != nil {
 		format = holesFormat
 	}
 	_, _, err := save(dir, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })

@@ -87,7 +87,7 @@ func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessCh
 	if err := given.UnmarshalVT(call.Record); err != nil {
 		return new(pb.AccessChange), errors.New("the entries for the register are malformed")
 	}
-	change := &pb.AccessChange{Enrolments: given.Enrolments, Revocations: given.Revocations, Connected: given.Connected}
+	change := &pb.AccessChange{Enrolments: given.Enrolments, Revocations: given.Revocations, Connected: given.Connected, FormerClients: given.FormerClients}
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/adminapi"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
@@ -161,6 +162,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(func() { n.Access.Run(n.Ctx, c.ReadOnly) })
 	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
+	transport.JudgeFormerClients(c.Listener, n.formerClient)
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
@@ -192,7 +194,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
-	if err := env.Access.Load(c.LogDir); err != nil {
+	if err := cmp.Or(accesslog.CheckFirstMap(c.Map), env.Access.Load(c.LogDir)); err != nil {
 		return nil, err
 	}
 	n.log = replica.NewLog(c.Runtime, disk, n.rounds)

@@ -80,19 +80,20 @@ func (AccessChange_Event) EnumDescriptor() ([]byte, []int) {
 
 // AccessChange is one change in the access log. Without its first four fields, it also carries entries of the register.
 type AccessChange struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Number        uint64                     `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`    // from 1
-	Previous      []byte                     `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the change before it
-	TimeMs        int64                      `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Author        string                     `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"` // the name of an admin or of a node; empty if the cluster made the change by itself
-	Event         AccessChange_Event         `protobuf:"varint,5,opt,name=event,proto3,enum=ledgerlock.AccessChange_Event" json:"event,omitempty"`
-	Enrolments    []*Enrolment               `protobuf:"bytes,6,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
-	Revocations   []*AccessChange_Revocation `protobuf:"bytes,7,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Connected     []string                   `protobuf:"bytes,8,rep,name=connected,proto3" json:"connected,omitempty"` // These names have connected, and the register did not have them.
-	Quotas        []*Value                   `protobuf:"bytes,9,rep,name=quotas,proto3" json:"quotas,omitempty"`       // as in MapChange.values
-	Retentions    *AccessChange_Retentions   `protobuf:"bytes,10,opt,name=retentions,proto3" json:"retentions,omitempty"`
-	RootKey       string                     `protobuf:"bytes,11,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"` // the ID of the one that is now in use
-	Machines      *ClusterMap                `protobuf:"bytes,12,opt,name=machines,proto3" json:"machines,omitempty"`              // all the nodes and anchors, and nothing else
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Number        uint64                      `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`    // from 1
+	Previous      []byte                      `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the change before it
+	TimeMs        int64                       `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Author        string                      `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"` // the name of an admin or of a node; empty if the cluster made the change by itself
+	Event         AccessChange_Event          `protobuf:"varint,5,opt,name=event,proto3,enum=ledgerlock.AccessChange_Event" json:"event,omitempty"`
+	Enrolments    []*Enrolment                `protobuf:"bytes,6,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
+	Revocations   []*AccessChange_Revocation  `protobuf:"bytes,7,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Connected     []string                    `protobuf:"bytes,8,rep,name=connected,proto3" json:"connected,omitempty"` // These names have connected, and the register did not have them.
+	Quotas        []*Value                    `protobuf:"bytes,9,rep,name=quotas,proto3" json:"quotas,omitempty"`       // as in MapChange.values
+	Retentions    *AccessChange_Retentions    `protobuf:"bytes,10,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	RootKey       string                      `protobuf:"bytes,11,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"` // the ID of the one that is now in use
+	Machines      *ClusterMap                 `protobuf:"bytes,12,opt,name=machines,proto3" json:"machines,omitempty"`              // all the nodes and anchors, and nothing else
+	FormerClients *AccessChange_FormerClients `protobuf:"bytes,13,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *AccessChange) GetRootKey() string {
 func (x *AccessChange) GetMachines() *ClusterMap {
 	if x != nil {
 		return x.Machines
+	}
+	return nil
+}
+
+func (x *AccessChange) GetFormerClients() *AccessChange_FormerClients {
+	if x != nil {
+		return x.FormerClients
 	}
 	return nil
 }
@@ -339,7 +347,7 @@ type AccessCall_CutBy struct {
 }
 
 type AccessCall_Record struct {
-	Record *AccessChange `protobuf:"bytes,5,opt,name=record,proto3,oneof"` // Only its enrolments and revocations count.
+	Record *AccessChange `protobuf:"bytes,5,opt,name=record,proto3,oneof"` // Only its enrolments, revocations and former clients count.
 }
 
 type AccessCall_Confirm struct {
@@ -546,6 +554,75 @@ func (x *AccessChange_Retentions) GetHistoryMs() int64 {
 	return 0
 }
 
+// FormerClients is a part of a CA's list of the clients that may go on with certificates of the CA that it has replaced.
+type AccessChange_FormerClients struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ca            []byte                 `protobuf:"bytes,1,opt,name=ca,proto3" json:"ca,omitempty"`     // its public key
+	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"` // 16 bytes each, rising; see pki.ClientKey
+	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessChange_FormerClients) Reset() {
+	*x = AccessChange_FormerClients{}
+	mi := &file_access_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessChange_FormerClients) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessChange_FormerClients) ProtoMessage() {}
+
+func (x *AccessChange_FormerClients) ProtoReflect() protoreflect.Message {
+	mi := &file_access_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessChange_FormerClients.ProtoReflect.Descriptor instead.
+func (*AccessChange_FormerClients) Descriptor() ([]byte, []int) {
+	return file_access_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *AccessChange_FormerClients) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
+}
+
+func (x *AccessChange_FormerClients) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *AccessChange_FormerClients) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *AccessChange_FormerClients) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type AccessCall_Names struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -555,7 +632,7 @@ type AccessCall_Names struct {
 
 func (x *AccessCall_Names) Reset() {
 	*x = AccessCall_Names{}
-	mi := &file_access_proto_msgTypes[5]
+	mi := &file_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +644,7 @@ func (x *AccessCall_Names) String() string {
 func (*AccessCall_Names) ProtoMessage() {}
 
 func (x *AccessCall_Names) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[5]
+	mi := &file_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +678,7 @@ type AccessCall_Page struct {
 
 func (x *AccessCall_Page) Reset() {
 	*x = AccessCall_Page{}
-	mi := &file_access_proto_msgTypes[6]
+	mi := &file_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +690,7 @@ func (x *AccessCall_Page) String() string {
 func (*AccessCall_Page) ProtoMessage() {}
 
 func (x *AccessCall_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[6]
+	mi := &file_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +737,7 @@ type AccessCall_Changes struct {
 
 func (x *AccessCall_Changes) Reset() {
 	*x = AccessCall_Changes{}
-	mi := &file_access_proto_msgTypes[7]
+	mi := &file_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +749,7 @@ func (x *AccessCall_Changes) String() string {
 func (*AccessCall_Changes) ProtoMessage() {}
 
 func (x *AccessCall_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[7]
+	mi := &file_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +784,7 @@ var File_access_proto protoreflect.FileDescriptor
 const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\x0eregister.proto\"\xfb\x05\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\x0eregister.proto\"\xb1\a\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -725,7 +802,8 @@ const file_access_proto_rawDesc = "" +
 	" \x01(\v2#.ledgerlock.AccessChange.RetentionsR\n" +
 	"retentions\x12\x19\n" +
 	"\broot_key\x18\v \x01(\tR\arootKey\x122\n" +
-	"\bmachines\x18\f \x01(\v2\x16.ledgerlock.ClusterMapR\bmachines\x1aR\n" +
+	"\bmachines\x18\f \x01(\v2\x16.ledgerlock.ClusterMapR\bmachines\x12M\n" +
+	"\x0eformer_clients\x18\r \x01(\v2&.ledgerlock.AccessChange.FormerClientsR\rformerClients\x1aR\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
@@ -736,7 +814,12 @@ const file_access_proto_rawDesc = "" +
 	"\vcontents_ms\x18\x01 \x01(\x03R\n" +
 	"contentsMs\x12\x1d\n" +
 	"\n" +
-	"history_ms\x18\x02 \x01(\x03R\thistoryMs\"S\n" +
+	"history_ms\x18\x02 \x01(\x03R\thistoryMs\x1ae\n" +
+	"\rFormerClients\x12\x0e\n" +
+	"\x02ca\x18\x01 \x01(\fR\x02ca\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"S\n" +
 	"\x05Event\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aUPGRADE\x10\x01\x12\v\n" +
@@ -782,40 +865,42 @@ func file_access_proto_rawDescGZIP() []byte {
 }
 
 var file_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_access_proto_goTypes = []any{
-	(AccessChange_Event)(0),         // 0: ledgerlock.AccessChange.Event
-	(*AccessChange)(nil),            // 1: ledgerlock.AccessChange
-	(*AccessCall)(nil),              // 2: ledgerlock.AccessCall
-	(*AccessReply)(nil),             // 3: ledgerlock.AccessReply
-	(*AccessChange_Revocation)(nil), // 4: ledgerlock.AccessChange.Revocation
-	(*AccessChange_Retentions)(nil), // 5: ledgerlock.AccessChange.Retentions
-	(*AccessCall_Names)(nil),        // 6: ledgerlock.AccessCall.Names
-	(*AccessCall_Page)(nil),         // 7: ledgerlock.AccessCall.Page
-	(*AccessCall_Changes)(nil),      // 8: ledgerlock.AccessCall.Changes
-	(*Enrolment)(nil),               // 9: ledgerlock.Enrolment
-	(*Value)(nil),                   // 10: ledgerlock.Value
-	(*ClusterMap)(nil),              // 11: ledgerlock.ClusterMap
-	(*AccessState)(nil),             // 12: ledgerlock.AccessState
+	(AccessChange_Event)(0),            // 0: ledgerlock.AccessChange.Event
+	(*AccessChange)(nil),               // 1: ledgerlock.AccessChange
+	(*AccessCall)(nil),                 // 2: ledgerlock.AccessCall
+	(*AccessReply)(nil),                // 3: ledgerlock.AccessReply
+	(*AccessChange_Revocation)(nil),    // 4: ledgerlock.AccessChange.Revocation
+	(*AccessChange_Retentions)(nil),    // 5: ledgerlock.AccessChange.Retentions
+	(*AccessChange_FormerClients)(nil), // 6: ledgerlock.AccessChange.FormerClients
+	(*AccessCall_Names)(nil),           // 7: ledgerlock.AccessCall.Names
+	(*AccessCall_Page)(nil),            // 8: ledgerlock.AccessCall.Page
+	(*AccessCall_Changes)(nil),         // 9: ledgerlock.AccessCall.Changes
+	(*Enrolment)(nil),                  // 10: ledgerlock.Enrolment
+	(*Value)(nil),                      // 11: ledgerlock.Value
+	(*ClusterMap)(nil),                 // 12: ledgerlock.ClusterMap
+	(*AccessState)(nil),                // 13: ledgerlock.AccessState
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.AccessChange.event:type_name -> ledgerlock.AccessChange.Event
-	9,  // 1: ledgerlock.AccessChange.enrolments:type_name -> ledgerlock.Enrolment
+	10, // 1: ledgerlock.AccessChange.enrolments:type_name -> ledgerlock.Enrolment
 	4,  // 2: ledgerlock.AccessChange.revocations:type_name -> ledgerlock.AccessChange.Revocation
-	10, // 3: ledgerlock.AccessChange.quotas:type_name -> ledgerlock.Value
+	11, // 3: ledgerlock.AccessChange.quotas:type_name -> ledgerlock.Value
 	5,  // 4: ledgerlock.AccessChange.retentions:type_name -> ledgerlock.AccessChange.Retentions
-	11, // 5: ledgerlock.AccessChange.machines:type_name -> ledgerlock.ClusterMap
-	6,  // 6: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	7,  // 7: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	8,  // 8: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 9: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	12, // 10: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 11: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 5: ledgerlock.AccessChange.machines:type_name -> ledgerlock.ClusterMap
+	6,  // 6: ledgerlock.AccessChange.former_clients:type_name -> ledgerlock.AccessChange.FormerClients
+	7,  // 7: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	8,  // 8: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	9,  // 9: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 10: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	13, // 11: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 12: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -839,7 +924,7 @@ func file_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_access_proto_rawDesc), len(file_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,8 @@ type CA struct {
 	// Former is the key of the CA that this one has replaced, or nil. Listed are those who count without this one's signature.
 	Former ed25519.PublicKey
 	Listed []Holder
+	// ListsClients means that the former CA counts only for the clients on this one's list. An earlier release made no such list.
+	ListsClients bool
 
 	successor atomic.Pointer[CA]
 }

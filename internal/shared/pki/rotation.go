@@ -17,7 +17,7 @@ import (
 // So its own certificate lists the keys that the cluster's machines and signers had at the rotation, and the former CA's key.
 //
 //   - A certificate of a listed key counts, whoever has signed it. So the machines carry on, and old proofs verify.
-//   - A node whose own certificate is still an old one also serves the former CA's clients, who could accept no other.
+//   - A node whose own certificate is still an old one also serves the former CA's listed clients (clientkey.go), who could accept no other.
 //     Renewing its certificate retires the former CA on that node.
 //
 // See journal/replacing-the-ca.md.
@@ -44,6 +44,9 @@ func (h Holder) Equal(other Holder) bool {
 // formerCA is the role under which a CA lists the one that it has replaced.
 const formerCA Role = "former-ca"
 
+// listsClients marks that entry if the former CA's clients are listed too.
+const listsClients = "clients"
+
 // uri is the holder as a subject alternative name of the CA: ledgerlock://ROLE/NAME?key=BASE64URL.
 func (h Holder) uri() *url.URL {
 	return &url.URL{Scheme: scheme, Host: string(h.Role), Path: "/" + h.Name, RawQuery: "key=" + base64.RawURLEncoding.EncodeToString(h.Key)}
@@ -57,7 +60,7 @@ func (ca *CA) readList() error {
 		case err != nil || len(key) != ed25519.PublicKeySize:
 			return errors.New("the CA's certificate lists a malformed key")
 		case role == formerCA:
-			ca.Former = key
+			ca.Former, ca.ListsClients = key, uri.Query().Has(listsClients)
 		case role == Node || role == Anchor || role == Signer:
 			ca.Listed = append(ca.Listed, Holder{role, strings.TrimPrefix(uri.Path, "/"), key})
 		}
@@ -71,6 +74,7 @@ func (ca *CA) Successor(holders []Holder, now time.Time, dropped ...string) (*Is
 	list := slices.Concat(holders, slices.DeleteFunc(slices.Clone(ca.Listed), goes))
 	slices.SortFunc(list, func(a, b Holder) int { return strings.Compare(a.uri().String(), b.uri().String()) })
 	uris := []*url.URL{Holder{Role: formerCA, Key: ca.Key()}.uri()}
+	uris[0].RawQuery += "&" + listsClients + "=listed"
 	for _, h := range slices.CompactFunc(list, Holder.Equal) {
 		uris = append(uris, h.uri())
 	}

@@ -17,7 +17,8 @@ type Table struct {
 	rows *btreemap.BTreeMap[string, row]
 	// rights has each role with its prefixes once, since a fleet has few. It only grows, and its first element stands for none.
 	rights []*pb.Enrolment
-	known  map[string]uint32 // This finds an element of rights by its encoding. A snapshot has none.
+	known  map[string]uint32                // This finds an element of rights by its encoding. A snapshot has none.
+	former []*pb.AccessChange_FormerClients // These have good signatures. The list only grows.
 }
 
 // row is an Entry without pointers, since a node holds millions.
@@ -35,7 +36,9 @@ func NewTable() *Table {
 }
 
 // Snapshot returns a table that later changes do not reach, and that must not be changed. It copies nothing.
-func (t *Table) Snapshot() *Table { return &Table{rows: t.rows.Clone(), rights: t.rights} }
+func (t *Table) Snapshot() *Table {
+	return &Table{rows: t.rows.Clone(), rights: t.rights, former: t.former}
+}
 
 // Len is the number of names.
 func (t *Table) Len() int { return t.rows.Len() }
@@ -79,15 +82,19 @@ func (t *Table) scan(prefix, after string, onlyRevoked bool) iter.Seq[Entry] {
 
 // CutBy returns an enrolled prefix that goes on with the number or the word with which another ends, or nothing.
 func (t *Table) CutBy(prefix string) string {
-	// Only a pattern whose text before the holder's name agrees with the prefix needs that name filled in.
+	// Most patterns are ruled out by their text before the holder's name, and most names by what the prefix has in that place.
 	suspects := make([][]*pb.Enrolment_Prefix, len(t.rights))
 	for i, terms := range t.rights {
 		suspects[i] = slices.DeleteFunc(slices.Concat(terms.GetRead(), terms.GetWrite()), func(pattern *pb.Enrolment_Prefix) bool {
-			return len(pattern.Parts) == 0 || !strings.HasPrefix(prefix, string(pattern.Parts[0])) && !strings.HasPrefix(string(pattern.Parts[0]), prefix)
+			return len(pattern.Parts) == 0 ||
+				!proof.CutsWord(prefix, string(pattern.Parts[0])) && (len(pattern.Parts) == 1 || !strings.HasPrefix(prefix, string(pattern.Parts[0])))
 		})
 	}
 	for name, r := range t.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		for _, pattern := range suspects[r.rights] {
+			if rest := prefix[min(len(pattern.Parts[0]), len(prefix)):]; !strings.HasPrefix(name, rest) && !strings.HasPrefix(rest, name) {
+				continue
+			}
 			if other := fillPattern(pattern, name); proof.CutsWord(prefix, other) {
 				return other
 			}
@@ -108,6 +115,7 @@ func (t *Table) Add(e Entry) {
 
 // Apply adds a change's entries.
 func (t *Table) Apply(change *pb.AccessChange) {
+	t.addFormerClients(change.GetFormerClients())
 	for _, terms := range change.GetEnrolments() {
 		if len(terms.Names) == 0 {
 			continue

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -32,10 +33,12 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 	refusals := &expiryLog{log: log}
 	l = &tlsListener{
 		sockets: sockets, expired: func(notAfter time.Time) bool { return time.Now().After(notAfter) },
-		Listener: tcp, own: t.Credentials, log: log, limiter: newLimiter(), overloaded: func() bool { return false },
+		formerClient: func(ed25519.PublicKey, pki.ClientKey) (_, _ bool) { return false, false },
+		Listener:     tcp, own: t.Credentials, log: log, limiter: newLimiter(), overloaded: func() bool { return false },
 		config: t.config(func(state tls.ConnectionState) error {
 			cert := state.PeerCertificates[0]
-			id, _, err := t.Credentials.Current().CheckCaller(cert)
+			own := t.Credentials.Current()
+			id, issuer, err := own.CheckCaller(cert)
 			switch {
 			case err != nil:
 				return err
@@ -44,7 +47,7 @@ func (t TLS) Listen(address string, log *slog.Logger) (Listener, error) {
 			case l.expired(cert.NotAfter):
 				return refusals.refuse(id)
 			}
-			return nil
+			return l.checkListed(own.CA, issuer, cert, id)
 		}),
 	}
 	l.config.GetConfigForClient = l.queue
@@ -86,6 +89,8 @@ type tlsListener struct {
 	sockets *sockets
 	limiter *limiter
 	expired func(notAfter time.Time) bool
+	// formerClient is as for JudgeFormerClients.
+	formerClient func(ca ed25519.PublicKey, key pki.ClientKey) (listed, whole bool)
 
 	overloaded func() bool
 	givingWay  sync.Mutex
@@ -120,10 +125,10 @@ func (l *tlsListener) Serve(handle func(Stream)) error {
 		go func() {
 			suitLink(raw)
 			s, err := l.handshake(socket)
-			if err == nil && !socket.admit(s.peer, s.issuer, l.log) {
+			if err == nil && !socket.admit(s.peer, s.issuer, s.key, l.log) {
 				err = errors.New("too many clients")
 			}
-			if err == nil && !l.own.Current().StillTrusts(s.peer.Role, s.issuer) { // closeDistrusted may have missed it.
+			if err == nil && !l.trusts(l.own.Current(), s.peer.Role, s.issuer, s.key) { // closeDistrusted may have missed it.
 				err = errCAReplaced
 			}
 			if isProxyHeader(err) {
@@ -153,6 +158,7 @@ func (l *tlsListener) handshake(raw net.Conn) (*tlsStream, error) {
 	if err := l.identify(s, before); err != nil {
 		return nil, err
 	}
+	s.key = pki.ClientKeyOf(s.ConnectionState().PeerCertificates[0], s.peer) // The CA may be replaced while the connection lasts.
 	trim(s.Conn)
 	return s, raw.SetDeadline(time.Time{})
 }

@@ -15,7 +15,7 @@ func TestClientsMakeWayForTheFilesOfMoreReplicas(t *testing.T) {
 	connect := func(role pki.Role) bool {
 		conn, _ := net.Pipe()
 		c := s.add(conn)
-		return c.admit(pki.Identity{Role: role}, nil, slog.New(slog.DiscardHandler)) || c.Close() != nil
+		return c.admit(pki.Identity{Role: role}, nil, pki.ClientKey{}, slog.New(slog.DiscardHandler)) || c.Close() != nil
 	}
 	for connect(pki.Client) {
 	}

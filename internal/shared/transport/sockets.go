@@ -38,6 +38,7 @@ type socket struct {
 	role   pki.Role
 	name   string
 	issuer ed25519.PublicKey
+	key    pki.ClientKey
 }
 
 func newSockets() (*sockets, error) {
@@ -96,7 +97,7 @@ func (s *sockets) add(conn net.Conn) *socket {
 }
 
 // admit reports whether there is room for a connection that has shown its role.
-func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, log *slog.Logger) bool {
+func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.ClientKey, log *slog.Logger) bool {
 	s, role := c.owner, peer.Role
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,7 +112,7 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, log *slog.Lo
 		return false
 	}
 	s.unauthenticated.Remove(c.unauthenticatedEntry)
-	c.member, c.role, c.name, c.issuer = s.admitted.PushBack(c), role, peer.Name, issuer
+	c.member, c.role, c.name, c.issuer, c.key = s.admitted.PushBack(c), role, peer.Name, issuer, key
 	if c.client = role == pki.Client; c.client {
 		s.clients++
 	}

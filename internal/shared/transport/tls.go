@@ -141,6 +141,7 @@ type tlsStream struct {
 	// A machine gives up a stream that it has dialed once its CA is no longer this one.
 	dialedUnder *pki.CA
 	issuer      ed25519.PublicKey // This is the key of the CA by which an accepted peer counts.
+	key         pki.ClientKey     // This is that peer's.
 }
 
 func (s *tlsStream) Distant() bool { return s.distant }

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +33,35 @@ func (l *tlsListener) identify(s *tlsStream, before *pki.Credentials) (err error
 	return err
 }
 
+// JudgeFormerClients gives a node's listener the lists by which a CA that has been replaced still counts. It comes before Serve.
+// Judge reports whether the CA with a key lists a client, and whether the node has all of that list.
+func JudgeFormerClients(listener Listener, judge func(ca ed25519.PublicKey, key pki.ClientKey) (listed, whole bool)) {
+	if l, ok := listener.(*tlsListener); ok {
+		l.formerClient = judge
+	}
+}
+
+// checkListed refuses, in the handshake, a certificate of the former CA that is known not to be listed.
+// A node that lacks the list only closes the connection afterwards, so that the client tries another.
+func (l *tlsListener) checkListed(ca *pki.CA, issuer ed25519.PublicKey, cert *x509.Certificate, id pki.Identity) error {
+	if ca.ListsClients && issuer.Equal(ca.Former) {
+		if listed, whole := l.formerClient(ca.Key(), pki.ClientKeyOf(cert, id)); whole && !listed {
+			return fmt.Errorf("the certificate of %s is from a CA that has been replaced, and was not listed at the rotation", id)
+		}
+	}
+	return nil
+}
+
+// trusts reports whether a caller that counts by a CA's key may have a connection, under some credentials.
+func (l *tlsListener) trusts(own *pki.Credentials, role pki.Role, issuer ed25519.PublicKey, key pki.ClientKey) bool {
+	if ca := own.CA; ca.ListsClients && issuer.Equal(ca.Former) {
+		if listed, _ := l.formerClient(ca.Key(), key); !listed {
+			return false
+		}
+	}
+	return own.StillTrusts(role, issuer)
+}
+
 // closeDistrusted closes the connections that the listener's newest credentials would refuse, until ctx ends.
 func (l *tlsListener) closeDistrusted(ctx context.Context) {
 	if l.own.Renewed == nil {
@@ -39,7 +70,7 @@ func (l *tlsListener) closeDistrusted(ctx context.Context) {
 	for checked := l.own; host.Sleep(ctx, host.Real, recheckEvery); {
 		if now := l.own.Current(); now != checked {
 			checked = now
-			for _, c := range l.sockets.where(func(c *socket) bool { return !now.StillTrusts(c.role, c.issuer) }) {
+			for _, c := range l.sockets.where(func(c *socket) bool { return !l.trusts(now, c.role, c.issuer, c.key) }) {
 				_ = c.Close()
 			}
 		}

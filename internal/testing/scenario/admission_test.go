@@ -34,7 +34,7 @@ func TestFieldsForTheLogAreRefusedBeforeTheyAreForwarded(t *testing.T) {
 func TestRequestAtTheLimitGetsOneAnswerThroughEveryNode(t *testing.T) {
 	c := newCluster(t)
 	request := readRequest()
-	request.Seen = &pb.Head{Hash: make([]byte, 4000)}
+	request.Tag, request.Seen = 1, &pb.Head{Hash: make([]byte, 4000)}
 	request.Seen.Hash = make([]byte, 4000+4096-request.SizeVT())
 	for _, s := range c.nodes {
 		must.Equal(t, c.send(applianceID, s, request).wait().Status, pb.Reply_OK)

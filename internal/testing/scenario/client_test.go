@@ -216,12 +216,14 @@ func (c *cluster) sendAfter(delay time.Duration, as pki.Identity, to *server, re
 			return
 		}
 		p.NewSignal().Wait(p.Context(), delay)
-		conn.Send(request)
+		tagged := request.CloneVT()
+		tagged.Tag = max(tagged.Tag, 1)
+		conn.Send(tagged)
 		if _, err := conn.ReceiveHello(); err != nil {
 			return
 		}
 		for reply := new(pb.Reply); e.reply == nil && conn.Receive(reply, transport.MaxFrame) == nil; reply = new(pb.Reply) {
-			if reply.Nodes == nil && !reply.WantsProofs { // A notice may come first.
+			if reply.Tag != 0 || reply.Status != pb.Reply_OK { // A notice may come first.
 				e.reply = reply
 			}
 		}

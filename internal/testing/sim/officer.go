@@ -25,6 +25,9 @@ func (s *sim) startOfficer() {
 		return
 	}
 	s.roots = append(s.roots, seal.NewRootKey(), seal.NewRootKey())
+	if s.Chance(0.5) {
+		s.After(s.elections(3, 15), s.spoilAccessLogs)
+	}
 	s.officer = s.startAsAdmin("officer", func(c *caller) {
 		var last *guest
 		for host.Sleep(c.process.Context(), c.process, s.elections(0.5, 4)) && !s.calm {
@@ -32,6 +35,8 @@ func (s *sim) startOfficer() {
 				switch {
 				case s.Chance(0.3):
 					s.note("root changes asked for", "error", c.library.Admin().UseRootKey(ctx, pick(s, s.roots...).ID()))
+				case s.Chance(0.2):
+					s.revokeList(ctx, c)
 				case last == nil || last.revoked:
 					if numbers, err := c.library.Admin().Revocations(ctx); err == nil {
 						last = s.startGuest(numbers["guest"])

@@ -48,9 +48,10 @@ type sim struct {
 	workload
 	faults
 	aim
-	officer  *machine.Process // nil if the seed has none
-	rationer *machine.Process // nil if the seed has none
-	readsAll bool             // The final audit reads the contents of every version, and not only of a few.
+	officer      *machine.Process // nil if the seed has none
+	revokedNames []string         // some of those that the officer was told are revoked
+	rationer     *machine.Process // nil if the seed has none
+	readsAll     bool             // The final audit reads the contents of every version, and not only of a few.
 	reshaping
 	copies
 	disaster

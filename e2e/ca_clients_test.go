@@ -1,0 +1,60 @@
+package e2e
+
+import (
+	"context"
+	"crypto/ed25519"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	admin, leaked := c.admin(), c.adminElsewhere()
+	a1 := admin.enroll("a1", "--write", "a1/")
+	given, late := c.unrecorded("given", "given/"), c.unrecorded("late", "late/")
+	early := leaked.enroll("early", "--write", "") // This one is in the register, and is connected throughout.
+	connected := newClient(t, must(ledgerlock.LoadProfile(early.profile)))
+	must(connected.Put(patient(t), "a1/x", nil))
+
+	admin.run(failed, "keys", "ca", "rotate", "--clients", given.profile).says(`1 of the register's clients, such as "early"`, "--force")
+	check(t, c.Kill("node-3"))
+	check(t, os.Remove(c.Path("node-3/data/log/"+accesslog.FileName)))
+	check(t, c.Restart("node-3"))
+	admin.run(ok, "keys", "ca", "rotate", "--clients", given.profile, "--force")
+
+	// The same key with wider rights is another certificate too.
+	widened := must(profile.Load(a1.profile))
+	id, key := widened.Credentials.Identity, widened.Credentials.Key
+	id.Write = []string{""}
+	widened.Credentials = must(must(must(profile.Load(leaked.profile)).Issuer()).Certify(id, key.Public().(ed25519.PublicKey), time.Now()))
+	widened.Credentials.Key = key
+	for _, unlisted := range []shell{
+		leaked.enroll("new", "--write", "a1/", "--offline"), leaked.enroll("a1", "--write", "a1/", "--offline"), newShell(t, file(t, widened.Marshal())), early,
+	} {
+		unlisted.failsWith("denied", "get", "a1/x")
+	}
+	eventually(t, "the open connection is ended", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := connected.Head(ctx, "a1/x")
+		return err != nil && strings.Contains(err.Error(), "certificate")
+	})
+	a1.commits("a1/y")
+	given.commits("given/x")
+
+	late.failsWith("denied", "get", "late/x")
+	admin.run(ok, "keys", "ca", "rotate", "--clients", late.profile)
+	eventually(t, "the client that was listed late is served", func() bool { return late.with("x").spawn("commit", "late/x", "-").code() == ok })
+
+	// Its key stays listed, and its revocation holds.
+	admin.run(ok, "revoke", "a1")
+	a1.isRevoked("a1/y")
+}

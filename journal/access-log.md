@@ -1,0 +1,66 @@
+# The access log: a million names, and a restore that knows what it lacks
+
+## The problem
+
+The register and the revocations were values of the map, which every node gets whole after each change, and which holds 4 MiB.
+
+- The register filled at 122,000 random serial numbers, and the revocations at 85,561 beside it. `revoke` then [failed, and left the appliance in](bugs/revocations-run-out-of-room.md). A full map also [stranded `accept-loss`](bugs/full-revocations-strand-accept-loss.md).
+- Each command read the admin's whole copy. With 600,000 names one `enroll` took 12 to 15 s, and `clients` listed 60,000.
+- A restore merged that copy by another rule for each setting, and [could not know what it lacked](bugs/restore-lacks-unseen-changes.md).
+- Nothing recorded who had made a change.
+
+## The design
+
+One chain of numbered changes. Each has its time, its author and the hash of the one before, and is a row of the control group. The map has only the last number and hash.
+Nodes, backups and `ca.register/` keep the same changes in the same file format, and fold them into a table when they need one.
+
+| Question | Option | Outcome |
+|---|---|---|
+| What is a row? | A name | A node that was down would need a scan to learn what has changed, and so would the admin's copy. Nothing would keep the authors. |
+| | **A change** | Chosen. "What I lack" is one number, and applying a change reads no row. |
+| Where does a node look a name up? | In the control group, at each new connection | A fleet's return would wait for one group, and none could connect while that is down. |
+| | In a Pebble store of its own | An event loop must not read the disk, and that store would need its own repair. |
+| | **In a B-tree in memory, which is copied on write** | Chosen. It gives `clients` its order, and event loops read a snapshot with no lock. |
+| How do changes reach a node? | A new stream from the control group | It would need the gossip's fallback again, for when that group is down. |
+| | **In the frames that carry the map** | Chosen. A change arrives with its map, so no client is turned back in between. |
+| What fences an old node? | The access number, in each shard's log | Shards of two releases would have compared two kinds of number during an upgrade. |
+| | **The map's version, as before** | Chosen. A node marks a request with the newest map whose revocations it has all of, which may be an older one than it knows. The shards did not change. |
+| What stops a late copy of a request? | Naming the number that it follows | Every enrolment and every name that connects would have made a revocation try again. |
+| | **Nothing needs to** | Chosen. The admin gives a revocation its number, and entries only grow. A repeat adds a row and changes nothing. |
+| What do anchors keep? | The whole state, in a file | It grows to tens of MB, and needs a second protocol to fill a new anchor. |
+| | **The number and 8 bytes of the hash, in each node's record** | Chosen. They can then prove a copy current, and can't supply one. The hash tells two restores of one backup apart. |
+| Whose anchors? | One named set | It would have to outlive its nodes. |
+| | A majority of the control group's members | The answering node would have had to poll them. |
+| | **Those of the node that answers the admin** | Chosen. A restore then asks the anchors of every node. Adding a node is a change too, and a node gets its folder only after that is answered, so the log names every node that can have answered. |
+| Where do quotas and retentions live? | Only in the log | Shards read them from the map, in both releases. |
+| | **In the map, and the control group logs each change by itself** | Chosen. No caller can forget to. |
+
+A restored control group has no rows at first. Its nodes get the log as a file, and its leader proposes that in pieces, so the rows again outlive every node's copy.
+
+The copy in `ca.register/` is brought up to date by reading its last frame, and appending. If the cluster's log does not continue it, as after a restore from an older directory, the command first gives the cluster the entries that it lacks.
+Entries from an offline `enroll` wait in the previous release's file, which is also the whole copy until an upgrade is finished. So a machine and the command can both go back until then.
+
+## Figures
+
+`benchmarks/names.sh`, with 1,000,000 random serial numbers and 200,000 revocations, on three nodes. All processes shared four cores, on a machine whose load average was over 100. The current figures are in [scale.md](../docs/scale.md#a-million-names).
+
+| | Before, at 600,000 | First run |
+|---|--:|--:|
+| `enroll` of one, 9 runs | 12 to 15 s | 0.05 to 0.08 s |
+| The same, with a prefix that ends in a word, 3 runs | | 0.66 to 0.77 s |
+| `revoke` of one, 9 runs | 8 s or more | 0.07 to 0.14 s |
+| `clients`, 3 runs | 60,000 names | All, in 9.5 to 11.6 s |
+
+## What went wrong
+
+- The salvage first fetched the log before it copied the shards. A node that only offers its disk opens the control group's rows when it is first asked for a copy, so with every node's own file lost the salvage got 0 of 10 changes. It now asks last.
+- The check that a prefix does not end inside another client's word filled in every name's pattern, and took 0.7 s on a million names. It now rules most out by comparing the name with the prefix.
+- Recording names as they connect moved the map in every scripted test, and seven of them count on its version or on the log's files. Those tests now run without it, and the simulator runs with it.
+- Answering a change only once it is anchored let a move finish before one simulated test had paused its new node. That test now pauses the node as soon as it has the replica, and still catches its broken rule.
+- The previous release's `restore` keeps a map's level and drops the field that names the log, which would have let every revoked client in. A manifest with a log now has a format which that release refuses. Its own backups of an upgraded cluster have no log, so a node refuses a folder that was made from one.
+
+## What it costs
+
+Each node holds every name in memory, and reads its whole copy before it starts. The log is never compacted: a renewal of the whole fleet adds as much as its enrolment did.
+An offline `enroll` and `renew` read the admin's whole file, though they keep only the names that they are about.
+A name that connects for the first time after the last backup makes a restore ask for a confirmation, unless `ca.register/` has seen that change.
