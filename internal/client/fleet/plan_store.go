@@ -35,7 +35,7 @@ const (
 var (
 	// errNoPlan means that the ID has no plan. If that is for good, the error also matches errAbortedFirst or link.ErrTooOld.
 	errNoPlan       = errors.New("the ID has no plan")
-	errAbortedFirst = errors.New("it was aborted first")
+	errAbortedFirst = errors.New("an abort has closed it")
 	errNoLevel      = errors.New(`a rollout needs feature level 2: upgrade every machine, run "ledgerlock finish-upgrade", and take a new ID`)
 )
 

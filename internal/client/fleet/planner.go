@@ -108,7 +108,7 @@ func (p planner) checkCreation(object string) error {
 		return errors.New("the name has a control character: give one name a line")
 	}
 	if p.OnlyExisting {
-		return errMissing
+		return missing{}
 	}
 	for part := range strings.SplitSeq(object, "/") {
 		if part == "" || part != strings.TrimSpace(part) {
@@ -118,7 +118,11 @@ func (p planner) checkCreation(object string) error {
 	return nil
 }
 
-var errMissing = fmt.Errorf("it does not exist, so there is %w", ErrNoObject)
+// missing is ErrNoObject for an object that was named.
+type missing struct{}
+
+func (missing) Error() string { return "it does not exist" }
+func (missing) Unwrap() error { return ErrNoObject }
 
 // listObjects passes on the ordinary objects under a prefix in order, and whether an agent reports to each.
 // If hidden is set, it gets the names of the other objects.

@@ -67,6 +67,9 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.store(ctx); err != nil {
 		return Report{}, err
 	}
+	if err := r.markUnplanned(ctx); err != nil {
+		return Report{}, err
+	}
 	if err := r.revertAll(ctx, rate, q.collect(&report)); err != nil {
 		return report, err
 	}
@@ -100,6 +103,18 @@ func (r *revert) store(ctx context.Context) error {
 		return r.adopt(nil, err)
 	}
 	return r.adopt(r.storePlan(ctx, r.plan))
+}
+
+// markUnplanned tells an abort of this revert that it must go by a prefix, though the ID could still get a plan.
+// An abort closes the root and then looks for the mark, and this does the opposite, so one of them sees the other.
+func (r *revert) markUnplanned(ctx context.Context) error {
+	if r.plan.name != "" || r.plan.aborted || r.unstorable {
+		return nil
+	}
+	if err := r.setMark(ctx, proof.PlanRoot(r.plan.id)+proof.UnplannedMark, r.plan.id); err != nil {
+		return err
+	}
+	return r.adopt(r.loadPlan(ctx, r.plan.id, r.Client.Lookup))
 }
 
 // abort aborts the rollout, and notes the steps. It returns the objects on which the ID has committed something else.

@@ -95,8 +95,8 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	switch {
 	case errors.Is(err, errNoPlan):
 		p, unplanned := f.openOld(ctx, id, prefix)
-		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) && f.checkLevel(ctx) == nil {
-			unplanned = fmt.Errorf("%w has the ID %s: %w", ErrNoRollout, id, errAbortedFirst)
+		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) && f.needsPlan(ctx, id) {
+			unplanned = fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
 		}
 		return p, unplanned
 	case errors.As(err, &broken):
@@ -111,6 +111,12 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	}
 	p.pages = p.undoes.pages
 	return p, nil
+}
+
+// needsPlan reports whether it is certain that nothing runs under an ID without a plan.
+func (f Fleet) needsPlan(ctx context.Context, id proof.ID) bool {
+	a, err := f.ask(ctx, f.Client.Lookup, proof.PlanRoot(id)+proof.UnplannedMark, id)
+	return err == nil && a.State == Unknown && f.checkLevel(ctx) == nil
 }
 
 // Show asks every object for the ID's verdict, and reads the appliances' reports. It changes nothing.

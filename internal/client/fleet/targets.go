@@ -156,7 +156,7 @@ func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], 
 		case err != nil || a.Head > 0:
 			return fatal(err)
 		case r.OnlyExisting:
-			return &ObjectError{later[i], errMissing}
+			return &ObjectError{later[i], missing{}}
 		}
 		return lacks(later[i])
 	})

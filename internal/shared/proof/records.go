@@ -26,12 +26,16 @@ func IsRolloutRecord(object string) bool { return strings.Contains(object, Rollo
 // PlanRoot names the object that says where an ID's plan is. The name depends on the ID alone, so a cluster has only one.
 func PlanRoot(id ID) string { return rootMark + id.String() }
 
-// IsPlanRoot reports whether an object is the root of a plan, and for which ID.
+// UnplannedMark follows a root's name in that of an object on which a revert closes its ID, if it has no room for its plan.
+const UnplannedMark = "/unplanned"
+
+// IsPlanRoot reports whether an object is the root of a plan or that mark beside it, and for which ID.
 func IsPlanRoot(object string) (ID, bool) {
 	text, ok := strings.CutPrefix(object, rootMark)
 	if !ok {
 		return ID{}, false
 	}
+	text = strings.TrimSuffix(text, UnplannedMark)
 	id, err := ParseID(text)
 	return id, err == nil && text == id.String()
 }

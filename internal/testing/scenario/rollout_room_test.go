@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
@@ -36,4 +37,22 @@ func TestARolloutThatHasFilledTheDisksCanBeAborted(t *testing.T) {
 	must.Equal(t, states(report), "committed closed")
 	r.leave(diskSize/2, r.nodes...)
 	must.Equal(t, must.Get(waiting.wait()).Closed, 1)
+}
+
+func TestNoAbortMissesARevertThatHadNoRoomForItsPlan(t *testing.T) {
+	r := newRegions(t)
+	r.setQuota("", admin.Quota{Live: roomForFive})
+	deployer := r.writerOf("site/")
+	r.commits(deployer, r.plan(strings.Repeat("x", block), "site/us/"), 2)
+	r.setQuota("", admin.Quota{Live: block})
+	undone := r.id
+	r.id = r.newID()
+	reverting := begin(deployer, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return deployer.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: undone}, r.id, 0.5)
+	})
+	r.RunFor(time.Second)
+	_, err := r.abort(r.admin, "")
+	must.Fail(t, err, "needs its prefix")
+	must.Equal(t, states(must.Get(r.abort(r.admin, "site/us/"))), "committed closed")
+	must.Equal(t, states(must.Get(reverting.wait())), "reverted closed")
 }
