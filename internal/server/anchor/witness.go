@@ -128,8 +128,9 @@ func (w *witness) renew() {
 
 // keepFresh renews the witness until ctx ends, and once more then.
 func (w *witness) keepFresh(ctx context.Context) {
-	for w.identify != nil && ctx.Err() == nil {
+	for last := w.identify == nil; !last; {
 		w.due.Wait(ctx, witnessEvery)
+		last = ctx.Err() != nil
 		w.renew()
 	}
 }

@@ -13,8 +13,10 @@ func SetAside(f File, size int64) {
 // noCopyOnWrite is FS_NOCOW_FL.
 const noCopyOnWrite = 0x00800000
 
-// KeepInPlace asks the file system to write over a file's blocks, so that a write needs no free space. It may empty the file.
-// Btrfs copies on each write unless the file has a flag, which only an empty file can be given. Like SetAside, it is only a precaution.
+// KeepInPlace asks the file system to write over a file's blocks, so that a write up to a size needs no free space.
+// It may replace the file's contents by zeros. Like SetAside, it is only a precaution.
+//
+// Btrfs copies on each write unless the file has a flag, which only an empty file can be given. Even then, a short file needs space.
 func KeepInPlace(f File, size int64) {
 	file, ok := f.(osFile)
 	var system unix.Statfs_t
@@ -22,8 +24,8 @@ func KeepInPlace(f File, size int64) {
 		return
 	}
 	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
-	if err == nil && flags&noCopyOnWrite == 0 && file.Truncate(0) == nil {
+	if length, _ := file.Size(); err == nil && (flags&noCopyOnWrite == 0 || length < size) && file.Truncate(0) == nil {
 		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite))
-		SetAside(f, size)
+		_ = uninterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, size) })
 	}
 }
