@@ -67,6 +67,7 @@ func TestAHistoryRetentionIsSetOnARunningCluster(t *testing.T) {
 		return retry.code() == unknown && retry.said("too old")
 	}
 	eventually(t, "the first ID is too old", tooOld)
+	admin.run(unknown, "resolve", "config", first.ID).says("too old") // This drops the retry's intent.
 	c.admin().run(ok, "reconcile", "config").says("dropped the history", "version 3")
 
 	admin.run(ok, "retention", "--history", "0").says("kept for ever")
