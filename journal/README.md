@@ -145,6 +145,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Open bugs
 
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
+- [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.

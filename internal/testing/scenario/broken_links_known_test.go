@@ -1,0 +1,22 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+)
+
+// Every majority needs either the broken link or the node that loses packets.
+func TestABrokenLinkBesideALossyNodeStallsNoCall(t *testing.T) {
+	c := newCluster(t)
+	c.c.Loss = 0.1
+	c.RunFor(5 * time.Second)
+	l := c.startLoad(2, 24<<10, 0)
+	c.DropLarge(c.a.Machine, c.b.Machine, 1200)
+	var worst time.Duration
+	for range 100 {
+		worst = max(worst, c.untilCommit(l, 1))
+	}
+	known.Issue(t, "broken-link-beside-lossy-node", tookOver(2*time.Second, worst))
+}
