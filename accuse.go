@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -28,7 +27,7 @@ func (k *call) accuse(ctx context.Context) error {
 			err = k.judged(reply, evidence)
 		}
 	}
-	if loss, ok := errors.AsType[*LossError](err); ok && k.isAcknowledged(ctx, loss) {
+	if loss, ok := errors.AsType[*LossError](err); ok && !loss.AnyObject && k.isAcknowledged(ctx, loss) {
 		return nil
 	}
 	return err
@@ -57,7 +56,7 @@ func (k *call) checkDisplaced(ctx context.Context) error {
 			k.seen = head
 			return errDiverged
 		}
-		if err := link.StatusError(reply); err != nil {
+		if err := k.refusal(reply); err != nil {
 			return err
 		}
 		k.known.heads.Clear(head)
@@ -86,7 +85,7 @@ func (k *call) askAbout(ctx context.Context, request *pb.Request) (*pb.Reply, er
 	if err != nil {
 		return nil, fmt.Errorf("the shard lacks version %d of %q, which this client has proof of: %w", k.seen.Version, k.object, err)
 	}
-	return reply, link.StatusError(reply)
+	return reply, k.refusal(reply)
 }
 
 // judgeAlone stands in for the shard if damage has taken the certificate of a proof, which then convinces nobody else.

@@ -1,7 +1,6 @@
 package ledgerlock
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -127,8 +126,8 @@ func (k *call) askAfter(ctx context.Context, err error, request *pb.Request, com
 
 // accept verifies a reply's proofs, and takes in its keys and hints.
 func (k *call) accept(reply *pb.Reply) ([]fact, error) {
-	if err := link.StatusError(reply); err != nil {
-		return nil, cmp.Or(k.missingIn(reply), err)
+	if err := k.refusal(reply); err != nil {
+		return nil, err
 	}
 	// After a loss, the keys may have gone back further than the new epoch could know to skip.
 	if reply.Keys.GetActive() > uint64(k.view.keys.Active) || reply.Keys != nil && reply.Fence.GetEpoch() > k.view.fence.Epoch {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -133,7 +132,7 @@ func (p *pager) turn(ctx context.Context, s *span) (beyond []*span, err error) {
 	asked := s.rest
 	reply, err := p.fetch(ctx, s)
 	if err == nil {
-		err = link.StatusError(reply)
+		err = (&call{Client: p.client}).refusal(reply)
 	}
 	if err != nil {
 		return nil, err

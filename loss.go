@@ -1,23 +1,29 @@
 package ledgerlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// ErrLost means that an admin has accepted the loss of a version that this client has proof of, or a loss that may
-// have taken it. See [LossError].
-var ErrLost = errors.New("a proven version has been lost, or may have been")
+// ErrLost means that an admin has accepted a loss, or has restored the cluster, and that the application has to acknowledge it. See [LossError].
+var ErrLost = link.ErrLost
 
 // LossError is the authority's signed statement that versions of an object are gone for good, or may be. It matches ErrLost.
 // Every call on the object fails with one, and decides nothing, until the application passes it to [Client.AcknowledgeLoss].
+//
+// A client that has proof of a lost version is told exactly that. Any other gets one with AnyObject set, since it may have lost its proofs.
 type LossError struct {
+	// Object is the call's. It is empty for a listing.
 	Object string
+	// AnyObject says only that versions of any of this name's objects may be gone. Lost and Kept are then zero, and KeptUnknown and Uncertain are set.
+	AnyObject bool
 	// Lost is the newest head that this client has proof of.
 	Lost Head
 	// Kept is the object's last version before it that has come through. If the shard had been rolled back, and had
@@ -33,9 +39,13 @@ type LossError struct {
 	Epoch uint32
 
 	statement *fact
+	forName   bool // The cluster serves this client's name only once that has acknowledged the epoch.
 }
 
 func (e *LossError) Error() string {
+	if e.AnyObject {
+		return e.Summary() + `; the application must acknowledge that, as "ledgerlock acknowledge" does`
+	}
 	return fmt.Sprintf("%s, and this client has proof of version %d; "+
 		"the application must acknowledge that, as reconcile --acknowledge-loss does", e.Summary(), e.Lost.Version)
 }
@@ -43,6 +53,8 @@ func (e *LossError) Error() string {
 // Summary says what is known of the loss, without advice.
 func (e *LossError) Summary() string {
 	switch {
+	case e.AnyObject:
+		return fmt.Sprintf("an admin has accepted a loss that may have taken versions of any object (epoch %d)", e.Epoch)
 	case e.Uncertain:
 		return fmt.Sprintf("an admin has accepted a loss that may have taken version %d of %q (the history or the CA that would tell is gone)", e.Lost.Version, e.Object)
 	case e.KeptUnknown:
@@ -59,17 +71,49 @@ func (e *LossError) Is(target error) bool { return target == ErrLost }
 func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
 
 // AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.
+// It also tells the cluster that this client's name knows of the loss. That lasts, and covers all the name's objects, so check them all.
+//
 // Their IDs are too old to tell, and can never commit again, so a change that is still wanted needs a new ID.
 // Every session from before the loss is fenced. MissedSince fails with ErrNotFound for an applied head that was lost.
 func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	if loss == nil || loss.statement == nil {
 		return errors.New("only a loss that the authority has stated can be acknowledged")
 	}
-	k, err := c.begin(ctx, loss.Object)
-	if err == nil {
-		k.known.heads.Forget(loss.Lost)
+	if !loss.AnyObject {
+		k, err := c.begin(ctx, loss.Object)
+		if err != nil {
+			return err
+		}
+		if k.known.heads.Forget(loss.Lost); !loss.forName {
+			return nil
+		}
 	}
+	_, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch})
 	return err
+}
+
+// AcknowledgeLosses is AcknowledgeLoss for an application that has heard of them in another way. It returns the epoch of the last loss,
+// or 0 if there is none to acknowledge. A proof of a lost version still brings its own LossError.
+func (c *Client) AcknowledgeLosses(ctx context.Context) (epoch uint32, _ error) {
+	answer, err := c.pool.Acknowledge(ctx, new(pb.Acknowledge))
+	if epoch = answer.GetLatest(); epoch > 0 {
+		_, err = c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: epoch})
+	}
+	return epoch, err
+}
+
+// refusal returns the error for a reply's status, or nil.
+func (k *call) refusal(reply *pb.Reply) error {
+	if reply.Status != pb.Reply_UNACKNOWLEDGED {
+		return cmp.Or(k.missingIn(reply), link.StatusError(reply))
+	}
+	facts, err := k.verified(reply)
+	if err != nil {
+		return err
+	} else if len(facts) != 1 || facts[0].Kind != proof.PossibleLoss || !facts[0].Digest.IsZero() || facts[0].Epoch == 0 {
+		return fmt.Errorf("%w: it does not state a loss", ErrBadProof)
+	}
+	return &LossError{Object: k.object, AnyObject: true, KeptUnknown: true, Uncertain: true, Epoch: facts[0].Epoch, statement: &facts[0], forName: true}
 }
 
 // errLate is for an answer that an accepted loss has overtaken. It counts as lost on its way, so the new epoch is asked.
@@ -112,7 +156,10 @@ func (k *call) judged(reply *pb.Reply, evidence *pb.Proof) error {
 		return err
 	}
 	if f := &facts[0]; f.IsLoss() && f.Digest == proven.Head.Hash && f.Epoch > proven.Epoch {
-		return &LossError{k.object, proven.Head, f.Head, f.Kind != proof.Loss, f.Kind == proof.PossibleLoss, f.Epoch, f}
+		return &LossError{
+			Object: k.object, Lost: proven.Head, Kept: f.Head, KeptUnknown: f.Kind != proof.Loss, Uncertain: f.Kind == proof.PossibleLoss,
+			Epoch: f.Epoch, statement: f, forName: reply.WantsAcknowledgement,
+		}
 	}
 	return fmt.Errorf("%w: it does not state the loss of version %d of %q", ErrBadProof, proven.Head.Version, k.object)
 }

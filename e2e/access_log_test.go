@@ -69,6 +69,7 @@ func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
 	admin.run(failed, "clients", "--confirm", before).says("nothing is confirmed")
 	admin.run(ok, "clients", "--confirm", number()).says("Confirmed")
 	stolen.isRevoked("a1/x")
+	honest.run(ok, "acknowledge")
 	honest.commits("a2/x")
 	admin.run(ok, "status", "--strict")
 }

@@ -36,6 +36,7 @@ func TestRestoreKeepsLaterRevocations(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 
 	restored := admin.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+	restored.admin().with("a1\na2\n").run(ok, "acknowledge", "--list", "-")
 	stolen.at(restored).isRevoked("a1/config")
 	honest.at(restored).commits("a2/config")
 	readmitted.at(restored).commits("a1/config")

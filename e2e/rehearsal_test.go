@@ -92,7 +92,9 @@ func TestNoTwoRestoresShareAnAdminsStateAndARealOnesProofHalts(t *testing.T) {
 		own := restored.withDefaultState(home)
 		own.run(ok, "renew", own.profile)
 		own.put("config", "drill") // with the other restore's proof, it would be told of a loss
-		own.enrolls("alice").put("config", "a named admin's drill")
+		alice := own.enrolls("alice")
+		alice.run(ok, "acknowledge")
+		alice.put("config", "a named admin's drill")
 		last, signers = must(restored.client().Put(patient(t), "config", []byte("more"))), restored.Nodes()
 		restored.each(restored.Machines(), restored.Kill)
 	}

@@ -146,7 +146,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
-- [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
@@ -209,6 +208,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
 - [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
+- [client-without-proof-not-told-of-loss](bugs/client-without-proof-not-told-of-loss.md): A client that holds no proof is not told of an accepted loss.
 - [clients-shows-live-name-as-revoked](bugs/clients-shows-live-name-as-revoked.md): `clients` showed a name as revoked while it committed.
 - [close-hangs-on-shared-state](bugs/close-hangs-on-shared-state.md): Close hung while another process had the state directory.
 - [closed-client-error-does-not-match](bugs/closed-client-error-does-not-match.md): A closed client's error was not always ErrClientClosed.

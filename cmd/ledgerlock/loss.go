@@ -15,7 +15,7 @@ import (
 )
 
 const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.
-Every session is fenced. A client with proof of a lost version gets an error that its application must acknowledge.
+Every session is fenced. Every other name gets an error until it has acknowledged the loss: see acknowledge --help.
 This cannot be undone, even if a good disk turns up. The nodes keep the old shard's files until you delete them.`
 
 func acceptLossCommand() *cobra.Command {

@@ -98,7 +98,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	}
 	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand(), resumeCommand())
 	group("Administration:", statusCommand(), pageCommand(), keysCommand(), finishUpgradeCommand())
-	group("Storage and disasters:", retentionCommand(), quotaCommand(), backupCommand(), acceptLossCommand(), restoreCommand())
+	group("Storage and disasters:", retentionCommand(), quotaCommand(), backupCommand(), acceptLossCommand(), restoreCommand(), acknowledgeCommand())
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand(), moveCommand())
 	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())

@@ -20,7 +20,7 @@ With --acknowledge-loss, a profile that may only read the object acknowledges th
 		Args: arguments("OBJECT"),
 	}
 	f := addClientFlags(cmd)
-	cmd.Flags().Bool(acknowledgeFlag, false, "go on even if an admin has accepted the loss of a version that this client has proof of")
+	cmd.Flags().Bool(acknowledgeFlag, false, "go on even if an admin has accepted a loss that this client or its name has yet to acknowledge")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.withClient(cmd, func(c *invocation) error { return c.reconcile(args[0]) })
 	}
@@ -93,14 +93,19 @@ func (c *invocation) listUnprinted(object string, session *ledgerlock.Session) e
 
 // acknowledging returns an object's head, after acknowledging any loss.
 func (c *invocation) acknowledging(object string) (ledgerlock.Head, error) {
-	head, err := c.Head(c.ctx, object)
-	loss, lost := errors.AsType[*ledgerlock.LossError](err)
-	if !lost {
-		return head, err
+	for {
+		head, err := c.Head(c.ctx, object)
+		loss, lost := errors.AsType[*ledgerlock.LossError](err)
+		if !lost {
+			return head, err
+		}
+		if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
+			return head, err
+		}
+		if loss.AnyObject {
+			note(c.cmd, "acknowledged: %s", loss.Summary())
+		} else {
+			note(c.cmd, "acknowledged: %s, and this client had proof of version %d", loss.Summary(), loss.Lost.Version)
+		}
 	}
-	if err := c.AcknowledgeLoss(c.ctx, loss); err != nil {
-		return head, err
-	}
-	note(c.cmd, "acknowledged: %s, and this client had proof of version %d", loss.Summary(), loss.Lost.Version)
-	return c.Head(c.ctx, object)
 }

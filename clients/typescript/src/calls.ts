@@ -7,6 +7,7 @@ import { type Keys, type Reply, Reply_Status as Status, type Transaction } from 
 import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
+import type { Notices } from "./notice.js";
 import { firstKeyOf, isProvisional, saltOf } from "./seal.js";
 import { type Head, type Kind, sameHead } from "./statement.js";
 import { Deadline } from "./time.js";
@@ -22,6 +23,7 @@ export interface Cluster {
   readonly nodes: Nodes;
   readonly trust: Trust;
   readonly heads: Heads;
+  readonly notices: Notices;
 }
 
 /** A reply, with its first proof. */
@@ -167,6 +169,10 @@ export class Calls {
         if (reply.keys && reply.keys.active >= (this.#keys?.active ?? 0n)) this.#keys = reply.keys;
         const accepted = accept(reply, seen);
         if (accepted) return accepted;
+      } else if (reply.status === Status.UNACKNOWLEDGED) {
+        await this.#takeNotice(reply);
+        await deadline.backOff(tries);
+        continue;
       } else if (reply.status !== Status.DIVERGED) {
         throw statusError(reply);
       }
@@ -175,6 +181,15 @@ export class Calls {
       vouched = epoch === undefined ? undefined : { head: seen.statement.head, epoch };
       await deadline.backOff(tries);
     }
+  }
+
+  /** Throws the notice of a loss, unless the application has acknowledged that and only the cluster has yet to hear. */
+  async #takeNotice(reply: Reply): Promise<void> {
+    const { notices } = this.cluster;
+    const { epoch } = this.proven(reply, 0, ["possible loss"]).statement;
+    if (epoch <= notices.acknowledged) return notices.tellCluster(this.deadline);
+    notices.told.set(this.object, epoch);
+    throw new LossError(this.object, 0n, undefined, true);
   }
 
   /** Returns the shard's epoch, if it has the head after all. */
@@ -190,6 +205,7 @@ export class Calls {
     const current = heads.get(object)?.statement.head;
     if (current && sameHead(current, seen.head)) {
       const surviving = loss.kind === "loss" ? loss.head.version : undefined;
+      if (reply.wantsAcknowledgement) this.cluster.notices.told.set(object, loss.epoch);
       heads.losses.set(object, new LossError(object, seen.head.version, surviving, loss.kind === "possible loss"));
     }
     return undefined;

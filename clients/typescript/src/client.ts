@@ -6,6 +6,7 @@ import { Heads } from "./heads.js";
 import { Intents } from "./intents.js";
 import { formatId, mintId, parseId } from "./names.js";
 import { Nodes } from "./nodes.js";
+import { Notices } from "./notice.js";
 import { readProfile } from "./profile.js";
 import { type Version, get } from "./read.js";
 import type { Contents } from "./seal.js";
@@ -54,7 +55,8 @@ export class Client {
     const { trust } = profile;
     const directory = resolvePath(stateDirectory, hex(trust.cluster), trust.rehearsal ? `rehearsal-${trust.rehearsal}` : "");
     const intents = await Intents.open(resolvePath(directory, "intents"));
-    return new Client({ nodes: new Nodes(profile), trust, heads: new Heads(resolvePath(directory, "heads"), trust) }, intents);
+    const nodes = new Nodes(profile);
+    return new Client({ nodes, trust, heads: new Heads(resolvePath(directory, "heads"), trust), notices: new Notices(nodes) }, intents);
   }
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */
@@ -110,9 +112,17 @@ export class Client {
     await this.#intents.drop({ object, id: parseId(id) });
   }
 
-  /** After a `LossError`, forgets the lost head, so that calls on the object work again. */
-  acknowledgeLoss(object: string): void {
-    this.#cluster.heads.acknowledgeLoss(object);
+  /**
+   * After a `LossError`, forgets any lost head, so that calls on the object work again. It also tells the cluster that this client's name
+   * knows of the loss, which covers all its objects. If that fails, or is not awaited, the next call tells the cluster.
+   */
+  acknowledgeLoss(object: string, { timeoutMs = 30_000 }: CallOptions = {}): Promise<void> {
+    const { heads, notices } = this.#cluster;
+    const forName = notices.acknowledge(object);
+    if (!forName || heads.losses.has(object)) heads.acknowledgeLoss(object);
+    const told = forName ? notices.tellCluster(new Deadline(timeoutMs)) : Promise.resolve();
+    told.catch(() => undefined); // A caller that does not wait must not be ended by a rejection.
+    return told;
   }
 
   /** Ends the connection, which would keep the process alive. Writes under way become `unknown`. */

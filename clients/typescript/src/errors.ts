@@ -21,6 +21,7 @@ export class LossError extends Error {
 
   constructor(
     readonly object: string,
+    /** This is 0 if the client has proof of no lost version. Versions of any of its name's objects may be gone all the same. */
     readonly seenVersion: bigint,
     /** Absent if a history retention has since dropped it. */
     readonly survivingVersion: bigint | undefined,
@@ -28,7 +29,8 @@ export class LossError extends Error {
     readonly uncertain: boolean,
   ) {
     const versions = survivingVersion === undefined ? `version ${seenVersion} and perhaps earlier ones` : `versions ${survivingVersion + 1n} to ${seenVersion}`;
-    super(`an admin has accepted ${uncertain ? "a loss that may have taken" : "the loss of"} ${versions} of ${JSON.stringify(object)}`);
+    const what = seenVersion === 0n ? "versions of any object" : `${versions} of ${JSON.stringify(object)}`;
+    super(`an admin has accepted ${uncertain ? "a loss that may have taken" : "the loss of"} ${what}`);
   }
 }
 

@@ -119,9 +119,39 @@ test("a proof whose signer the present CA doesn't list still shows a loss", asyn
   await old.run([...restore, "--confirm", /after-\w+/.exec(plan)?.[0] ?? ""]);
   t.after(() => restored.stop());
   await restored.start();
+  await restored.confirmAccess();
   await restored.run(["keys", "ca", "rotate"]);
   await restored.run(["renew", restored.profile]);
   await assert.rejects((await openClient(t, restored.profile, state)).get("app/a"), { name: "LossError", seenVersion: 2n });
+});
+
+test("a name is told of a restore whatever its state, until it acknowledges", async (t) => {
+  const [old, restored, backup, other] = [new Cluster(), new Cluster(), newPath(), newPath()];
+  t.after(() => old.stop());
+  await old.start("--nodes", "1", "--anchors", "1");
+  await old.run(["enroll", "other", "--read", "app/", "--out", other]);
+  expectOutcome(await (await openClient(t, old.profile)).commit("app/a", ONE), "committed");
+  await old.run(["backup", "create", backup]);
+  await old.stop();
+  const restore = ["restore", "--old-cluster-is-off", "--from", backup, "--dir", restored.directory, "--root-keys", join(old.directory, "node-1", "root-keys")];
+  const plan = (await old.run([...restore, "--json"], 1)).toString();
+  await old.run([...restore, "--confirm", /after-\w+/.exec(plan)?.[0] ?? ""]);
+  t.after(() => restored.stop());
+  await restored.start();
+  await restored.confirmAccess();
+
+  const notice = { name: "LossError", object: "app/a", seenVersion: 0n, uncertain: true };
+  const client = await openClient(t, restored.profile);
+  await assert.rejects(client.get("app/a"), notice);
+  await assert.rejects(client.commit("app/b", ONE).then((verdict) => { throw new Error(expectOutcome(verdict, "unknown").cause); }), /any object/);
+  await client.acknowledgeLoss("app/a");
+  await expectHead(await openClient(t, restored.profile), "app/a", 1n, ONE);
+
+  await restored.run(["enroll", "other", "--read", "app/", "--out", other]);
+  const hasty = await openClient(t, other);
+  await assert.rejects(hasty.get("app/a"), notice);
+  void hasty.acknowledgeLoss("app/a");
+  await expectHead(hasty, "app/a", 1n, ONE);
 });
 
 test("commits on any head, and on an expected version", async (t) => {
@@ -458,16 +488,14 @@ test("an accepted loss fails each call until it is acknowledged", async (t) => {
   await assert.rejects(client.get(object), VerificationError);
   claimLoss("11".repeat(32), 1);
   await assert.rejects(client.get(object), VerificationError);
-  assert.throws(() => {
-    client.acknowledgeLoss(object);
-  }, /no call has reported/);
+  assert.throws(() => client.acknowledgeLoss(object), /no call has reported/);
 
   claimLoss(receipt.hash, 1);
   const loss = { name: "LossError", object, seenVersion: 1n, survivingVersion: 0n };
   await assert.rejects(client.get(object), loss);
   await assert.rejects((await openClient(t, relay.profile, state)).get(object), loss);
   assert.match(expectOutcome(await client.resolve(object, id), "unknown").cause, /accepted the loss/);
-  client.acknowledgeLoss(object);
+  await client.acknowledgeLoss(object);
   await expectHead(client, object, 1n, ONE);
 });
 
@@ -542,7 +570,7 @@ test("a dropped head from another epoch is judged by its proof", async (t) => {
       if (request.call.case === "evidence") Object.assign(reply, signedLoss(cluster, object, receipt.hash, 1, kind));
     };
     await assert.rejects(client.get(object), { name: "LossError", seenVersion: 1n, survivingVersion: undefined, uncertain });
-    client.acknowledgeLoss(object);
+    await client.acknowledgeLoss(object);
     await expectHead(client, object, 1n, ONE);
   }
 });

@@ -1,6 +1,6 @@
 // A real cluster on loopback, run by the Go command.
 import assert from "node:assert/strict";
-import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn, spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
@@ -85,6 +85,12 @@ export class Cluster {
     }
     await this.run(["status", "--wait", "30s"]);
     if (!existsSync(this.profile)) await this.run(["enroll", "app", "--write", "app/", "--read", "shared/", "--out", this.profile]);
+  }
+
+  /** A cluster that was restored with its anchors off serves no client until this. */
+  async confirmAccess(): Promise<void> {
+    const { stderr } = spawnSync(command, ["clients", "--profile", join(this.directory, "admin.toml"), "--state", newPath()], { encoding: "utf8" });
+    await this.run(["clients", "--confirm", /--confirm (\d+)/.exec(stderr)?.[1] ?? ""]);
   }
 
   /** Takes the stopped anchors' memory, and has the next start give the word that their data was only moved. */

@@ -202,15 +202,19 @@ func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 }
 
 // headPastLoss returns an object's head, and first acknowledges any loss that stands in the way.
+// The shard has checked the agent's proof of its version by then, and the record outlasts the acknowledgement.
 func (c *Config) headPastLoss(ctx context.Context, client *ledgerlock.Client, object string) (ledgerlock.Head, error) {
-	head, err := client.Head(ctx, object)
-	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
+	for {
+		head, err := client.Head(ctx, object)
+		loss, lost := errors.AsType[*ledgerlock.LossError](err)
+		if !lost {
+			return head, err
+		}
 		c.Note("%s", loss.Summary())
-		if err = client.AcknowledgeLoss(ctx, loss); err == nil {
-			return client.Head(ctx, object)
+		if err := client.AcknowledgeLoss(ctx, loss); err != nil {
+			return head, err
 		}
 	}
-	return head, err
 }
 
 // outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.

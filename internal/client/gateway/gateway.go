@@ -48,6 +48,7 @@ var routes = []route{
 	{http.MethodGet, "/v1/history/{object}", []string{"from", "limit"}, (*gateway).history},
 	{http.MethodGet, "/v1/lookup/{object}", []string{"id"}, (*gateway).lookup},
 	{http.MethodPost, "/v1/resolve/{object}", []string{"id", "creation"}, (*gateway).resolve},
+	{http.MethodPost, "/v1/acknowledge/{object}", nil, (*gateway).acknowledge},
 	{http.MethodGet, "/openapi.json", nil, (*gateway).describe},
 }
 

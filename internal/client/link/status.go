@@ -35,6 +35,8 @@ func StatusError(reply *pb.Reply) error {
 		kind = ErrRolledBack
 	case pb.Reply_OVER_QUOTA:
 		kind = ErrOverQuota
+	case pb.Reply_UNACKNOWLEDGED:
+		kind = ErrLost
 	case pb.Reply_DAMAGED:
 		kind = ErrDamaged
 	default:

@@ -46,7 +46,8 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 		case shard == nil || shard.Loss.Shard != p.Part.LogOf().Id || shard.Loss.Index != p.Part.Log.LastIndex:
 			return nil, errors.New("another admin has replaced the shard meanwhile")
 		case v.shard(shard.Id).GetServing():
-			return shard, nil
+			_, err := a.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: shard.Loss.Epoch}) // The plan has told this admin.
+			return shard, err
 		default:
 			waitingFor = fmt.Sprintf("shard %d to serve (%q)", shard.Id, v.shard(shard.Id).GetProblem())
 			if err = errors.Join(a.seed(ctx, v, shard, p), a.release(ctx, v, shard, tries)); err != nil {

@@ -33,12 +33,14 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		if request.TurnToken != 0 { // A turn holds up the object's writers.
 			allowed, act = who.CanWrite(request.Object), "write"
 		}
+	case *pb.Request_Acknowledge:
+		allowed = who.Role == pki.Admin || who.Role == pki.Client && len(request.GetAcknowledge().GetNames()) == 0
 	case *pb.Request_ClusterStatus:
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
 	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access, *pb.Request_Resume:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
-		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence:
+		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence, *pb.Request_Acknowledgements:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")
@@ -62,6 +64,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
 	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetAccess() != nil || request.GetControl() != nil):
+	case frame <= maxChange && (len(request.GetAcknowledge().GetNames()) > 0 || request.GetAcknowledgements() != nil):
 	case contents > proof.MaxContents+seal.Overhead:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
 	case request.GetFollow() != nil: // Only nodes send it.

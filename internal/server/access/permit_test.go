@@ -23,6 +23,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"use_root": "a", "access": "a",
 		"show_proof": "srwan", "resume": "a", "node_evidence": "n",
+		"acknowledge": "srwa", "acknowledgements": "n",
 		"change_map": "a", "split": "n",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()

@@ -39,19 +39,10 @@ func New(env *nodeenv.Env, cluster Cluster, roots seal.Roots, anchoredAccess fun
 
 // Serve takes over a ClusterStatus, RotateKeys, UseRoot, ChangeMap or Access call that has been admitted. It never waits.
 func (a *API) Serve(from *access.Client, c *frontend.Call) {
-	switch {
-	case !from.Who.Revocable():
-		a.carryOut(c)
-	case c.Request.GetClusterStatus() != nil:
+	if from.Who.Revocable() && c.Request.GetClusterStatus() != nil {
 		a.Runtime.Go(func() { a.answerStatus(from, c) })
-	default:
-		a.recheck(from, func(reply *pb.Reply) {
-			if reply.Status == pb.Reply_OK {
-				a.carryOut(c)
-			} else {
-				c.Answer(reply)
-			}
-		})
+	} else {
+		a.UnlessRevoked(from, c, a.carryOut)
 	}
 }
 

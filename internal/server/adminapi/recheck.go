@@ -37,6 +37,21 @@ func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
 	})
 }
 
+// UnlessRevoked takes a call over, and has it carried out if its caller can't be revoked, or passes a recheck.
+func (a *API) UnlessRevoked(from *access.Client, c *frontend.Call, carryOut func(*frontend.Call)) {
+	if !from.Who.Revocable() {
+		carryOut(c)
+		return
+	}
+	a.recheck(from, func(reply *pb.Reply) {
+		if reply.Status == pb.Reply_OK {
+			carryOut(c)
+		} else {
+			c.Answer(reply)
+		}
+	})
+}
+
 // MayCopy reports whether a client is an admin who may take or send a backup. For a named admin it waits for the control group.
 func (a *API) MayCopy(c *access.Client) bool {
 	if !c.Who.Named {

@@ -29,6 +29,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c), d.keepNode(c.KeepNode),
 		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split), d.readdress(c.Readdress),
 	)
+	err = errors.Join(err, d.excuseEarlierLosses(old))
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
 	d.Settings.SpareRoom = d.Settings.SpareRoom && d.LevelInUse() < register.Level
@@ -237,6 +238,9 @@ func (d draft) split(id uint32) error {
 		return fmt.Errorf("shard %d has a single hash", id)
 	}
 	child := &pb.ShardInfo{Id: NextShard(d.ClusterMap), First: parent.Last - (parent.Last-parent.First-1)/2, Last: parent.Last, Parent: id, Unborn: true}
+	if d.LevelInUse() >= 2 {
+		child.InheritedEpoch = d.EpochOf(parent)
+	}
 	for _, m := range parent.Members {
 		child.Members = append(child.Members, &pb.Member{Node: m.Node})
 	}

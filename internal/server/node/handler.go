@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // handler is the node as one of its event loops sees it. It implements frontend.Handler.
@@ -35,12 +36,26 @@ func (h *handler) Handle(c *frontend.Call) {
 	case *pb.Request_Resume, *pb.Request_NodeEvidence, *pb.Request_ShowProof:
 		h.resume.Serve(from, c)
 	case *pb.Request_Watch:
-		h.watches.Watch(&from.Watches, c)
+		h.watch(from, c)
+	case *pb.Request_Acknowledge:
+		if len(c.Request.GetAcknowledge().GetNames()) == 0 {
+			h.names.Acknowledge(c)
+		} else {
+			h.admin.UnlessRevoked(from, c, h.names.Acknowledge)
+		}
 	case *pb.Request_Unwatch:
 		h.watches.Unwatch(&from.Watches, c.Request.Tag)
 		c.Answer(nil)
 	default:
 		h.router.Route(c, &h.batch)
+	}
+}
+
+// watch holds a watch for a name that has been told of its shard's last loss. The node makes its reads in its own name, so no leader checks that.
+func (h *handler) watch(from *access.Client, c *frontend.Call) {
+	m := h.Map()
+	if epoch := m.EpochOf(m.Shard(h.router.ShardAt(proof.Locate(c.Request.Object)))); h.names.AdmitWatch(c, epoch) {
+		h.watches.Watch(&from.Watches, c, max(epoch, h.names.Excused()))
 	}
 }
 
@@ -54,6 +69,7 @@ func (h *handler) Complete(c *frontend.Call) bool { return h.shards.Complete(c) 
 func (h *handler) Replying(c *frontend.Call) {
 	if c.Reply != nil && c.Deadline != 0 {
 		h.countReply(c)
+		h.names.NoteRead(c)
 	}
 	access.Of(c).Replying(c)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/notice"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/resume"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
@@ -97,6 +98,7 @@ type node struct {
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
 	resume   *resume.Service
+	names    *notice.Names
 
 	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
@@ -154,6 +156,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.shards.Retain)
 	n.Goroutines.Go(func() { n.cluster.TakeDate(n.time) })
 	n.Goroutines.Go(n.hosting.Scrub)
+	n.Goroutines.Go(n.names.Run)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(n.clients.CloseEnded)
 	if !c.RecordsNoNames {
@@ -204,11 +207,11 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	})
 	env.Map, env.Addresses = n.router.Map, c.Addresses
 	env.LongestTurn = n.rounds.LongestTurn
-	n.watches = watch.NewHub(env, n.router)
+	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys, n.log.AccessNumber)
 	n.shards = shard.NewSet(shard.Config{
-		Env: env, Router: n.router, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
+		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 
 		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)

@@ -98,7 +98,7 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Re
 		}
 		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.admitEnv)
 	}
-	if control.Changes(request.GetControl()) {
+	if control.Changes(request.GetControl()) || control.Records(request.GetAcknowledgements()) {
 		return &pb.Request{Call: request.Call}, nil
 	}
 	return nil, nil

@@ -108,6 +108,9 @@ func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledg
 // apply applies one request, and answers its call unless that is nil.
 func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position, c *frontend.Call) error {
 	s := m.set
+	if call := request.GetAcknowledgements(); call != nil && m.ledger == nil {
+		return m.acknowledge(call, c)
+	}
 	if m.ledger == nil {
 		state, err := control.Apply(m.store, request.GetControl(), at.TimeMillis)
 		if err != nil {

@@ -30,6 +30,7 @@ func (s *Set) replyTo(c *frontend.Call) {
 	}
 	if result.Statement.Kind != 0 {
 		c.AddStatement(s.Cluster)
+		reply.WantsAcknowledgement = result.Statement.IsLoss() && !s.Names.Passes(request, result.Statement.Epoch)
 	}
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()

@@ -1,7 +1,7 @@
 // Package shard takes a call through the shard that this node leads, in four steps:
 //
 //  1. It is admitted, by the goroutine that routed it (admit.go), within its client's quota (quota.go).
-//     A write to a busy object first waits for its turn (turns.go).
+//     A write to a busy object first waits for its turn (turns.go), and no name is served before it has been told of a loss (notice.go).
 //  2. It is proposed, together with the others of that goroutine's round (batch.go).
 //  3. It is decided once its entry is committed, by the replica's goroutine (machine.go).
 //  4. Its reply is made on its event loop (reply.go), or by a reader if that needs the disk (readers.go, recent.go, list.go).
@@ -26,6 +26,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/notice"
 	"github.com/ledgerlock/ledgerlock/internal/server/quota"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
@@ -42,6 +43,7 @@ import (
 type Config struct {
 	*nodeenv.Env
 	Router *route.Router
+	Names  *notice.Names
 	Time   *cluster.Timekeeper
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))

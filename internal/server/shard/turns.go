@@ -8,6 +8,9 @@ import (
 
 // submitInTurn is submit, for a call that may first have to wait for other writers of its object.
 func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
+	if !g.passesNotice(c) {
+		return
+	}
 	proceed, next := g.set.turns.Enter(c)
 	if proceed {
 		g.submit(c, b)

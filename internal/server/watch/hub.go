@@ -81,6 +81,8 @@ type key struct {
 	head             proof.Head
 	contents, newest bool
 	authors          bool
+	// epoch is the latest that the watchers' names are known to have been told of. They get no news of a later one.
+	epoch uint32
 }
 
 // group is the watchers with one key. It is never empty.
@@ -103,9 +105,10 @@ type watcher struct {
 }
 
 // Watch holds a call until its object's head moves. Nothing that it keeps points into the request's frame.
-func (h *Hub) Watch(from *Conn, c *frontend.Call) {
+// Its name has been told of every loss up to an epoch.
+func (h *Hub) Watch(from *Conn, c *frontend.Call, epoch uint32) {
 	m, tag := c.Request.GetWatch(), c.Request.Tag
-	v := key{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest(), m.GetAuthors()}
+	v := key{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest(), m.GetAuthors(), epoch}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.withdraw(from.watches[tag])
@@ -241,6 +244,8 @@ const watchPage = 256
 func (g *group) news(read *pb.Reply) *pb.Reply {
 	if read.Status != pb.Reply_OK {
 		return frontend.StatusOnly(read)
+	} else if read.Fence.GetEpoch() > g.epoch {
+		return new(pb.Reply)
 	}
 	switch cmp.Compare(proof.Version(read.Head.GetVersion()), g.head.Version) {
 	case 0:

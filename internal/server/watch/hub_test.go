@@ -47,7 +47,7 @@ func watchThrice(r *envtest.Rig) (*Hub, *leader, *client, *Conn) {
 	hub, conn := NewHub(r.Env, l), NewConn(c, new(Count))
 	for tag := range uint64(3) {
 		request := &pb.Request{Tag: tag + 1, Object: "config", Call: &pb.Request_Watch{Watch: new(pb.Watch)}}
-		hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}))
+		hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}), 0)
 	}
 	r.Sleep(time.Millisecond)
 	return hub, l, c, &conn

@@ -34,7 +34,7 @@ func TestOneNamesLargeReadsAreBoundedAndHoldUpNoOther(t *testing.T) {
 			conn := NewConn(c, new(Count))
 			for n := first; n <= last; n++ {
 				request := &pb.Request{Tag: uint64(n), Object: fmt.Sprint(n), Call: &pb.Request_Watch{Watch: &pb.Watch{Contents: true}}}
-				hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}))
+				hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}), 0)
 			}
 			r.Sleep(time.Millisecond)
 		}
@@ -87,7 +87,7 @@ func TestSmallRepliesBuyANameNoBurstOfLargeOnes(t *testing.T) {
 		hub, conn := NewHub(r.Env, l), NewConn(c, new(Count))
 		for n := range watches {
 			request := &pb.Request{Tag: uint64(n + 1), Object: fmt.Sprint(n), Call: &pb.Request_Watch{Watch: &pb.Watch{Contents: true}}}
-			hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}))
+			hub.Watch(&conn, r.Loops.NewCall(request, func(*pb.Reply) {}), 0)
 		}
 		r.Sleep(time.Millisecond)
 		l.waiting(&pb.Reply{Followed: &pb.Followed{Token: 7, Moved: l.interests}})

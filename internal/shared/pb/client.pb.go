@@ -96,17 +96,18 @@ func (Hello_Purpose) EnumDescriptor() ([]byte, []int) {
 type Reply_Status int32
 
 const (
-	Reply_OK          Reply_Status = 0
-	Reply_NOT_LEADER  Reply_Status = 1 // between nodes only
-	Reply_BUSY        Reply_Status = 2 // send it again after retry_after_ms
-	Reply_UNAVAILABLE Reply_Status = 3 // send it again: here if retry_after_ms is set, and otherwise through another node
-	Reply_INVALID     Reply_Status = 4 // sending the same again won't help
-	Reply_DENIED      Reply_Status = 5
-	Reply_TOO_OLD     Reply_Status = 6  // the ID is below the shard's floor
-	Reply_DIVERGED    Reply_Status = 7  // the chain lacks the seen head: send its proof as evidence
-	Reply_HALTED      Reply_Status = 8  // evidence has shown that the shard was rolled back
-	Reply_OVER_QUOTA  Reply_Status = 9  // the commit would take its client over the limit that detail names
-	Reply_DAMAGED     Reply_Status = 10 // no replica has an intact copy of the contents that a read asks for
+	Reply_OK             Reply_Status = 0
+	Reply_NOT_LEADER     Reply_Status = 1 // between nodes only
+	Reply_BUSY           Reply_Status = 2 // send it again after retry_after_ms
+	Reply_UNAVAILABLE    Reply_Status = 3 // send it again: here if retry_after_ms is set, and otherwise through another node
+	Reply_INVALID        Reply_Status = 4 // sending the same again won't help
+	Reply_DENIED         Reply_Status = 5
+	Reply_TOO_OLD        Reply_Status = 6  // the ID is below the shard's floor
+	Reply_DIVERGED       Reply_Status = 7  // the chain lacks the seen head: send its proof as evidence
+	Reply_HALTED         Reply_Status = 8  // evidence has shown that the shard was rolled back
+	Reply_OVER_QUOTA     Reply_Status = 9  // the commit would take its client over the limit that detail names
+	Reply_DAMAGED        Reply_Status = 10 // no replica has an intact copy of the contents that a read asks for
+	Reply_UNACKNOWLEDGED Reply_Status = 11 // the caller's name has yet to acknowledge a loss, which the only proof states
 )
 
 // Enum value maps for Reply_Status.
@@ -123,19 +124,21 @@ var (
 		8:  "HALTED",
 		9:  "OVER_QUOTA",
 		10: "DAMAGED",
+		11: "UNACKNOWLEDGED",
 	}
 	Reply_Status_value = map[string]int32{
-		"OK":          0,
-		"NOT_LEADER":  1,
-		"BUSY":        2,
-		"UNAVAILABLE": 3,
-		"INVALID":     4,
-		"DENIED":      5,
-		"TOO_OLD":     6,
-		"DIVERGED":    7,
-		"HALTED":      8,
-		"OVER_QUOTA":  9,
-		"DAMAGED":     10,
+		"OK":             0,
+		"NOT_LEADER":     1,
+		"BUSY":           2,
+		"UNAVAILABLE":    3,
+		"INVALID":        4,
+		"DENIED":         5,
+		"TOO_OLD":        6,
+		"DIVERGED":       7,
+		"HALTED":         8,
+		"OVER_QUOTA":     9,
+		"DAMAGED":        10,
+		"UNACKNOWLEDGED": 11,
 	}
 )
 
@@ -519,6 +522,7 @@ type Request struct {
 	//	*Request_Watch
 	//	*Request_Unwatch
 	//	*Request_ShowProof
+	//	*Request_Acknowledge
 	//	*Request_Follow
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
@@ -534,6 +538,7 @@ type Request struct {
 	//	*Request_Split
 	//	*Request_Retain
 	//	*Request_Release
+	//	*Request_Acknowledgements
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,6 +836,15 @@ func (x *Request) GetShowProof() *Proof {
 	return nil
 }
 
+func (x *Request) GetAcknowledge() *Acknowledge {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Acknowledge); ok {
+			return x.Acknowledge
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Follow); ok {
@@ -966,6 +980,15 @@ func (x *Request) GetRelease() *Release {
 	return nil
 }
 
+func (x *Request) GetAcknowledgements() *Acknowledgements {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Acknowledgements); ok {
+			return x.Acknowledgements
+		}
+	}
+	return nil
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -1016,6 +1039,10 @@ type Request_Unwatch struct {
 
 type Request_ShowProof struct {
 	ShowProof *Proof `protobuf:"bytes,330,opt,name=show_proof,json=showProof,proto3,oneof"` // an exported proof, for a node that wants_proofs; the reply is empty
+}
+
+type Request_Acknowledge struct {
+	Acknowledge *Acknowledge `protobuf:"bytes,370,opt,name=acknowledge,proto3,oneof"`
 }
 
 type Request_Follow struct {
@@ -1080,6 +1107,10 @@ type Request_Release struct {
 	Release *Release `protobuf:"bytes,61,opt,name=release,proto3,oneof"`
 }
 
+type Request_Acknowledgements struct {
+	Acknowledgements *Acknowledgements `protobuf:"bytes,371,opt,name=acknowledgements,proto3,oneof"`
+}
+
 func (*Request_Ping) isRequest_Call() {}
 
 func (*Request_Prepare) isRequest_Call() {}
@@ -1103,6 +1134,8 @@ func (*Request_Watch) isRequest_Call() {}
 func (*Request_Unwatch) isRequest_Call() {}
 
 func (*Request_ShowProof) isRequest_Call() {}
+
+func (*Request_Acknowledge) isRequest_Call() {}
 
 func (*Request_Follow) isRequest_Call() {}
 
@@ -1133,6 +1166,8 @@ func (*Request_Split) isRequest_Call() {}
 func (*Request_Retain) isRequest_Call() {}
 
 func (*Request_Release) isRequest_Call() {}
+
+func (*Request_Acknowledgements) isRequest_Call() {}
 
 // Ping is answered by the node that receives it.
 type Ping struct {
@@ -1775,36 +1810,38 @@ type Reply struct {
 	// Signing certificates that this connection has not carried yet.
 	Certificates [][]byte `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The object's head and fence, as a hint. Absent when a receipt for this very request says the same.
-	Head           *Head          `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
-	Fence          *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	KeyGeneration  uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
-	Keys           *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
-	Contents       []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
-	Route          *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                           // present if the request was forwarded, or with NOT_LEADER
-	Turn           bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                            // the object's writers are taking turns, so the caller should not pause before its next attempt
-	MoveAfterMs    uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"`        // if not 0, the leader in route invites the client to connect after this long
-	SlowNode       bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
-	CiphertextKept bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
-	Receiving      bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
-	EarliestMs     int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
-	Padding        []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
-	Missing        *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                                      // with DAMAGED: not even the receipts of these are left
-	Listing        *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
-	LevelInUse     uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
-	TakesDeletions bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
-	Followed       *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
-	ClusterStatus  *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
-	NodeStatus     *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
-	WantsProofs    bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
-	ResumePlan     *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
-	NodeEvidence   *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
-	Control        *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
-	Access         *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
-	Revision       uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
-	Nodes          *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
-	LastOwned      uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Head                 *Head          `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
+	Fence                *Writer        `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	KeyGeneration        uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
+	Keys                 *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
+	Contents             []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
+	Route                *Route         `protobuf:"bytes,12,opt,name=route,proto3" json:"route,omitempty"`                                           // present if the request was forwarded, or with NOT_LEADER
+	Turn                 bool           `protobuf:"varint,13,opt,name=turn,proto3" json:"turn,omitempty"`                                            // the object's writers are taking turns, so the caller should not pause before its next attempt
+	MoveAfterMs          uint32         `protobuf:"varint,220,opt,name=move_after_ms,json=moveAfterMs,proto3" json:"move_after_ms,omitempty"`        // if not 0, the leader in route invites the client to connect after this long
+	SlowNode             bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
+	CiphertextKept       bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
+	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
+	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
+	Padding              []byte         `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`                                      // answers a ping with wants_padding
+	Missing              *Versions      `protobuf:"bytes,370,opt,name=missing,proto3" json:"missing,omitempty"`                                      // with DAMAGED: not even the receipts of these are left
+	Acknowledged         *Acknowledged  `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
+	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
+	TakesDeletions       bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
+	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
+	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
+	NodeStatus           *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	WantsProofs          bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
+	ResumePlan           *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
+	NodeEvidence         *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
+	Control              *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	Access               *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
+	Revision             uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
+	Nodes                *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
+	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1975,6 +2012,20 @@ func (x *Reply) GetMissing() *Versions {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *Reply) GetAcknowledged() *Acknowledged {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
+func (x *Reply) GetWantsAcknowledgement() bool {
+	if x != nil {
+		return x.WantsAcknowledgement
+	}
+	return false
 }
 
 func (x *Reply) GetListing() *Listing {
@@ -2427,7 +2478,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fresume.proto\"\x87\x04\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\fresume.proto\"\x87\x04\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2462,7 +2513,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdd\x0f\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe8\x10\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2503,7 +2554,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05watch\x18\x0f \x01(\v2\x11.ledgerlock.WatchH\x00R\x05watch\x12/\n" +
 	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x123\n" +
 	"\n" +
-	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12,\n" +
+	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12<\n" +
+	"\vacknowledge\x18\xf2\x02 \x01(\v2\x17.ledgerlock.AcknowledgeH\x00R\vacknowledge\x12,\n" +
 	"\x06follow\x18) \x01(\v2\x12.ledgerlock.FollowH\x00R\x06follow\x12F\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x1d.ledgerlock.ClusterStatusCallH\x00R\rclusterStatus\x129\n" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
@@ -2521,7 +2573,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
 	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05split\x12/\n" +
 	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retain\x12/\n" +
-	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\areleaseB\x06\n" +
+	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x12K\n" +
+	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
 	"\x04call\"G\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
@@ -2569,7 +2622,7 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\x8a\f\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\"\x93\r\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2592,7 +2645,9 @@ const file_client_proto_rawDesc = "" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12/\n" +
-	"\amissing\x18\xf2\x02 \x01(\v2\x14.ledgerlock.VersionsR\amissing\x12-\n" +
+	"\amissing\x18\xf2\x02 \x01(\v2\x14.ledgerlock.VersionsR\amissing\x12=\n" +
+	"\facknowledged\x18\xf3\x02 \x01(\v2\x18.ledgerlock.AcknowledgedR\facknowledged\x124\n" +
+	"\x15wants_acknowledgement\x18\xf4\x02 \x01(\bR\x14wantsAcknowledgement\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12!\n" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x12(\n" +
@@ -2610,7 +2665,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"\x98\x01\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2627,7 +2682,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"OVER_QUOTA\x10\t\x12\v\n" +
 	"\aDAMAGED\x10\n" +
-	"\"\xfd\x01\n" +
+	"\x12\x12\n" +
+	"\x0eUNACKNOWLEDGED\x10\v\"\xfd\x01\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\rR\x04leaf\x12\x16\n" +
@@ -2700,28 +2756,31 @@ var file_client_proto_goTypes = []any{
 	(*List)(nil),              // 22: ledgerlock.List
 	(*Watch)(nil),             // 23: ledgerlock.Watch
 	(*Unwatch)(nil),           // 24: ledgerlock.Unwatch
-	(*Follow)(nil),            // 25: ledgerlock.Follow
-	(*ClusterStatusCall)(nil), // 26: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 27: ledgerlock.RotateKeys
-	(*MapChange)(nil),         // 28: ledgerlock.MapChange
-	(*UseRoot)(nil),           // 29: ledgerlock.UseRoot
-	(*Resume)(nil),            // 30: ledgerlock.Resume
-	(*AccessCall)(nil),        // 31: ledgerlock.AccessCall
-	(*NodeStatusCall)(nil),    // 32: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 33: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 34: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 35: ledgerlock.ControlCall
-	(*Retention)(nil),         // 36: ledgerlock.Retention
-	(*Release)(nil),           // 37: ledgerlock.Release
-	(*Versions)(nil),          // 38: ledgerlock.Versions
-	(*Listing)(nil),           // 39: ledgerlock.Listing
-	(*Followed)(nil),          // 40: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 41: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 42: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 43: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 44: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 45: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 46: ledgerlock.AccessReply
+	(*Acknowledge)(nil),       // 25: ledgerlock.Acknowledge
+	(*Follow)(nil),            // 26: ledgerlock.Follow
+	(*ClusterStatusCall)(nil), // 27: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),        // 28: ledgerlock.RotateKeys
+	(*MapChange)(nil),         // 29: ledgerlock.MapChange
+	(*UseRoot)(nil),           // 30: ledgerlock.UseRoot
+	(*Resume)(nil),            // 31: ledgerlock.Resume
+	(*AccessCall)(nil),        // 32: ledgerlock.AccessCall
+	(*NodeStatusCall)(nil),    // 33: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 34: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 35: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 36: ledgerlock.ControlCall
+	(*Retention)(nil),         // 37: ledgerlock.Retention
+	(*Release)(nil),           // 38: ledgerlock.Release
+	(*Acknowledgements)(nil),  // 39: ledgerlock.Acknowledgements
+	(*Versions)(nil),          // 40: ledgerlock.Versions
+	(*Acknowledged)(nil),      // 41: ledgerlock.Acknowledged
+	(*Listing)(nil),           // 42: ledgerlock.Listing
+	(*Followed)(nil),          // 43: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 44: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 45: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 46: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 47: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 48: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 49: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2739,50 +2798,53 @@ var file_client_proto_depIdxs = []int32{
 	23, // 12: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
 	24, // 13: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
 	18, // 14: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	25, // 15: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	26, // 16: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	27, // 17: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	28, // 18: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	29, // 19: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	30, // 20: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	31, // 21: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	32, // 22: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	33, // 23: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	34, // 24: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	35, // 25: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 26: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 27: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	36, // 28: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	37, // 29: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	4,  // 30: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 31: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 32: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 33: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 34: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 35: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 36: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 37: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 38: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 39: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 40: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 41: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 42: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	38, // 43: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	39, // 44: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	40, // 45: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	41, // 46: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	42, // 47: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	43, // 48: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	44, // 49: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	45, // 50: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	46, // 51: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 52: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 53: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	25, // 15: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	26, // 16: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	27, // 17: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	28, // 18: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	29, // 19: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	30, // 20: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	31, // 21: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	32, // 22: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	33, // 23: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	34, // 24: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	35, // 25: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	36, // 26: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 27: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 28: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	37, // 29: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	38, // 30: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	39, // 31: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 32: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 33: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 34: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 35: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 36: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 37: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 38: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 39: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 40: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 41: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 42: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 43: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 44: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	40, // 45: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	41, // 46: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	42, // 47: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	43, // 48: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	44, // 49: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	45, // 50: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	46, // 51: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	47, // 52: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	48, // 53: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	49, // 54: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 55: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 56: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2795,6 +2857,7 @@ func file_client_proto_init() {
 	file_storage_proto_init()
 	file_watch_proto_init()
 	file_identity_proto_init()
+	file_notice_proto_init()
 	file_resume_proto_init()
 	file_client_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Ping)(nil),
@@ -2809,6 +2872,7 @@ func file_client_proto_init() {
 		(*Request_Watch)(nil),
 		(*Request_Unwatch)(nil),
 		(*Request_ShowProof)(nil),
+		(*Request_Acknowledge)(nil),
 		(*Request_Follow)(nil),
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),
@@ -2824,6 +2888,7 @@ func file_client_proto_init() {
 		(*Request_Split)(nil),
 		(*Request_Retain)(nil),
 		(*Request_Release)(nil),
+		(*Request_Acknowledgements)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -534,18 +534,19 @@ func (x *AnchorInfo) GetSet() string {
 }
 
 type ShardInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"` // the range of object hashes, both ends included
-	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
-	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`  // the first is the preferred leader
-	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // of the map that last changed this shard
-	Origin        *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`    // absent until the first change
-	Parent        uint32                 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`   // the shard that it was split from, or 0
-	Unborn        bool                   `protobuf:"varint,8,opt,name=unborn,proto3" json:"unborn,omitempty"`   // it has yet to report that it serves, and its parent's range still includes its own
-	Loss          *Loss                  `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`       // that it was made to get over, if any
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	First          uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"` // the range of object hashes, both ends included
+	Last           uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	Members        []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`                                        // the first is the preferred leader
+	Version        uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                                       // of the map that last changed this shard
+	Origin         *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`                                          // absent until the first change
+	Parent         uint32                 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`                                         // the shard that it was split from, or 0
+	Unborn         bool                   `protobuf:"varint,8,opt,name=unborn,proto3" json:"unborn,omitempty"`                                         // it has yet to report that it serves, and its parent's range still includes its own
+	Loss           *Loss                  `protobuf:"bytes,60,opt,name=loss,proto3" json:"loss,omitempty"`                                             // that it was made to get over, if any
+	InheritedEpoch uint32                 `protobuf:"varint,370,opt,name=inherited_epoch,json=inheritedEpoch,proto3" json:"inherited_epoch,omitempty"` // its parent's, if it was split off at feature level 2
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardInfo) Reset() {
@@ -639,6 +640,13 @@ func (x *ShardInfo) GetLoss() *Loss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *ShardInfo) GetInheritedEpoch() uint32 {
+	if x != nil {
+		return x.InheritedEpoch
+	}
+	return 0
 }
 
 // Origin is a shard as it was made, which is where a replica starts that replays the whole log.
@@ -2453,7 +2461,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x10\n" +
-	"\x03set\x18\x04 \x01(\tR\x03set\"\x8f\x02\n" +
+	"\x03set\x18\x04 \x01(\tR\x03set\"\xb9\x02\n" +
 	"\tShardInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
@@ -2463,7 +2471,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06origin\x18\x06 \x01(\v2\x12.ledgerlock.OriginR\x06origin\x12\x16\n" +
 	"\x06parent\x18\a \x01(\rR\x06parent\x12\x16\n" +
 	"\x06unborn\x18\b \x01(\bR\x06unborn\x12$\n" +
-	"\x04loss\x18< \x01(\v2\x10.ledgerlock.LossR\x04loss\"J\n" +
+	"\x04loss\x18< \x01(\v2\x10.ledgerlock.LossR\x04loss\x12(\n" +
+	"\x0finherited_epoch\x18\xf2\x02 \x01(\rR\x0einheritedEpoch\"J\n" +
 	"\x06Origin\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.ledgerlock.MemberR\amembers\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"j\n" +

@@ -201,6 +201,7 @@ func (m *ShardInfo) CloneVT() *ShardInfo {
 	r.Parent = m.Parent
 	r.Unborn = m.Unborn
 	r.Loss = m.Loss.CloneVT()
+	r.InheritedEpoch = m.InheritedEpoch
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1093,6 +1094,9 @@ func (this *ShardInfo) EqualVT(that *ShardInfo) bool {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
+		return false
+	}
+	if this.InheritedEpoch != that.InheritedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2453,6 +2457,13 @@ func (m *ShardInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedEpoch))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Loss != nil {
 		size, err := m.Loss.MarshalToSizedBufferVT(dAtA[:i])
@@ -4493,6 +4504,9 @@ func (m *ShardInfo) SizeVT() (n int) {
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InheritedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6551,6 +6565,25 @@ func (m *ShardInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedEpoch", wireType)
+			}
+			m.InheritedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12374,6 +12407,25 @@ func (m *ShardInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedEpoch", wireType)
+			}
+			m.InheritedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

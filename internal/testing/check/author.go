@@ -2,7 +2,8 @@ package check
 
 // IsNamed records the enrolled name of the client, so that the authors of its versions can be checked.
 func (c *Client) IsNamed(name string) {
-	c.witness.Recorder.Record(Event{Op: Named, Client: c.number, Request: Fingerprint([]byte(name))})
+	c.name = Fingerprint([]byte(name))
+	c.witness.Recorder.Record(Event{Op: Named, Client: c.number, Request: c.name})
 }
 
 // authors checks that a version has one author, who had sent its ID before anyone knew the verdict.

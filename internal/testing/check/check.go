@@ -29,6 +29,7 @@ const (
 	Progress    Rule = "every call and every UNKNOWN ends once faults stop"
 	Kept        Rule = "nothing is dropped or too old before its time"
 	Mourned     Rule = "only what an admin has accepted is lost, and it stays lost"
+	Told        Rule = "no name is served after a loss until it has acknowledged that"
 	WholeRecord Rule = "every chain was read in the end"
 )
 
@@ -127,6 +128,8 @@ type checker struct {
 	retentions []Event
 	losses     []Event           // by rising Epoch
 	names      map[uint32]uint64 // by client
+
+	acknowledgements map[uint64][]Event // by name
 }
 
 func newChecker(o Options) *checker {
@@ -140,7 +143,7 @@ func newChecker(o Options) *checker {
 func (c *checker) history(h *History) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.calms, c.retired, c.retentions, c.losses = nil, nil, nil, nil
+	c.calms, c.retired, c.retentions, c.losses, c.acknowledgements = nil, nil, nil, nil, map[uint64][]Event{}
 	for _, e := range h.objects[""] {
 		switch e.Op {
 		case Calm:
@@ -151,6 +154,8 @@ func (c *checker) history(h *History) {
 			c.losses = append(c.losses, e)
 		case Named:
 			c.names[e.Client] = e.Request
+		case Acknowledged:
+			c.acknowledgements[e.Request] = append(c.acknowledgements[e.Request], e)
 		case Retained:
 			c.retentions = append(c.retentions, e)
 		}
@@ -183,6 +188,9 @@ func (c *checker) object(events []Event) {
 	}
 	for i := range c.losses {
 		if loss := &c.losses[i]; loss.covers(all[0].Object) {
+			if loss.Change == tellsNames {
+				c.told(all, loss)
+			}
 			var before []*Event
 			before, all = c.divide(all, loss)
 			c.safety(before)

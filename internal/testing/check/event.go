@@ -42,6 +42,8 @@ const (
 	Accepted
 	// Named says that Request is the enrolled name of the Client.
 	Named
+	// Acknowledged says that from Start on, the name that Request is may have acknowledged the losses up to Epoch.
+	Acknowledged
 )
 
 // Outcome is how a call ended.
@@ -68,7 +70,7 @@ const (
 	Halted
 	// Dropped is a Learn that history is gone. It comes with a horizon.
 	Dropped
-	// Lost is a Learn that a version went with an accepted loss. It comes with a statement of that, and its Contents are that version's hash.
+	// Lost is a Learn that a version went with an accepted loss. It comes with a statement of that, and its Contents are that version's hash, or 0 for a notice that names none.
 	Lost
 )
 
@@ -161,7 +163,7 @@ func (e *Event) IsVerdict() bool { return e.Kind == Receipt || e.Kind == Closure
 func (e *Event) readsHead() bool { return e.Outcome == Answered }
 
 func (o Op) String() string {
-	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained", "accepted", "named")
+	return name(o, "", "offer", "write", "resolve", "lookup", "learn", "read", "open", "audit", "retired", "calm", "retained", "accepted", "named", "acknowledged")
 }
 
 func (o Outcome) String() string {

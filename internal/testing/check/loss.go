@@ -20,14 +20,23 @@ type AcceptedLoss struct {
 	Redated uint32
 	Index   uint64
 	Floor   time.Time
+	// TellsNames is set if every name has to acknowledge it, as at feature level 2.
+	TellsNames bool
 }
+
+// tellsNames is the Change of such a loss's event.
+const tellsNames = 1
 
 // Event is the loss as a history records it.
 func (l AcceptedLoss) Event() Event {
-	return Event{Op: Accepted, Start: l.Start, End: l.End, Request: uint64(l.Safe), Statement: Statement{
+	e := Event{Op: Accepted, Start: l.Start, End: l.End, Request: uint64(l.Safe), Statement: Statement{
 		Epoch: uint64(l.Epoch), Version: uint64(max(l.Epoch, l.Redated)),
 		Index: l.Index, Previous: l.First, Hash: l.Last, Key: uint64(l.Floor.UnixMilli()),
 	}}
+	if l.TellsNames {
+		e.Change = tellsNames
+	}
+	return e
 }
 
 func (e *Event) covers(object string) bool {
@@ -108,7 +117,7 @@ func (c *checker) statedLosses(events []*Event, chain []link) {
 		if !slices.ContainsFunc(c.losses, func(l Event) bool { return l.covers(e.Object) && l.Epoch <= e.Epoch && e.Epoch <= l.Version }) {
 			c.broke(Mourned, "a loss is stated that no admin has accepted", e)
 		}
-		if e.Kind != Loss && len(c.retentions) == 0 {
+		if e.Kind != Loss && e.Contents != 0 && len(c.retentions) == 0 {
 			c.broke(Kept, "a loss names no kept version, and no retention can have dropped one", e)
 		}
 		for _, l := range chain {
@@ -128,11 +137,12 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *ledgerlock.LossError
 	e.Outcome, e.End = Lost, e.Start
 	a, err := c.witness.Proofs.verify(loss.Proof())
 	if err != nil || !a.Kind.isLoss() || loss.KeptUnknown != (a.Kind != Loss) || loss.Uncertain != (a.Kind == PossibleLoss) ||
-		a.object != loss.Object || a.digest != loss.Lost.Hash || a.Version != uint64(loss.Kept.Version) || a.Hash != cut(loss.Kept.Hash[:]) {
+		loss.AnyObject != (cut(a.digest[:]) == 0) || a.Epoch != uint64(loss.Epoch) || a.object != loss.Object || a.digest != loss.Lost.Hash || a.Version != uint64(loss.Kept.Version) || a.Hash != cut(loss.Kept.Hash[:]) {
 		e.Flaw = "a loss comes without a statement that proves it"
 	} else {
 		e.Statement, e.Contents = a.Statement, cut(a.digest[:])
 	}
 	c.witness.Recorder.Record(e)
+	c.witness.Recorder.Record(acknowledged(c.name, e.Start, loss.Epoch))
 	return c.library.AcknowledgeLoss(ctx, loss)
 }

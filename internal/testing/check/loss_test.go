@@ -54,3 +54,26 @@ func TestALossExcusesOnlyWhatWasAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestANameIsServedAfterALossOnlyOnceItHasAcknowledgedThat(t *testing.T) {
+	for name, test := range map[string]struct {
+		acknowledgement Event
+		broken          bool
+	}{
+		"in time":        {AcknowledgedBy("a", 111, 1), false},
+		"a later loss":   {AcknowledgedBy("a", 111, 2), false},
+		"after the read": {AcknowledgedBy("a", 119, 1), true},
+		"an earlier one": {AcknowledgedBy("a", 111, 0), true},
+		"another name":   {AcknowledgedBy("b", 111, 1), true},
+	} {
+		var h History
+		s := lossStory()
+		s["loss"].Change = tellsNames
+		s.record(&h)
+		h.Record(Event{Op: Named, Client: s["read kept"].Client, Request: Fingerprint([]byte("a"))})
+		h.Record(test.acknowledgement)
+		if report := h.Check(strict); (report.Broken[Told] > 0) != test.broken {
+			t.Errorf("%s: %v", name, report.Err())
+		}
+	}
+}

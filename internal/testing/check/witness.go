@@ -28,6 +28,7 @@ type Change struct {
 
 // Client has the library's calls, and records each.
 type Client struct {
+	name      uint64 // the fingerprint of its enrolled name, if IsNamed has given that
 	witness   *Witness
 	number    uint32
 	library   *ledgerlock.Client

@@ -96,6 +96,7 @@ func (a *appliance) boot() (err error) {
 		return err
 	}
 	p.Client = a.fleet.witness.Client(a.number, p.library)
+	p.IsNamed(a.profile.Credentials.Identity.Name)
 	p.ctx, p.kill = context.WithCancel(a.fleet.ctx)
 	a.session = nil
 	a.process.Store(p)

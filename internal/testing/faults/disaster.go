@@ -188,7 +188,7 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 		}
 		return errors.Join(errors.New("accept-loss does not show what is missing"), err)
 	})
-	loss := check.AcceptedLoss{Start: now(), Safe: safe, First: shard.First, Last: shard.Last, Index: shown.Index}
+	loss := check.AcceptedLoss{TellsNames: true, Start: now(), Safe: safe, First: shard.First, Last: shard.Last, Index: shown.Index}
 	args = append(args, "--confirm", shown.Confirm)
 	o.interrupt(4*time.Second, args...)
 	var next struct{ Shard, Epoch uint32 }

@@ -30,7 +30,7 @@ func restoreCluster(r *run) {
 	object := o.commitIn(before.Shards[1])
 	r.wait(between(o.random, 500*time.Millisecond, time.Second)) // so that the appliances too have something to lose
 
-	loss := check.AcceptedLoss{Start: r.inject("cluster lost", r.cluster.Machines()), Safe: began}
+	loss := check.AcceptedLoss{TellsNames: true, Start: r.inject("cluster lost", r.cluster.Machines()), Safe: began}
 	r.must(errors.Join(r.cluster.Crashed(), each(r.cluster.Machines(), r.cluster.PowerOff), r.cluster.Panics()))
 	loss.End = now()
 	if o.restore(backup); r.ctx.Err() != nil || !r.must(r.cluster.relaunch()) {

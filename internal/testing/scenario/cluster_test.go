@@ -98,7 +98,7 @@ func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
 		c.layout.Nodes = append(c.layout.Nodes, &pb.NodeInfo{Id: uint32(i + 1), Name: name, Address: name, Anchors: anchors})
 	}
 	c.layout.Shards = control.Place(c.layout.Nodes, 1, 3)
-	c.layout.Values = pb.FirstValues()
+	c.layout.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.FirstValues()...)
 	for _, change := range changes {
 		change(c.layout)
 	}

@@ -17,7 +17,9 @@ import (
 )
 
 // beingUpgraded makes a cluster whose upgrade from the previous release has not been finished.
-func beingUpgraded(m *pb.ClusterMap) { m.Values = pb.LevelValues(pb.PreviousLevel) }
+func beingUpgraded(m *pb.ClusterMap) {
+	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.PreviousLevel)...)
+}
 
 func (c *cluster) useLevel() (err error) {
 	c.NewMachine("desk").Do(adminID, 2*patience, func(p *machine.Process) {

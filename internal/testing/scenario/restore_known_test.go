@@ -31,18 +31,6 @@ func TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict(t *testing.T) {
 	known.Issue(t, "old-cluster-started-again", c.secondVerdict(committed[0]))
 }
 
-func TestAClientWithoutItsStateIsToldOfALoss(t *testing.T) {
-	c, restore := backedUp(t)
-	c.ends(c.newClient().put("lost"), "v2")
-	c.switchTo(restore())
-	var broken error
-	if head, err := c.newClient().head(); !errors.Is(err, ledgerlock.ErrLost) {
-		must.Do(err)
-		broken = fmt.Errorf("the client that was told of version 2 is served version %d, and no loss", head.Version)
-	}
-	known.Issue(t, "client-without-proof-not-told-of-loss", broken)
-}
-
 func TestARestoredCopyDoesNotHaltItsOriginal(t *testing.T) {
 	c, restore := backedUp(t)
 	original := folders{c.layout, c.nodes, c.anchors}

@@ -251,7 +251,7 @@ func TestALossCanBeAcceptedFromASalvageWithAHole(t *testing.T) {
 	for _, upgraded := range []bool{true, false} {
 		c := newChronicle(t, controlOnA, beingUpgraded)
 		if upgraded {
-			c.useLevel()
+			must.Do(c.useLevel())
 		}
 		c.stopWithShortLogs()
 		c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
@@ -288,7 +288,8 @@ func TestASalvageGoesPastAHoleWhateverARetentionHasDropped(t *testing.T) {
 		d := c.newDesk()
 		b := d.backUp(true)
 		missing := d.census(b).Missing
-		must.Equal(t, isAmong(missing, c.all[17]) && !(history && isAmong(missing, c.all[16])), true)
+		must.Equal(t, isAmong(missing, c.all[17]), true)
+		must.Equal(t, history && isAmong(missing, c.all[16]), false)
 		c.switchTo(c.writeFolders(d, b))
 		c.all = slices.Clone(c.verdicts)
 		c.lacksExactly(missing)

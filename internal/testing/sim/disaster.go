@@ -180,6 +180,8 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 				host.Sleep(ctx, p, s.election)
 			}
 			loss.Floor = time.UnixMilli(control.ReleaseOf(s.current, next.Id).FloorMs)
+			loss.TellsNames = loss.Epoch > s.current.AcknowledgedByAll()
+			s.history.Record(check.AcknowledgedBy(pki.FirstAdminName, loss.Start, loss.Epoch))
 			s.history.Record(loss.Event())
 			s.note("rescue: losses accepted", "loss", next.Loss)
 			done = true

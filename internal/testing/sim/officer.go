@@ -70,6 +70,7 @@ func (s *sim) startGuest(enrolled uint64) *guest {
 						s.failf("%s was served after its revocation", p.Machine.Name)
 					case errors.Is(err, ledgerlock.ErrDenied) && !g.revoking:
 						s.failf("%s was denied, and nobody has revoked it: %w", p.Machine.Name, err)
+					case s.acknowledge(c, err):
 					case revoked:
 						s.note("calls of revoked clients", "error", err)
 					}

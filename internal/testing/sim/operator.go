@@ -160,6 +160,10 @@ func (s *sim) settle(c *caller) bool {
 	var err error
 	tasks := host.NewGroup(c.process)
 	c.within(progressBound, func(ctx context.Context) {
+		for i := 0; s.losing && i < len(s.names); i++ { // the auditor's name is told too
+			_, err := c.Head(ctx, s.names[i])
+			s.acknowledge(c, err)
+		}
 		for _, open := range s.history.Unsettled() {
 			tasks.Go(func() { _, _ = c.Resolve(ctx, open.Object, open.ID) }) // the checker sees any that fails
 		}

@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// restoreWithout restores a cluster from a backup that lacks what happens in between.
+func (c cluster) restoreWithout(between func()) cluster {
+	admin, backup := c.admin(), c.t.TempDir()
+	admin.run(ok, "backup", "create", backup)
+	between()
+	c.each(c.Machines(), c.Kill)
+	return admin.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+}
+
+func TestEveryNameIsToldOfARestoreUntilItAcknowledges(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 4})
+	names := map[string]shell{}
+	for _, name := range []string{"wiped", "put-back", "listed", "behind-gateway", "last"} {
+		names[name] = c.admin().enroll(name, "--write", "site/")
+	}
+	c.admin().put("site/0", "kept")
+	names["put-back"].holds("site/0", "kept")
+	restored := c.restoreWithout(func() { names["wiped"].put("site/0", "lost") })
+	admin, told := restored.admin(), []string{"may have taken versions of any object", "ledgerlock acknowledge"}
+	admin.holds("site/0", "kept")
+
+	wiped := names["wiped"].at(restored)
+	wiped.run(failed, "get", "site/0", "--json").says(told...).says(`"code":"lost"`)
+	wiped.run(failed, "list", "site/").says(told...)
+	wiped.run(failed, "watch", "site/0").says(told...)
+	wiped.with("new").run(failed, "commit", "site/0", "-").says(told...)
+	wiped.run(failed, "acknowledge", "listed").says("may not administer")
+	wiped.run(ok, "acknowledge").says("Acknowledged every loss")
+	wiped = wiped.at(restored)
+	for _, object := range []string{"site/1", "site/2", "site/3", "site/4", "site/5"} {
+		wiped.put(object, "new")
+	}
+
+	putBack := names["put-back"]
+	putBack.profile = putBack.at(restored).profile
+	putBack.run(failed, "get", "site/0").says(told...)
+	putBack.run(ok, "reconcile", "site/0", "--acknowledge-loss").says("acknowledged", "at version 1")
+
+	admin.enroll("newcomer", "--read", "site/").holds("site/0", "kept")
+	admin.enroll("listed", "--write", "site/").run(failed, "get", "site/0").says(told...)
+	admin.with("listed\nlistde\n").run(failed, "acknowledge", "--list", "-").says("never heard of", "listde")
+	names["listed"].at(restored).holds("site/0", "kept")
+
+	g := names["behind-gateway"].at(restored).gateway(socketPath(t))
+	g.curl("/v1/objects/site/0").is(http.StatusServiceUnavailable, `"code":"lost"`)
+	g.curl("/v1/acknowledge/site/0", "-X", "POST").is(http.StatusOK, "any object", `"version":1`)
+	g.curl("/v1/objects/site/1").is(http.StatusOK, "new")
+
+	last := names["last"].at(restored)
+	last.run(failed, "get", "site/0").says(told...)
+	admin.run(ok, "acknowledge", "--all").says("every name")
+	eventually(t, "every node knows", func() bool { return last.spawn("get", "site/0").code() == ok })
+}
+
+func TestAnAgentWithoutItsStateAcknowledgesALossAndSaysSo(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Shards: 1}).appliance("config")
+	a.profile = a.enroll("appliance", "--read", "config").profile
+	a.commit("kept")
+	a.loseShardOf("other", func() { a.commit("lost") })
+	a.agent("").willSay("may have taken versions of any object")
+	a.ran("1=kept")
+	newShell(t, a.profile).holds("config", "kept")
+}
+
+func TestThePreviousReleasesClientGetsAnErrorUntilAnAdminAcknowledgesForIt(t *testing.T) {
+	long(t)
+	t.Parallel()
+	previous, _ := buildPreviousRelease(t)
+	c := start(t, local.Options{Shards: 1})
+	old := c.admin().enroll("old", "--write", "config")
+	c.admin().put("config", "kept")
+	restored := c.restoreWithout(func() { c.admin().put("config", "lost") })
+	old = old.at(restored).using(previous)
+	const told = "an admin has accepted a loss"
+	old.run(failed, "get", "config").says(told)
+	old.run(failed, "list").says(told)
+	old.run(failed, "watch", "config").says(told)
+	old.with("new").run(failed, "commit", "config", "-").says(told)
+	path := file(t, []byte("lost"))
+	agent := old.spawn("agent", "config", "--file", path, "--heartbeat", "1s").willSay(told)
+	if text := string(must(os.ReadFile(path))); text != "lost" {
+		t.Errorf("the agent has written %q", text)
+	}
+	restored.admin().run(ok, "acknowledge", "old")
+	old.holds("config", "kept")
+	eventually(t, "the agent goes on", func() bool { return textOf(path) == "kept" })
+	agent.terminate()
+}
