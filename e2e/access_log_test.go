@@ -33,7 +33,7 @@ func TestTheRegisterOutgrowsTheMap(t *testing.T) {
 	for i := range count {
 		fmt.Fprintf(&list, "%0200d\n", i)
 	}
-	admin.with(list.String()).run(failed, "revoke", "--list", "-").says("never heard of 25000 of the names")
+	admin.with(list.String()).run(failed, "revoke", "--list", "-", "--timeout", patience.String()).says("never heard of 25000 of the names")
 	admin.run(ok, "revoke", "stolen")
 	stolen.isRevoked("stolen/x")
 	if lines := strings.Count(admin.run(ok, "clients").stdout.String(), "\n"); lines != 1+count+1 {

@@ -42,14 +42,22 @@ Entries from an offline `enroll` wait in the previous release's file, which is a
 
 ## Figures
 
-`benchmarks/names.sh`, with 1,000,000 random serial numbers and 200,000 revocations, on three nodes. All processes shared four cores, on a machine whose load average was over 100. The current figures are in [scale.md](../docs/scale.md#a-million-names).
+`benchmarks/names.sh`, with 1,000,000 random serial numbers and 200,000 revocations, on three nodes. All processes shared four cores of a busy machine. The current figures are in [scale.md](../docs/scale.md#a-million-names).
 
-| | Before, at 600,000 | First run |
-|---|--:|--:|
-| `enroll` of one, 9 runs | 12 to 15 s | 0.05 to 0.08 s |
-| The same, with a prefix that ends in a word, 3 runs | | 0.66 to 0.77 s |
-| `revoke` of one, 9 runs | 8 s or more | 0.07 to 0.14 s |
-| `clients`, 3 runs | 60,000 names | All, in 9.5 to 11.6 s |
+| | Before, at 600,000 | First run, load over 100 | Second run, load about 80 |
+|---|--:|--:|--:|
+| `enroll` of one, 9 runs | 12 to 15 s | 0.05 to 0.08 s | 0.05 to 0.06 s |
+| The same, with a prefix that ends in a word, 3 runs | | 0.66 to 0.77 s | 0.19 to 0.21 s |
+| The same, offline, 3 runs | | 0.55 to 0.69 s | 0.23 to 0.24 s |
+| `revoke` of one, 9 runs | 8 s or more | 0.07 to 0.14 s | 0.07 to 0.11 s |
+| `revoke` of 200,000 | Full at 85,561 | 8.8 s | 9.0 s |
+| `clients`, 3 runs | 60,000 names | All, in 9.5 to 11.6 s | All, in 9.8 to 10.3 s |
+| A node rejoins | | 7.1 s | 2.8 s |
+| A node fetches the whole log of 22 MB | | 5.9 s | 4.1 s |
+| A node's memory | | 362 MB | 354 MB |
+
+The target is 0.5 s for one name. Only the prefix's check changed between the runs, so the other gains are the machine's.
+A node's start is mostly the B-tree: 2.4 µs for each random name, in `BenchmarkAMillionNames`. We did not try loading it in sorted order, or in the background.
 
 ## What went wrong
 
@@ -58,6 +66,7 @@ Entries from an offline `enroll` wait in the previous release's file, which is a
 - Recording names as they connect moved the map in every scripted test, and seven of them count on its version or on the log's files. Those tests now run without it, and the simulator runs with it.
 - Answering a change only once it is anchored let a move finish before one simulated test had paused its new node. That test now pauses the node as soon as it has the replica, and still catches its broken rule.
 - The previous release's `restore` keeps a map's level and drops the field that names the log, which would have let every revoked client in. A manifest with a log now has a format which that release refuses. Its own backups of an upgraded cluster have no log, so a node refuses a folder that was made from one.
+- Three broken rules were no longer caught. One test asked a restored cluster for a shard that it did not have, one never let the revocation arrive while the admin's call waited, and one named a keyring's revision that level 2 had already passed.
 
 ## What it costs
 

@@ -77,7 +77,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 
 // revoke revokes all the names, and returns those that may be misspelt. Roles has those of the names that need no check, and gets the others.
 func (c *invocation) revoke(names []string, roles map[string]string, namesake bool) (unknown []string, _ error) {
-	const atOnce = 20_000
+	const atOnce = 10_000
 	done := 0
 	for some := range slices.Chunk(names, atOnce) {
 		c.timer.Reset(c.timeout)

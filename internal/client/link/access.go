@@ -98,30 +98,24 @@ func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (st
 // ErrOtherLog means that the cluster's access log does not go on from a state.
 var ErrOtherLog = errors.New("the cluster's access log is another one")
 
-// AccessChanges passes on, in batches, the encoded changes that follow a state, up to the log's present end.
-func (p *Pool) AccessChanges(ctx context.Context, state *pb.AccessState, take func(changes [][]byte) error) error {
-	for {
-		call := &pb.AccessCall_Changes{After: state.GetNumber()}
-		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: call}})
-		if err != nil {
-			return err
-		}
-		for _, encoded := range reply.Changes {
-			if _, state, err = register.Follow(state, encoded); err != nil {
-				return ErrOtherLog
-			}
-		}
-		switch end := reply.State; {
-		case len(reply.Changes) > 0:
-			if err := take(reply.Changes); err != nil || state.Number >= end.GetNumber() {
-				return err
-			}
-		case state.GetNumber() < end.GetNumber():
-			return fmt.Errorf("the node cannot read change %d of its access log: restart it, and it will fetch that again", call.After+1)
-		case !slices.Equal(state.GetHash(), end.GetHash()):
-			return ErrOtherLog
-		default:
-			return nil
+// AccessChanges returns as many of the encoded changes that follow a state as fit in a reply, and the state after them. It returns none at the log's end.
+func (p *Pool) AccessChanges(ctx context.Context, state *pb.AccessState) (changes [][]byte, next *pb.AccessState, _ error) {
+	call := &pb.AccessCall_Changes{After: state.GetNumber()}
+	reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Changes_{Changes: call}})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, encoded := range reply.Changes {
+		if _, state, err = register.Follow(state, encoded); err != nil {
+			return nil, nil, ErrOtherLog
 		}
 	}
+	switch end := reply.State; {
+	case len(reply.Changes) > 0:
+	case state.GetNumber() < end.GetNumber():
+		return nil, nil, fmt.Errorf("the node cannot read change %d of its access log: restart it, and it will fetch that again", call.After+1)
+	case !slices.Equal(state.GetHash(), end.GetHash()):
+		return nil, nil, ErrOtherLog
+	}
+	return reply.Changes, state, nil
 }

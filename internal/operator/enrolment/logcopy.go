@@ -102,11 +102,15 @@ func (r *Registrar) appendNews(ctx context.Context, f host.File) error {
 	if err != nil {
 		return err
 	}
-	err = r.bounded(ctx, func(ctx context.Context) error {
-		return r.pool.AccessChanges(ctx, last, func(changes [][]byte) (err error) {
-			end, err = register.WriteChanges(f, end, changes)
+	// It ends with the last change as of the exchange, since others may go on for ever. It asks at least once, to check that the logs agree.
+	for first := true; err == nil && (first || last.GetNumber() < max(r.cluster.Access.GetNumber(), r.goal)); first = false {
+		err = r.bounded(ctx, func(ctx context.Context) (err error) {
+			var changes [][]byte
+			if changes, last, err = r.pool.AccessChanges(ctx, last); err == nil {
+				end, err = register.WriteChanges(f, end, changes)
+			}
 			return err
 		})
-	})
+	}
 	return errors.Join(err, f.Sync())
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // namesAtOnce is how many names may take one time-out to be looked up or recorded.
-const namesAtOnce = 20_000
+const namesAtOnce = 5000
 
 // Registrar keeps the cluster's register and the first admin's copy of it in step.
 //
@@ -35,6 +35,7 @@ type Registrar struct {
 	inLog    *register.Table // This has what the access log says of the names that have been looked up.
 	inMap    *pb.ClusterMap  // This has the entries that are in no access log. Only its values are set.
 	settings *pb.ClusterMap  // These are the latest that the cluster has shown, or nil.
+	goal     uint64          // This is the number of the last change that it has made.
 	unsaved  error           // This is why the admin's copy could not be written at the last change.
 	// wholeCopy reads all of the admin's copy, at most once.
 	wholeCopy func() (*register.Table, error)
@@ -149,7 +150,8 @@ func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) err
 func (r *Registrar) send(ctx context.Context, entries []register.Entry) error {
 	for some := range slices.Chunk(entries, namesAtOnce) {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			_, err := r.pool.Record(ctx, slices.Values(some))
+			state, err := r.pool.Record(ctx, slices.Values(some))
+			r.goal = max(r.goal, state.GetNumber())
 			return err
 		})
 		if err != nil {

@@ -11,6 +11,7 @@ package accesslog
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,7 @@ type Copy struct {
 	// Changed is notified of each new View. It is for one goroutine.
 	Changed host.Signal
 
+	rt      host.Runtime
 	dir     host.Dir // Load sets this.
 	logger  *slog.Logger
 	work    host.Signal // This tells Run that there may be changes to read or to save.
@@ -65,7 +67,9 @@ type Copy struct {
 	table  *register.Table
 	state  *pb.AccessState
 	latest *pb.ClusterMap // This is the newest map that the node has learned.
-	rows   Rows           // This is nil unless the node has had a replica of the control group.
+	// behindSince is when the view's map was last the newest.
+	behindSince time.Duration
+	rows        Rows // This is nil unless the node has had a replica of the control group.
 	// The file has the first len(ends) changes, each up to its offset here. Unsaved has the others.
 	ends    []int64
 	unsaved [][]byte
@@ -73,7 +77,7 @@ type Copy struct {
 
 // New returns an empty copy.
 func New(rt host.Runtime, logger *slog.Logger) *Copy {
-	c := &Copy{Changed: rt.NewSignal(), logger: logger, work: rt.NewSignal(), table: register.NewTable()}
+	c := &Copy{Changed: rt.NewSignal(), rt: rt, logger: logger, work: rt.NewSignal(), table: register.NewTable()}
 	c.view.Store(&View{Table: c.table.Snapshot(), Map: new(pb.ClusterMap)})
 	return c
 }
@@ -87,10 +91,23 @@ func (c *Copy) Number() uint64 { return c.View().State.GetNumber() }
 // Settled is the number of the last change that is in force and has been saved, as far as the disk allows.
 func (c *Copy) Settled() uint64 { return c.settled.Load() }
 
+// Problem says that the node has lacked a revocation for longer than some time, or nothing.
+func (c *Copy) Problem(after time.Duration) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.View().Map == c.latest || c.rt.Elapsed()-c.behindSince < after {
+		return ""
+	}
+	return fmt.Sprintf("it has only %d of %d changes of the access log, so its clients wait until it has fetched the rest", c.state.GetNumber(), c.latest.Access.GetNumber())
+}
+
 // FollowMap must be given each map that the node learns.
 func (c *Copy) FollowMap(latest *pb.ClusterMap) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.latest == nil || c.View().Map == c.latest {
+		c.behindSince = c.rt.Elapsed()
+	}
 	c.latest = latest
 	c.publish(c.View().Table)
 }

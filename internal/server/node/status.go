@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -56,6 +57,7 @@ func (n *node) health() *pb.NodeStatus {
 	if waiting := n.log.Waiting(); n.log.Overdue(n.Timeout()) && status.Problem == "" {
 		status.Problem = fmt.Sprintf("a write has waited %s for the disk or the anchors", waiting.Round(time.Millisecond))
 	}
+	status.Problem = cmp.Or(status.Problem, n.Access.Problem(n.RouteTimeout()))
 	n.hosting.DescribeReplicas(status)
 	return status
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,8 @@ func TestANodeWithTheNewestMapAndAShortAccessLogServesNoRevokedClient(t *testing
 				must.Equal(t, c.send(aliceID, e, request).wait().Status != pb.Reply_OK, true)
 			}
 			must.Equal(t, c.currentMap().Value("note") == nil, true)
+			k := c.officer()
+			must.Equal(t, strings.Contains(get(k, k.Admin().Status).Nodes[4].Problem, "of the access log"), true)
 
 			c.nodes[3].kill() // Its peers will do, without the control group.
 			release()
@@ -196,6 +199,7 @@ func TestARestoreThatMayLackARevocationServesOnlyItsFirstAdmin(t *testing.T) {
 
 	must.Do(confirm(get(k, k.Admin().Access).Number))
 	must.Equal(t, c.send(honest, c.b, readRequest()).wait().Detail != access.Unconfirmed, true)
+	must.Equal(t, c.answersOn(pb.Hello_TRANSFER, aliceID, c.b), true) // The admin did not repeat that revocation.
 	_, err := c.newClient().head()
 	must.Equal(t, errors.Is(err, ledgerlock.ErrDenied), true)
 }

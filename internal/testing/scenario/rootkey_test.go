@@ -90,12 +90,14 @@ func TestRootKeyChangesOnlyWhenEveryNodeHasIt(t *testing.T) {
 func TestLateChangeBringsInNoKeyThatWasGivenUp(t *testing.T) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)
-	late := &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: newRoot.ID()}}} // its admin has given up
+	c.fill(1, 1)
+	seen := c.send(adminID, c.a, statusRequest()).wait().ClusterStatus.Keyring.Revision
+	late := &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: newRoot.ID(), Revision: seen}}} // its admin has given up
 	must.Do(c.useRoot(oldRoot))
 	c.giveRoots(c.nodes[1:], oldRoot)
 	c.send(adminID, c.a, late).wait()
 	c.rotate(false)
-	c.fill(1, 1)
+	c.fill(2, 2)
 }
 
 func TestOvertakenChangeSaysSo(t *testing.T) {

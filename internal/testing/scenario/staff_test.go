@@ -31,11 +31,11 @@ func (c *cluster) answersOn(purpose pb.Hello_Purpose, as pki.Identity, to *serve
 		}
 		if purpose == pb.Hello_SEED {
 			reply := new(pb.Reply)
-			conn.Send(&pb.Request{Shard: 1})
+			conn.Send(&pb.Request{Shard: c.layout.Shards[1].Id})
 			answered = conn.Receive(reply, transport.MaxFrame) == nil && reply.Status == pb.Reply_UNAVAILABLE // no replica waits for one
 		} else {
 			frame := new(pb.Transfer)
-			conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: 1}})
+			conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: c.layout.Shards[1].Id}})
 			answered = conn.Receive(frame, transport.MaxFrame) == nil && frame.Offer != nil
 		}
 	})
