@@ -8,9 +8,10 @@ import (
 )
 
 // describeAccess says, in a restore's plan, what the new cluster takes of the old one's access.
+// It does not name the flag of `clients`, since scripts look in the plan for the restore's own.
 func describeAccess(a *rescue.Access) string {
 	return fmt.Sprintf("It will keep the %s that the backup and %s know of.%s Unless the old anchors prove that no change of access is missing, "+
-		"it serves only admin.toml until you have run `ledgerlock clients --confirm`.", plural(a.Revoked, "revocation"), profile.RegisterDir, missingAccess(a))
+		"it serves only admin.toml until you have checked and confirmed its access with `ledgerlock clients`.", plural(a.Revoked, "revocation"), profile.RegisterDir, missingAccess(a))
 }
 
 // confirmationNeeded tells the admin of a cluster whose access could not be proven current what to do.
