@@ -198,7 +198,7 @@ type RolloutQuery struct {
 }
 
 type (
-	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted.
+	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
 	// It has the Prefix that the call covered, and from ShowRollout the plan's Author and Message.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
@@ -253,6 +253,9 @@ var (
 	ErrNoObject = fleet.ErrNoObject
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse
+	// ErrPartial comes with the report of an abort or a revert of a rollout whose plan may have been lost. The call has
+	// covered the objects that exist. A run that is under way may still create others.
+	ErrPartial = fleet.ErrPartial
 )
 
 // BegunRollout is the ID and the Prefix of a rollout, its plan's Author and Message, and the ID that it Reverts if it is a revert.

@@ -162,6 +162,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Fixed bugs
 
 - [abort-by-regional-profile-says-aborted](bugs/abort-by-regional-profile-says-aborted.md): A regional profile's abort said "aborted" for the whole prefix.
+- [abort-of-lost-plan-says-final](bugs/abort-of-lost-plan-says-final.md): An abort said that it was final, though a loss had taken the plan.
 - [abort-refused-over-quota](bugs/abort-refused-over-quota.md): A rollout that ran into its quota could be neither aborted nor reverted by its author.
 - [abort-refused-when-short-of-space](bugs/abort-refused-when-short-of-space.md): A rollout that had filled the disks could not be aborted.
 - [accept-loss-ends-serving-shard](bugs/accept-loss-ends-serving-shard.md): With one link down, `accept-loss` ended a shard that served.

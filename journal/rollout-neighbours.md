@@ -1,5 +1,7 @@
 # A first wave with a narrow prefix
 
+[A stored plan](rollout-plan.md) has replaced this design.
+
 ## The problem
 
 A rollout began with `--prefix site/eu/`. A hotfix went to `site/us/1`, and the second wave, with `--prefix site/`, overwrote it and exited 0.

@@ -1,5 +1,7 @@
 # A rollout's record, and its revert
 
+[A stored plan](rollout-plan.md) has replaced this design. Its records are still read.
+
 ## The problem
 
 A rollout was interrupted, and reverted under a new ID. Running the first one again, as its own message advised, undid the revert on 58 of 60 objects.

@@ -92,7 +92,8 @@ func abortRolloutCommand() *cobra.Command {
 		Long: `Close the ID on every object of the plan where it has not committed, so that no run of the rollout ever does.
 An ID that has no plan yet can't get one afterwards.
 
-Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again.`,
+Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the plan is lost, so
+a run that is under way may still create objects.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	var openPrefix bool
@@ -118,7 +119,7 @@ func revertRolloutCommand() *cobra.Command {
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
 Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object could not be put back, and is named.`,
+contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.`,
 	}
 	r := addReportFlags(cmd, revertStates)
 	var rate float64
@@ -194,12 +195,15 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		case errors.Is(err, ledgerlock.ErrIDInUse):
 			note(r.cmd, "%v", err)
 			return exitReused
-		case err != nil && objects == 0:
+		case err != nil && objects == 0 && !errors.Is(err, ledgerlock.ErrPartial):
 			return err
 		case err != nil:
 			note(r.cmd, "%v", err)
 		case objects == 0 && report.Prefix == "" && !r.reverts():
 			note(r.cmd, "no rollout had this ID. It is closed now, so none can begin with it")
+		}
+		if report.NoPlan && counts[ledgerlock.RolloutPending] > 0 {
+			note(r.cmd, "the rollout has lost its plan, or never had one, so no new run will commit to the pending objects, and some may have changed since it began")
 		}
 		if len(report.Others) > 0 {
 			note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", plural(len(report.Others), "object"), report.Others[0])
@@ -251,7 +255,7 @@ func statusLine(o ledgerlock.RolloutStatus) string {
 }
 
 func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutReport, objects int, counts map[ledgerlock.RolloutState]int) {
-	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "objects": objects}
+	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "no_plan": report.NoPlan, "objects": objects}
 	var parts []string
 	for i, state := range r.states {
 		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.
@@ -284,7 +288,8 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 	has := func(states ...ledgerlock.RolloutState) bool {
 		return slices.ContainsFunc(states, func(s ledgerlock.RolloutState) bool { return counts[s] > 0 })
 	}
-	unfinished := has(ledgerlock.RolloutUnknown) || err != nil
+	partial := errors.Is(err, ledgerlock.ErrPartial)
+	unfinished := has(ledgerlock.RolloutUnknown) || err != nil && !partial
 	if unfinished {
 		note(r.cmd, "to finish, run the same command again")
 	}
@@ -293,7 +298,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 		return exitReused
 	case unfinished:
 		return exitUnknown
-	case r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed):
+	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed):
 		return exitClosed
 	}
 	return nil

@@ -1,10 +1,23 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
 )
+
+// ErrPartial means that an abort or a revert has covered only the objects that exist.
+var ErrPartial = errors.New("the rollout's plan is lost, so this has covered only the objects that exist. No new run can begin, " +
+	"but one that is under way may still create others: stop any such run, and then repeat this")
+
+// checkWhole returns ErrPartial if the ID may yet commit on objects that the plan no longer names.
+func (p *part) checkWhole() error {
+	if p.lost {
+		return ErrPartial
+	}
+	return nil
+}
 
 // Abort closes the ID on every target where it has not committed. An ID that has no plan yet can't get one afterwards.
 func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
@@ -14,13 +27,12 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	} else if err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: p.under}
 	if err := f.markAborted(ctx, p); err != nil {
 		return Report{}, err
 	}
-	report.Aborted = true
+	report := Report{Prefix: p.under, Aborted: !p.lost, NoPlan: p.old != nil}
 	err = f.closeAll(ctx, p, q, q.collect(&report))
-	return report, err
+	return report, cmp.Or(err, p.checkWhole())
 }
 
 // markAborted lets later runs know, so that they help to close the ID. It is the closures that make an abort final.

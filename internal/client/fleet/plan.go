@@ -84,6 +84,8 @@ type plan struct {
 	undoes *plan
 	// old is set for a rollout without a stored plan, whose pages were made from a listing.
 	old *oldRollout
+	// lost means that such a rollout may have had a plan, whose objects to create no listing shows.
+	lost bool
 }
 
 // targets yields the entries on which the ID may commit, in the order of their names.

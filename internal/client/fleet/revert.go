@@ -60,7 +60,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.adopt(stored, unplanned); err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: r.undone.under, Aborted: true}
+	report := Report{Prefix: r.undone.under, Aborted: !r.undone.lost, NoPlan: r.undone.old != nil}
 	if report.Others, err = r.abort(ctx); err != nil {
 		return Report{}, err
 	}
@@ -73,7 +73,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.revertAll(ctx, rate, q.collect(&report)); err != nil {
 		return report, err
 	}
-	return report, r.store(ctx) // There may be room for the plan by now.
+	return report, cmp.Or(r.store(ctx), r.undone.checkWhole()) // There may be room for the plan by now.
 }
 
 // adopt takes the result of loading or storing the revert's plan.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -32,6 +33,8 @@ type Report struct {
 	Prefix  string
 	Objects []Status
 	Aborted bool
+	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
+	NoPlan bool
 	// Author and Message are the plan's. Only Show sets them.
 	Author, Message string
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
@@ -98,9 +101,15 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) && f.needsPlan(ctx, id) {
 			unplanned = fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
 		}
+		if unplanned == nil {
+			p.lost = errors.Is(err, link.ErrTooOld) && !p.old.isRecorded()
+		}
 		return p, unplanned
 	case errors.As(err, &broken):
-		return f.openOld(ctx, id, cmp.Or(prefix, broken.prefix))
+		if p, err = f.openOld(ctx, id, cmp.Or(prefix, broken.prefix)); err == nil {
+			p.lost = true
+		}
+		return p, err
 	case err != nil || p.Change.Reverts == proof.ID{}:
 		return p, err
 	case reverts == 0:
@@ -125,7 +134,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: p.under, Aborted: p.aborted, Message: p.Message}
+	report := Report{Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil, Message: p.Message}
 	if p.old == nil {
 		if report.Author, err = call(ctx, f, func(ctx context.Context) (string, error) { return f.author(ctx, q.ID) }); err != nil {
 			return Report{}, err

@@ -91,7 +91,7 @@ var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so
 
 // checkWavesKept refuses a run without waves after one that brought waves of its own, which the plan lacks.
 func (r *run) checkWavesKept(ctx context.Context) error {
-	if len(r.Waves) > 0 || r.plan.isNew || r.plan.aborted || r.left == 0 {
+	if len(r.Waves) > 0 || r.plan.name == "" || r.plan.isNew || r.plan.aborted || r.left == 0 {
 		return nil
 	}
 	marked, err := r.hasMark(ctx, r.plan.name+wavesMark, r.ID)

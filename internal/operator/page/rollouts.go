@@ -45,6 +45,7 @@ type rolloutView struct {
 	Author   string
 	Message  string
 	Aborted  bool
+	NoPlan   bool
 	Objects  int
 	Counts   map[string]int // These are by state, and by report.
 	Failures []ledgerlock.RolloutStatus
@@ -121,7 +122,7 @@ func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
 		return err
 	}
 	v.Shown.Prefix, v.Author, v.Message = cmp.Or(report.Prefix, v.Shown.Prefix), report.Author, report.Message
-	v.Aborted, v.Objects = report.Aborted, len(report.Objects)
+	v.Aborted, v.NoPlan, v.Objects = report.Aborted, report.NoPlan, len(report.Objects)
 	for _, o := range report.Objects {
 		v.Counts[string(o.State)]++
 		v.Counts[string(o.Report)]++

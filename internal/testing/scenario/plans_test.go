@@ -88,9 +88,11 @@ func (r *regions) revert(k *client, prefix string) (ledgerlock.RolloutReport, er
 	return k.revertUnder(prefix, r.id, get(k, k.NewID)).wait()
 }
 
-func (r *regions) show(k *client) ledgerlock.RolloutReport {
+func (r *regions) show(k *client) ledgerlock.RolloutReport { return r.showUnder(k, "") }
+
+func (r *regions) showUnder(k *client, prefix string) ledgerlock.RolloutReport {
 	return get(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
-		return k.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: r.id})
+		return k.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Prefix: prefix})
 	})
 }
 
@@ -230,7 +232,13 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 			_, err := r.admin.rollout(r.plan("new", "site/", names...)).wait()
 			must.Equal(t, err != nil, true)
 			must.Equal(t, r.contentsOf(names[1]), "hotfix")
-			must.Equal(t, states(must.Get(r.revert(r.admin, "site/"))), "reverted")
+			must.Equal(t, r.showUnder(r.admin, "site/").NoPlan, true)
+
+			// Nothing shows any more which objects the plan was to create.
+			report, err := r.abort(r.admin, "site/")
+			must.Equal(t, fmt.Sprint(states(report), " ", report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), "committed closed false true")
+			report, err = r.revert(r.admin, "site/")
+			must.Equal(t, fmt.Sprint(states(report), " ", errors.Is(err, ledgerlock.ErrPartial)), "reverted true")
 		})
 	}
 }
@@ -293,4 +301,15 @@ func TestNobodyReplacesThePlansRoot(t *testing.T) {
 	_, err := r.abort(reader, "")
 	must.Equal(t, errors.Is(err, ledgerlock.ErrDenied), true)
 	r.commits(r.admin, r.plan("new", "depot/"), 2)
+}
+
+func TestADryRunStoresNoPlan(t *testing.T) {
+	r := newRegions(t)
+	for _, k := range []*client{r.eu, r.admin} {
+		dry := r.plan("tried", "site/eu/")
+		dry.DryRun = true
+		n, err := k.rollout(dry).wait()
+		must.Equal(t, fmt.Sprint(n.Unsent, err), "2 <nil>")
+	}
+	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
 }
