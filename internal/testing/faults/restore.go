@@ -16,7 +16,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
-// restoreCluster loses every machine for good, and goes on from a backup, at the same addresses and with the same clients.
+// restoreCluster loses every node for good, and goes on from a backup, at the same addresses and with the same clients.
+// With an odd seed the anchors are lost too. Otherwise the restore retires them.
 func restoreCluster(r *run) {
 	o := r.newOperator(3)
 	o.chaos.banned = func(f machineFault) bool { return f.lingers } // a node that stops later would pass for a crash
@@ -30,13 +31,19 @@ func restoreCluster(r *run) {
 	object := o.commitIn(before.Shards[1])
 	r.wait(between(o.random, 500*time.Millisecond, time.Second)) // so that the appliances too have something to lose
 
-	loss := check.AcceptedLoss{TellsNames: true, Start: r.inject("cluster lost", r.cluster.Machines()), Safe: began}
-	r.must(errors.Join(r.cluster.Crashed(), each(r.cluster.Machines(), r.cluster.PowerOff), r.cluster.Panics()))
+	lost, anchorsLost := r.cluster.Nodes(), r.Seed%2 == 1
+	if anchorsLost {
+		lost = r.cluster.Machines()
+	}
+	loss := check.AcceptedLoss{TellsNames: true, Start: r.inject("cluster lost", lost), Safe: began}
+	r.must(errors.Join(r.cluster.Crashed(), each(lost, r.cluster.PowerOff), r.cluster.Panics()))
 	loss.End = now()
-	if o.restore(backup); r.ctx.Err() != nil || !r.must(r.cluster.relaunch()) {
+	o.restore(backup, anchorsLost)
+	if r.ctx.Err() != nil || !r.must(each(r.cluster.Anchors(), r.cluster.PowerOff)) || !r.must(r.cluster.relaunch()) {
 		return
 	}
 	r.inject("restored cluster started", r.cluster.Machines())
+	o.confirmAccess()
 	o.chaos = r.newChaos()
 	o.chaos.rounds(2 * o.share)
 	o.finish()
@@ -79,13 +86,13 @@ func (o *operator) beginRootChange() (id string) {
 }
 
 // restore moves the dead cluster's directory aside, and writes the new one in its place. The first try is killed.
-func (o *operator) restore(backup string) {
+func (o *operator) restore(backup string, oldClusterIsOff bool) {
 	dir, old, topology := o.cluster.Path(""), filepath.Join(o.Dir, "lost"), filepath.Join(o.Dir, "topology.toml")
 	if !o.must(errors.Join(os.Rename(dir, old), os.WriteFile(topology, o.cluster.topology(), 0o600))) {
 		return
 	}
 	args := []string{
-		"restore", "--from", backup, "--dir", dir, "--topology", topology, "--old-cluster-is-off",
+		"restore", "--from", backup, "--dir", dir, "--topology", topology, fmt.Sprint("--old-cluster-is-off=", oldClusterIsOff),
 		"--profile", filepath.Join(old, profile.AdminFile), "--root-keys", filepath.Join(old, o.cluster.Nodes()[0], "root-keys"),
 	}
 	var shown struct{ Confirm string }
@@ -114,6 +121,17 @@ func (o *operator) restore(backup string) {
 		o.must(os.RemoveAll(dir))
 	}
 	o.do(args...)
+}
+
+// confirmAccess lets the restored cluster serve its clients, unless it does already.
+func (o *operator) confirmAccess() {
+	ctx, cancel := context.WithTimeout(o.ctx, o.Bound)
+	defer cancel()
+	admin := o.admin.library.Admin()
+	if access, err := admin.Access(ctx); o.must(err) && access.Unconfirmed {
+		o.inject("access confirmed", access.Number)
+		o.must(admin.ConfirmAccess(ctx, access.Number))
+	}
 }
 
 // topology is a file that puts machines at the cluster's addresses.

@@ -1,0 +1,240 @@
+package resume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+const (
+	incarnation = 7
+	lastIndex   = 100
+)
+
+// surveyOf describes three nodes with one shard, all at lastIndex, and one set of anchors for each text.
+// An anchor is a letter: w is warm, a attested, c cold, m cold on a copy, e cold and empty, and - silent.
+func surveyOf(sets ...string) *survey {
+	v := &survey{ClusterMap: &pb.ClusterMap{Version: 3, Settings: &pb.Settings{AnchorBudget: 1}}}
+	members := make([][]string, len(sets))
+	for i, letters := range sets {
+		for range letters {
+			name := fmt.Sprint("a", len(v.Anchors)+1)
+			v.Anchors, members[i] = append(v.Anchors, &pb.AnchorInfo{Name: name, Set: fmt.Sprint(i)}), append(members[i], name)
+		}
+	}
+	for i := range 3 {
+		v.Nodes = append(v.Nodes, &pb.NodeInfo{Id: uint32(i + 1), Name: fmt.Sprint("n", i+1), Anchors: members[i%len(sets)]})
+		v.evidence = append(v.evidence, &pb.NodeEvidence{Incarnation: incarnation, Logs: []*pb.NodeEvidence_Log{
+			{Shard: 0, Committed: lastIndex, Last: lastIndex}, {Shard: 1, Committed: lastIndex, Last: lastIndex + 1},
+		}})
+	}
+	v.Shards = control.Place(v.Nodes, 1, 3)
+	for i, anchors := range v.AnchorSets() {
+		s := newSet(v.ClusterMap, anchors)
+		for place, letter := range sets[i] {
+			s.reports, s.failures = append(s.reports, reportOf(letter, s.nodes, place)), append(s.failures, errors.New("it is down"))
+		}
+		v.sets = append(v.sets, s)
+	}
+	return v
+}
+
+func reportOf(letter rune, nodes []string, place int) *pb.AnchorReport {
+	r := &pb.AnchorReport{Level: pb.LivesLevel, Id: uint64(place), Life: &pb.AnchorLife{State: pb.AnchorLifeState_LIFE_COLD}}
+	switch letter {
+	case '-':
+		return nil
+	case 'e':
+		r.Life.Disk = pb.DiskEvidence_DISK_EMPTY
+		return r
+	case 'w':
+		r.Life.State = pb.AnchorLifeState_LIFE_WARM
+	case 'a':
+		r.Life.State = pb.AnchorLifeState_LIFE_ATTESTED
+	case 'm':
+		r.Life.Disk = pb.DiskEvidence_DISK_COPY
+	}
+	stamp := &pb.Stamp{Incarnation: incarnation, Counter: 1}
+	for _, name := range nodes {
+		record := &pb.Record{Version: stamp, MapVersion: 3}
+		for shard := range uint32(2) {
+			record.Promises = append(record.Promises, &pb.Promise{Shard: shard, Stamp: stamp, Commit: lastIndex, LastIndex: lastIndex})
+		}
+		r.Nodes = append(r.Nodes, &pb.AnchorState_Node{Name: name, Claimed: incarnation, Record: record})
+	}
+	return r
+}
+
+// outcome is the first veto or obstacle, or else each anchor's budget, with a dot for one that gets no word.
+func outcome(p *pb.ResumePlan) string {
+	if p.Token == "" && len(p.Vetoes)+len(p.Obstacles) > 0 {
+		return slices.Concat(p.Vetoes, p.Obstacles)[0]
+	}
+	var budgets strings.Builder
+	for _, a := range p.Anchors {
+		if a.NeedsWord {
+			fmt.Fprint(&budgets, a.Budget)
+		} else {
+			budgets.WriteByte('.')
+		}
+	}
+	return budgets.String()
+}
+
+func expect(t *testing.T, scene any, v *survey, call *pb.Resume, want string) {
+	t.Helper()
+	if got := outcome(must.Get(v.plan(call))); !strings.Contains(got, want) || len(want) <= len(v.Anchors) && got != want {
+		t.Errorf("%v gives %q, want %q", scene, got, want)
+	}
+}
+
+func TestWhichLivesGetTheWord(t *testing.T) {
+	for _, c := range []struct {
+		anchors, without string
+		moved            bool
+		want             string
+	}{
+		{anchors: "www", want: "..."},
+		{anchors: "wwm", want: "..."},
+		{anchors: "ccc", want: "111"},
+		{anchors: "wcc", want: ".11"},
+		{anchors: "acc", want: "111"}, // The word reaches back to each anchor's last fill.
+		{anchors: "cce", want: "111"},
+		{anchors: "cee", want: "a2, a3 is empty"},
+		{anchors: "ccm", want: "a3 is a copy"},
+		{anchors: "mmm", moved: true, want: "111"},
+		{anchors: "ccm", without: "a3", want: "00."},
+		{anchors: "cc-", want: "--without a3"},
+		{anchors: "wc-", want: "--without a3"},
+		{anchors: "cc-", without: "a3", want: "00."},
+		{anchors: "ce-", without: "a3", want: "a2 is empty"},
+		{anchors: "c--", without: "a2 a3", want: "needs 2 of its 3"},
+		{anchors: "cccc-", want: "1111."},
+		{anchors: "cccc-", without: "a5", want: "1111."},
+		{anchors: "ccc--", without: "a4", want: "--without a5"},
+		{anchors: "ccc--", without: "a4 a5", want: "000.."},
+		{anchors: "wwwc--", want: "......"},
+		{anchors: "cccc--", want: "1111.."},
+		{anchors: "ccc---", want: "needs 4 of its 6"},
+		{anchors: "wwwm--", moved: true, want: "--without a5,a6"},
+		{anchors: "cccccc---", want: "111111..."},
+		{anchors: "www ccc", want: "...111"},
+		{anchors: "c-- ccc", want: "...111"},
+		{anchors: "www www www eee", want: ".........111"}, // No node uses the last set.
+	} {
+		expect(t, c, surveyOf(strings.Fields(c.anchors)...), &pb.Resume{Without: strings.Fields(c.without), Moved: c.moved}, c.want)
+	}
+}
+
+func TestATokenNamesTheLivesAndWhatIsSaidOfThem(t *testing.T) {
+	token := func(v *survey, call *pb.Resume) string { return must.Get(v.plan(call)).Token }
+	rebooted := surveyOf("ccc")
+	rebooted.sets[0].reports[1].Id += 10
+	tokens := []string{
+		token(surveyOf("ccc"), new(pb.Resume)), token(rebooted, new(pb.Resume)), token(surveyOf("wcc"), new(pb.Resume)),
+		token(surveyOf("ccc"), &pb.Resume{Moved: true}), token(surveyOf("ccc"), &pb.Resume{Without: []string{"a3"}}),
+	}
+	must.Equal(t, token(surveyOf("aac"), new(pb.Resume)), tokens[0]) // A command that was interrupted can be repeated.
+	must.Equal(t, len(slices.Compact(slices.Sorted(slices.Values(tokens)))), len(tokens))
+}
+
+func TestWhatShowsARollback(t *testing.T) {
+	shows := func(p *pb.NodeEvidence_Position) func(*survey) {
+		return func(v *survey) { v.evidence[2].Proofs = append(v.evidence[2].Proofs, p) }
+	}
+	ahead := shows(&pb.NodeEvidence_Position{Shard: 1, Index: lastIndex + 1, Signer: "n1"})
+	restored := func(v *survey) {
+		v.Settings.FirstEpoch, v.Values = 50, []*pb.Value{control.ReleaseValue(control.Group, &pb.Release{Epoch: 50})}
+	}
+	undated := func(v *survey) { v.Settings.Provisional = true }
+	splitting := func(v *survey) {
+		v.Shards = append(v.Shards, &pb.ShardInfo{Id: 2, Parent: 1, Unborn: true})
+		record := v.sets[0].reports[0].Nodes[0].Record
+		record.Promises = append(record.Promises, &pb.Promise{Shard: 2})
+		v.evidence[0].Logs = append(v.evidence[0].Logs, &pb.NodeEvidence_Log{Shard: 2, Committed: lastIndex})
+	}
+	const none = "111"
+	for name, c := range map[string]struct {
+		changes []func(*survey)
+		want    string
+	}{
+		"a write that was not anchored": {want: none},
+		"a node that has gone back":     {[]func(*survey){func(v *survey) { v.evidence[0] = new(pb.NodeEvidence) }}, none},
+		"a node that is silent":         {[]func(*survey){func(v *survey) { v.evidence[0] = nil }}, none},
+		"one anchor that has gone back": {[]func(*survey){func(v *survey) { v.sets[0].reports[0].Nodes = nil }}, none},
+		"a later incarnation":           {[]func(*survey){func(v *survey) { v.evidence[1].Incarnation++ }}, "n2 has run as incarnation 8"},
+		"a later commit":                {[]func(*survey){func(v *survey) { v.evidence[1].Logs[1].Committed++ }}, "shard 1 has gone back: n2"},
+		"the last proof":                {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 1, Index: lastIndex})}, none},
+		"a later proof":                 {[]func(*survey){ahead}, "shard 1 has gone back: the client"},
+		"a proof of a later shard":      {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 2, Index: 1})}, "shard 2 has gone back"},
+		"a proof of a dropped shard":    {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 2, Index: 1}), func(v *survey) { v.LastShard = 2 }}, none},
+		"a child with its parent's log": {[]func(*survey){splitting}, none},
+		"a proof of a later epoch":      {[]func(*survey){shows(&pb.NodeEvidence_Position{Epoch: 1, Shard: 1, Index: 1})}, "the later epoch 1"},
+		"that, and an old map":          {[]func(*survey){shows(&pb.NodeEvidence_Position{Epoch: 1, Shard: 1, Index: 1}), func(v *survey) { v.Version-- }}, none},
+		"a proof of the old cluster":    {[]func(*survey){restored, ahead}, none},
+		"a proof of another restore":    {[]func(*survey){restored, undated, shows(&pb.NodeEvidence_Position{Epoch: 60, Shard: 1, Index: 500, Signer: "other"})}, none},
+		"a proof of these very folders": {[]func(*survey){restored, undated, shows(&pb.NodeEvidence_Position{Epoch: 60, Shard: 1, Index: 500, Signer: "n1"})}, "shard 1 has gone back"},
+		"a retirement":                  {[]func(*survey){func(v *survey) { v.sets[0].reports[2].Retirement = new(pb.Retirement) }}, "a3 was retired"},
+	} {
+		v := surveyOf("ccc")
+		for _, change := range c.changes {
+			change(v)
+		}
+		expect(t, name, v, new(pb.Resume), c.want)
+	}
+
+	// The silent anchors of another set may hold the entry.
+	v := surveyOf("ccc", "w--")
+	ahead(v)
+	expect(t, "a set that is out of reach", v, new(pb.Resume), "111...")
+}
+
+func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
+	unstarted := func(sets ...string) *survey {
+		v := surveyOf(sets...)
+		v.Version, v.evidence = 0, []*pb.NodeEvidence{{}, {}, nil}
+		return v
+	}
+	p := must.Get(unstarted("eee", "eee").plan(new(pb.Resume)))
+	must.Equal(t, p.FirstStart && strings.HasPrefix(p.Token, "first-start-"), true)
+	expect(t, "a set that is not up", unstarted("eee", "ee-"), new(pb.Resume), "start a6")
+	expect(t, "a set with a past", unstarted("eee", "ccc"), new(pb.Resume), "is empty")
+	v := unstarted("eee")
+	v.evidence[0].Incarnation = 1
+	expect(t, "a node with a past", v, new(pb.Resume), "is empty")
+	v = unstarted("eee")
+	v.Settings.Development = true
+	expect(t, "a development cluster", v, new(pb.Resume), "is empty")
+}
+
+func TestNoWordIsGivenInAdvanceUnlessEveryAnchorHasIt(t *testing.T) {
+	for letters, want := range map[string]string{"ccc": "", "wcc": "", "ccm": "is a copy", "cc-": "--without"} {
+		v := surveyOf(letters)
+		for _, r := range v.sets[0].reports {
+			if r != nil {
+				r.AutoResume = r.Life.State != pb.AnchorLifeState_LIFE_WARM
+			}
+		}
+		if got := whyNotUnattended(must.Get(v.plan(new(pb.Resume)))); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("%s: %q, want %q", letters, got, want)
+		}
+	}
+	v := surveyOf("ccc")
+	v.sets[0].reports[0].AutoResume = true
+	must.Equal(t, whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "a2 does not have auto_resume")
+}
+
+func TestNoFirstStartIsMadeInAdvance(t *testing.T) {
+	v := surveyOf("eee")
+	v.Version, v.evidence = 0, []*pb.NodeEvidence{{}, {}, {}}
+	for _, r := range v.sets[0].reports {
+		r.AutoResume = true
+	}
+	must.Equal(t, whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "this looks like the cluster's first start")
+}
