@@ -154,6 +154,9 @@ func TestATokenResumesOnePowerCut(t *testing.T) {
 	first := admin.word()
 	admin.run(failed, "resume").says("cold", "MADE AT", "you state this of anchor-1, anchor-2, anchor-3", "nothing has been changed", "--confirm "+first)
 	admin.run(failed, "status")
+	eventually(t, "a caller is told why it waits", func() bool {
+		return c.admin().run(failed, "get", "object", "--timeout", "1s").said("wait for an admin to run ledgerlock resume")
+	})
 	admin.run(ok, "resume", "--confirm", first)
 	admin.run(ok, "resume", "--confirm", first).says("No anchor waits")
 	load.progress()

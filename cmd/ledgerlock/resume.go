@@ -48,6 +48,8 @@ It refuses if anything shows a rollback, or a later restore.`,
 // resumptionError says why the cluster still waits, if it does.
 func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) error {
 	switch {
+	case r.Replaced:
+		return codeRefused.errorf("nothing has been changed, because %s.\nStop its machines, and use the restored cluster", strings.Join(r.Vetoes, ";\nand "))
 	case len(r.Vetoes) > 0:
 		return codeRefused.errorf("nothing has been changed, because %s.\nPut back the newer disks, if there are any. Otherwise salvage the cluster, and restore it: ledgerlock restore --help",
 			strings.Join(r.Vetoes, ";\nand "))
@@ -62,7 +64,7 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return unconfirmed(call.Confirm, suggest(cmd, "resume", nil, flags...))
 	case len(r.Obstacles) > 0:
 		return codeUnavailable.errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
-	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != "warm" && a.State != "level 1" }):
+	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != pb.StateWarm && a.State != pb.StateLevel1 }):
 		return codeUnavailable.errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", suggest(cmd, "status", nil))
 	}
 	return nil

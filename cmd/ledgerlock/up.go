@@ -119,7 +119,7 @@ func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
 			return nil
 		}
 		r, failure := deploy.Resume(ctx, cluster.AdminProfile(), nil, new(pb.Resume))
-		isCold := func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != "attested" }
+		isCold := func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != pb.StateAttested }
 		if failure == nil && len(r.SilentNodes)+len(r.Obstacles) == 0 && (len(r.Vetoes) > 0 || slices.ContainsFunc(r.Anchors, isCold)) {
 			askForWord(cmd, cluster.AdminProfile(), r)
 			return cluster.WaitHealthy(cmd.Context())

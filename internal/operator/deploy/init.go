@@ -98,14 +98,15 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 
 // writeLineage records that the cluster has yet to start, after those that it replaces.
 func (c newCluster) writeLineage(f lineage.File) error {
-	if c.lineage != nil {
-		return f.Write(c.lineage)
-	}
 	own, err := lineage.New(c.clusterMap, f.Dir)
+	all := &lineage.Lineage{Clusters: []*lineage.Cluster{own}}
+	if err == nil && c.succeed != nil {
+		all, err = c.succeed(own)
+	}
 	if err != nil {
 		return err
 	}
-	return f.Write(&lineage.Lineage{Clusters: []*lineage.Cluster{own}})
+	return f.Write(all)
 }
 
 func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, error) {
@@ -143,8 +144,8 @@ type newCluster struct {
 	rootKeys   seal.RootKeys
 	// These are for anchors' folders. One that replaces another has no records, and never the word of a development cluster.
 	replacesAnchor, autoResume bool
-	// lineage is set by a restore, and includes the new cluster.
-	lineage *lineage.Lineage
+	// succeed is set by a restore. It adds the new cluster to the old one's lineage, just before its folders appear.
+	succeed func(*lineage.Cluster) (*lineage.Lineage, error)
 }
 
 func (c newCluster) issue(role pki.Role, name string) (*pki.Credentials, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -308,9 +309,10 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 			}
 		}
 		if c.issuer.CA.Rehearsal() == "" {
-			if c.lineage, err = r.endOld(ctx, c.clusterMap, dir); err != nil {
+			if err := r.endOld(ctx); err != nil {
 				return c, err
 			}
+			c.succeed = func(successor *lineage.Cluster) (*lineage.Lineage, error) { return r.recordSuccessor(ctx, successor) }
 		}
 		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
 			return c, err

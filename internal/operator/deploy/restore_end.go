@@ -103,22 +103,22 @@ func (e *ending) Waits() bool {
 	return slices.ContainsFunc(e.unreached(), func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
 }
 
-// endOld ends the old clusters, and records that a new one with that map replaces them. It can't be undone.
-func (r *Restore) endOld(ctx context.Context, first *pb.ClusterMap, dir string) (*lineage.Lineage, error) {
+// endOld ends the old clusters. It can't be undone.
+func (r *Restore) endOld(ctx context.Context) error {
 	// A register that can't be written must show before anything has been retired.
 	if _, err := r.record.Change(ctx, func(*lineage.Lineage) error { return nil }); err != nil {
-		return nil, fmt.Errorf("a restore is recorded beside the profile, so copy that directory to where it can be written: %w", err)
+		return fmt.Errorf("a restore is recorded beside the profile, so copy that directory to where it can be written: %w", err)
 	}
 	reason := "it was replaced by the restore " + r.tag
 	for end := time.Now().Add(MemoryWait); ; {
 		if err := r.look(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		if err := r.CheckEnding(); err != nil {
-			return nil, err
+			return err
 		}
 		if err := r.rescuer.Retire(ctx, r.old, reason); err != nil {
-			return nil, err
+			return err
 		}
 		left := time.Until(end)
 		if !r.Waits() || left <= 0 {
@@ -129,18 +129,15 @@ func (r *Restore) endOld(ctx context.Context, first *pb.ClusterMap, dir string) 
 	}
 	for _, a := range r.unreached() {
 		if err := folder.EndMemory(folder.MemoryBase(), r.issuer.CA, a.Name); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	r.Access.Prove(r.old.Anchored(r.Access.Machines, reason))
-	return r.recordSuccessor(ctx, first, dir)
+	return nil
 }
 
-func (r *Restore) recordSuccessor(ctx context.Context, first *pb.ClusterMap, dir string) (*lineage.Lineage, error) {
-	successor, err := lineage.New(first, dir)
-	if err != nil {
-		return nil, err
-	}
+// recordSuccessor records that a new cluster replaces the old ones.
+func (r *Restore) recordSuccessor(ctx context.Context, successor *lineage.Cluster) (*lineage.Lineage, error) {
 	var tags, anchors []string
 	for _, m := range r.clusters {
 		if anchors = append(anchors, namesOf(m.GetAnchors())...); m.GetSettings() != nil {

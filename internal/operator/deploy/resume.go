@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -19,6 +20,8 @@ type Resumption struct {
 	*pb.ResumePlan
 	// Recorded says that the register beside the profile knows this cluster, and so would know of a restore that was made from there.
 	Recorded bool
+	// Replaced says that the register or the anchors know of a restore that has ended the cluster.
+	Replaced bool
 }
 
 // Resume returns the evidence. If the call confirms that, and nothing refuses, it gives the word. Proofs are the admin's own, or nil.
@@ -65,9 +68,10 @@ func planResumption(ctx context.Context, admin *profile.Profile, pool *link.Pool
 		return nil, transport.ErrProtocol
 	}
 	own := known.Find(plan.Restore)
+	ended := own != nil && !own.Ended.IsZero()
 	switch {
 	case plan.Given:
-	case own != nil && !own.Ended.IsZero():
+	case ended:
 		plan.Vetoes = append(plan.Vetoes, fmt.Sprintf("a restore replaced this cluster at %s, according to %s. It must never serve again",
 			own.Ended.UTC().Format(time.RFC3339), profile.RegisterDir))
 	case plan.FirstStart && !admin.Credentials.Identity.FirstAdmin():
@@ -80,7 +84,7 @@ func planResumption(ctx context.Context, admin *profile.Profile, pool *link.Pool
 	if len(plan.Vetoes) > 0 {
 		plan.Token = ""
 	}
-	return &Resumption{plan, own != nil}, nil
+	return &Resumption{plan, own != nil, ended || slices.ContainsFunc(plan.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.State == pb.StateRetired })}, nil
 }
 
 // checkFirstStart requires the record that a cluster has never started. The same lives may be given the word again,

@@ -98,6 +98,9 @@ func (n *node) pong(from *access.Client, c *frontend.Call) {
 		reply.Padding = make([]byte, pb.PingPadding)
 	}
 	reply.LevelInUse = n.Map().LevelInUse()
+	if reply.Detail != "" && n.resume.Waits() {
+		reply.Detail = "the anchors have lost their memory, and wait for an admin to run ledgerlock resume"
+	}
 	if from.Untimed {
 		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
 			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)

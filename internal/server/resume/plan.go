@@ -56,7 +56,7 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 		case r.GetLevel() >= pb.LivesLevel && life.GetState() == pb.AnchorLifeState_LIFE_WARM:
 			warm++
 		case slices.Contains(call.Without, a.Name):
-			a.State = "left out"
+			a.State = pb.StateLeftOut
 		case r == nil, level2 && (r.Level < pb.LivesLevel || life.GetState() == pb.AnchorLifeState_LIFE_OUTRANKED):
 			silent = append(silent, a.Name)
 		case isCopy(r):
@@ -121,6 +121,11 @@ func isCopy(r *pb.AnchorReport) bool {
 	return disk != pb.DiskEvidence_DISK_OWN && disk != pb.DiskEvidence_DISK_EMPTY
 }
 
+var lifeStates = map[pb.AnchorLifeState]string{
+	pb.AnchorLifeState_LIFE_NONE: pb.StateCold, pb.AnchorLifeState_LIFE_COLD: pb.StateCold, pb.AnchorLifeState_LIFE_ATTESTED: pb.StateAttested,
+	pb.AnchorLifeState_LIFE_WARM: pb.StateWarm, pb.AnchorLifeState_LIFE_OUTRANKED: pb.StateOutranked,
+}
+
 var diskDetails = map[pb.DiskEvidence]string{
 	pb.DiskEvidence_DISK_EMPTY:      "its data is empty",
 	pb.DiskEvidence_DISK_COPY:       "its data is a copy",
@@ -132,19 +137,19 @@ var diskDetails = map[pb.DiskEvidence]string{
 // describeAnchor takes either a report or a failure.
 func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePlan_Anchor {
 	if r == nil {
-		return &pb.ResumePlan_Anchor{Name: name, State: "unreachable", Detail: failure.Error()}
+		return &pb.ResumePlan_Anchor{Name: name, State: pb.StateUnreachable, Detail: failure.Error()}
 	}
 	a := &pb.ResumePlan_Anchor{Name: name, Life: r.Id, AutoResume: r.AutoResume}
 	var details []string
 	switch {
 	case r.Retirement != nil:
-		a.State = "retired"
+		a.State = pb.StateRetired
 	case r.Level < pb.LivesLevel:
-		if a.State = "level 1"; isCopy(r) {
+		if a.State = pb.StateLevel1; isCopy(r) {
 			details = append(details, diskDetails[pb.DiskEvidence_DISK_COPY])
 		}
 	default:
-		a.State = strings.ToLower(strings.TrimPrefix(r.Life.GetState().String(), "LIFE_"))
+		a.State = lifeStates[r.Life.GetState()]
 		if detail := diskDetails[r.Life.GetDisk()]; detail != "" {
 			details = append(details, detail)
 		}

@@ -41,7 +41,7 @@ func New(c Config) *Service { return &Service{Config: c} }
 // Run notices when the node waits for the word, until the node stops.
 func (s *Service) Run() {
 	for waits := uint64(0); s.Sleep(s.Election / 2); {
-		switch cold, waiting := s.Cold(), s.wait.Load() != 0; {
+		switch cold, waiting := s.Cold(), s.Waits(); {
 		case cold && !waiting:
 			waits++
 			wait := waits
@@ -53,6 +53,9 @@ func (s *Service) Run() {
 		}
 	}
 }
+
+// Waits reports whether the node waits for the word.
+func (s *Service) Waits() bool { return s.wait.Load() != 0 }
 
 // Serve takes over one of its calls, which has been admitted. It never waits.
 func (s *Service) Serve(from *access.Client, c *frontend.Call) {

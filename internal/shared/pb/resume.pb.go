@@ -324,7 +324,7 @@ func (x *NodeEvidence) GetMapVersion() uint64 {
 type ResumePlan_Anchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // warm, attested, cold, retired, "level 1", "left out" or unreachable
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // one of those in pb/resume.go
 	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	NeedsWord     bool                   `protobuf:"varint,4,opt,name=needs_word,json=needsWord,proto3" json:"needs_word,omitempty"` // the word is about this life
 	Life          uint64                 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
@@ -119,6 +120,11 @@ func (o *operator) restore(backup string, oldClusterIsOff bool) {
 	}
 	if _, err := os.Stat(filepath.Join(dir, profile.CAFile)); err == nil { // the kill came too late
 		o.must(os.RemoveAll(dir))
+	}
+	// If the first try had got as far as recording its cluster, that is one more which only the admin can call off.
+	known, err := lineage.File{Dir: old, CA: o.cluster.AdminProfile().Credentials.CA}.Read()
+	if o.must(err) && len(known.Clusters) > 1 {
+		args = append(args, "--old-cluster-is-off")
 	}
 	o.do(args...)
 }

@@ -96,7 +96,7 @@ func (c *Cluster) GiveWord(ctx context.Context, options *pb.Resume) error {
 func (c *Cluster) AwaitAnchors(ctx context.Context, options *pb.Resume) (*deploy.Resumption, error) {
 	for {
 		r, err := deploy.Resume(ctx, c.admin, nil, options)
-		starting := func(a *pb.ResumePlan_Anchor) bool { return a.State == "unreachable" }
+		starting := func(a *pb.ResumePlan_Anchor) bool { return a.State == pb.StateUnreachable }
 		if err != nil || len(r.SilentNodes) == 0 && !slices.ContainsFunc(r.Anchors, starting) || !host.Sleep(ctx, host.Real, 100*time.Millisecond) {
 			return r, err
 		}
