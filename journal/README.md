@@ -148,11 +148,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
-- [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
-- [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
@@ -254,6 +252,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [failing-chunk-holds-up-mending](bugs/failing-chunk-holds-up-mending.md): Contents that a peer was slow to read kept all others from being mended.
 - [fast-clock-restore-second-verdict](bugs/fast-clock-restore-second-verdict.md): A fast clock at one restore gave a second verdict at the next.
 - [finish-upgrade-claims-too-much](bugs/finish-upgrade-claims-too-much.md): `finish-upgrade` claimed more than it had checked.
+- [first-folders-start-an-empty-cluster](bugs/first-folders-start-an-empty-cluster.md): The folders that init wrote start a second, empty cluster.
 - [first-id-after-restore-is-too-old](bugs/first-id-after-restore-is-too-old.md): After a spell of slow disks, a restored cluster's first ID was too old.
 - [first-id-on-slow-disks-is-too-old](bugs/first-id-on-slow-disks-is-too-old.md): On slow disks, an ID from before a restored cluster's first write is too old.
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
@@ -323,6 +322,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [node-add-topology-skips-interrupted-node](bugs/node-add-topology-skips-interrupted-node.md): `node add --topology`, interrupted and repeated, left a node without a folder.
 - [node-remove-overwrites-new-admin-profile](bugs/node-remove-overwrites-new-admin-profile.md): A waiting `node remove` wrote the old admin.toml over the new one.
 - [offline-commit-takes-other-contents-id](bugs/offline-commit-takes-other-contents-id.md): An offline commit printed another change's ID.
+- [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-entries-follow-a-copied-store](bugs/old-entries-follow-a-copied-store.md): After a crash, entries of a replaced log could be taken to follow a copied store.
 - [old-map-turns-clients-away](bugs/old-map-turns-clients-away.md): A node that had missed a revocation turned all its clients away for seconds.
 - [old-move-redirects-new-anchors](bugs/old-move-redirects-new-anchors.md): An old `move` sent a new set of anchors to dead addresses.
@@ -393,6 +393,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses reads for over a minute after its start.
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
+- [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.

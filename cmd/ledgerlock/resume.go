@@ -64,7 +64,9 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return unconfirmed(call.Confirm, suggest(cmd, "resume", nil, flags...))
 	case len(r.Obstacles) > 0:
 		return codeUnavailable.errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
-	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != pb.StateWarm && a.State != pb.StateLevel1 }):
+	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool {
+		return a.NeedsWord && a.State != pb.StateWarm && a.State != pb.StateLevel1
+	}):
 		return codeUnavailable.errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", suggest(cmd, "status", nil))
 	}
 	return nil

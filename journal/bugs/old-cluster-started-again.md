@@ -1,8 +1,6 @@
 # An old cluster that is started again after a restore gives second verdicts
 
-Status: open
-
-Known issue: If the original cluster, or an earlier restore that has taken writes, is started again after a restore has served, one ID can get a verdict from each. `restore` refuses while it can reach an old node or anchor, but nothing can stop a cluster that is wholly off or out of reach. Delete the old folders once you have salvaged them.
+Status: fixed
 
 ## Who found it
 
@@ -12,7 +10,7 @@ We did, when we built `restore`.
 
 On real processes, a restored cluster committed an ID and was stopped. The original was started, and signed `closed` for that ID to a client with no proof.
 
-## Why no fix is possible
+## Why we thought that no fix was possible
 
 A restore is for when the old machines can't be reached, so it can write nothing to them. Take two runs in which all old machines are off for a day. In one, the cluster is restored meanwhile, and commits an ID. In the other, nothing is done.
 The old machines then start, and a client that has not used the restored cluster resolves that ID. Their disks, clocks and messages are the same in both runs, so they answer alike.
@@ -30,6 +28,11 @@ Folders that have never decided anything were already safe to start, and now are
 
 We weighed marking the old folders that lie beside the admin's profile. Those are the ones that run only in a development cluster, and a restore that is never used would have stopped them.
 
-## Test
+## How it was closed
 
-`e2e.TestARestoreFindsTheAnchorsOfNodesThatAreOff` failed before. `scenario.TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict` is expected to fail.
+The argument assumes that a cluster must return from a power cut by itself. At level 2 it waits for an admin, and [a restore ends it](../ending-a-cluster.md): it retires the anchors, or takes the admin's word, and `resume` then refuses.
+What remains is a false `--old-cluster-is-off`, which is outside the fault model.
+
+## Tests
+
+`scenario.TestAnOldClusterThatIsStartedAgainGivesNoSecondVerdict` was the expected failure. `e2e.TestARestoreEndsTheOldCluster` starts the original after it was retired, switched off and only stopped.

@@ -1,8 +1,6 @@
 # A restore without `--rehearsal` can halt the original cluster
 
-Status: open
-
-Known issue: If a client commits on a restored copy and then calls the original cluster, its proof halts that shard until an admin accepts a loss or restores from a salvage. Practise only with `restore --rehearsal`.
+Status: fixed
 
 ## Who found it
 
@@ -25,6 +23,10 @@ A halt costs time, and going on gives wrong answers, so it halts. Only the admin
 The new epoch now lies past the proof that halted the shard (`internal/operator/rescue/halt.go`), and that client is told of a loss. From a salvage, the original loses nothing that it had decided.
 Another shard halts in its turn if a client has a proof for it too. A restore from a salvage settles all shards at once.
 
+## How it was closed
+
+The halt is right, and the scene no longer arises: [the original does not serve again](../ending-a-cluster.md). While it waits, the client's proof refuses `resume`, and halts nothing.
+
 ## Tests
 
-`scenario.TestAcceptingALossEndsAHaltByARestoredCopysProof` failed before. `scenario.TestARestoredCopyDoesNotHaltItsOriginal` is expected to fail.
+`scenario.TestARestoredCopyDoesNotHaltItsOriginal` was the expected failure. `scenario.TestAcceptingALossEndsAHaltByARestoredCopysProof` covers the halt after a false word.

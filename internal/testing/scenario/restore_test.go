@@ -207,7 +207,7 @@ func TestARestoredClusterTakesItsDateOnce(t *testing.T) {
 	must.Equal(t, c.ends(k.put("v2", ledgerlock.WithID(id)), "v2").Receipt.Epoch, epoch)
 }
 
-// This can't be made safe for every client. One that has been to the later cluster gets no verdict.
+// The admin's word that it was off is false. That can't be made safe for every client, but one that has been to the later cluster gets no verdict.
 func TestAReplacedClusterThatComesBackIsFoundOut(t *testing.T) {
 	c, restore := backedUp(t)
 	replaced := folders{c.layout, c.nodes, c.anchors}

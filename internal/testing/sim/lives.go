@@ -116,6 +116,7 @@ func (s *sim) startWarden() {
 		for host.Sleep(p.Context(), p, s.elections(1, 4)) {
 			for _, set := range s.sets {
 				if !s.blind && s.needsWord(set) {
+					s.checkVetoes(p)
 					s.giveWord(p, set)
 				}
 			}
