@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
@@ -44,24 +45,37 @@ func TestARemovalIsFinishedByARootKeyThatItsFolderLacks(t *testing.T) {
 	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 4})
-	giveKey := func(nodes ...string) string {
-		key := seal.NewRootKey()
-		for _, name := range nodes {
-			path := filepath.Join(c.Path(name), folder.RootKeysFile)
-			check(t, os.WriteFile(path, append(read(path), "\n"+key.Line()+"\n"...), 0o600))
-		}
-		eventually(t, "the nodes have the key", func() bool {
-			status := must(c.client().Admin().RootKeys(patient(t)))
-			return slices.Contains(status.Nodes[len(status.Nodes)-1].Keys, key.ID())
-		})
-		return key.ID()
-	}
-	shared := giveKey(c.Nodes()...)
+	shared := c.giveRootKey(c.Nodes()...)
 	c.resize(ok, "node", "remove", "node-4")
 	c.resize(ok, "keys", "root", "use", shared)
 	c.admin().run(failed, "status", "--strict").says("node-4: its removal is unfinished", shared)
 
-	c.resize(ok, "keys", "root", "use", giveKey("node-1", "node-2", "node-3"))
+	c.resize(ok, "keys", "root", "use", c.giveRootKey("node-1", "node-2", "node-3"))
 	c.flawless()
 	c.resize(ok, "node", "remove", "node-4", "--json").says(`"finished":true`)
+}
+
+func TestADeadNodesFolderCountsAsHoldingEveryKeyFromBeforeItsRemoval(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4})
+	shared := c.giveRootKey(c.Nodes()...)
+	check(t, c.Kill("node-4"))
+	c.resize(ok, "node", "remove", "node-4")
+	c.resize(ok, "keys", "root", "use", shared)
+	c.admin().run(failed, "status", "--strict").says("node-4: its removal is unfinished", shared)
+}
+
+// giveRootKey adds a new root key to some nodes' folders, and returns its ID once every node has it.
+func (c cluster) giveRootKey(nodes ...string) string {
+	key := seal.NewRootKey()
+	for _, name := range nodes {
+		path := filepath.Join(c.Path(name), folder.RootKeysFile)
+		check(c.t, os.WriteFile(path, append(read(path), "\n"+key.Line()+"\n"...), 0o600))
+	}
+	eventually(c.t, "the nodes have the key", func() bool {
+		status := must(c.client().Admin().RootKeys(patient(c.t)))
+		return !slices.ContainsFunc(status.Nodes, func(n admin.NodeRootKeys) bool { return !slices.Contains(n.Keys, key.ID()) })
+	})
+	return key.ID()
 }

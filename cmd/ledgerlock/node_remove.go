@@ -57,13 +57,13 @@ func (r *resizing) keepNode(before *pb.ClusterMap, name string) error {
 }
 
 func (r *resizing) removeNode(before *pb.ClusterMap, name string, destroyed bool) error {
-	wait, folder := r.resizer.PrepareRemoval(r.ctx, before, name)
+	wait, folder, runs := r.resizer.PrepareRemoval(r.ctx, before, name)
 	if wait > 0 {
 		note(r.cmd, "waiting %s, so that the idle clients of a dead node can still find %s", wait.Round(time.Second), name)
 		r.timer.Reset(wait + r.timeout)
 		host.Sleep(r.ctx, host.Real, wait)
 	}
-	if destroyed && folder != nil {
+	if destroyed && runs {
 		note(r.cmd, "%s still runs, so destroy its folder as soon as this command has ended", name)
 	}
 	if destroyed {

@@ -21,29 +21,38 @@ const (
 
 // PrepareRemoval returns how long a node must stay for the sake of such clients. If it has vanished itself, that is noted in the map.
 // It never stands in the way of a removal: if the cluster can't say or note these things, nothing waits.
-// If the node answers, it also returns the root keys in its folder, of which some may not be in use yet.
-func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name string) (time.Duration, *pb.RemovedFolder) {
+// It also returns the root keys that its folder may hold, of which some may not be in use yet.
+func (r *Resizer) PrepareRemoval(ctx context.Context, m *pb.ClusterMap, name string) (_ time.Duration, _ *pb.RemovedFolder, runs bool) {
 	node := m.NodeNamed(name)
 	if node == nil {
-		return 0, nil
+		return 0, nil, false
 	}
 	status, err := r.pool.ClusterStatus(ctx)
 	now, known := r.pool.Now()
 	if err != nil || !known {
-		return 0, nil
+		return 0, nil, false
 	}
 	report := pb.ByID(status.Nodes, node.Id)
 	if report.GetClockMs() == 0 {
-		if !node.Leaving {
-			_, _ = r.Change(ctx, &pb.MapChange{Values: []*pb.Value{vanished(now)}})
+		if node.Leaving {
+			return 0, nil, false
 		}
-		return 0, nil
+		_, _ = r.Change(ctx, &pb.MapChange{Values: []*pb.Value{vanished(now)}})
+		return 0, anyNodesFolder(status), false
 	}
 	folder := &pb.RemovedFolder{RootKeys: report.Identity.GetRootKeys()}
 	if node.Leaving {
-		return 0, folder
+		return 0, folder, true
 	}
-	return mustStay(m, node.Id, now), folder
+	return mustStay(m, node.Id, now), folder, true
+}
+
+// anyNodesFolder stands for the folder of a node that can't say which root keys it has. It may have any that another has.
+func anyNodesFolder(status *pb.ClusterStatus) (folder *pb.RemovedFolder) {
+	for _, n := range status.Nodes {
+		folder = folder.With(&pb.RemovedFolder{RootKeys: n.Identity.GetRootKeys()})
+	}
+	return folder
 }
 
 // RootKeyChangedSince reports whether the cluster has recorded the root keys of a removed node, and now uses another.
