@@ -147,7 +147,7 @@ func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected
 }
 
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
-	k, err := f.client.beginWrite(ctx, object)
+	k, err := f.client.begin(ctx, object) // The node judges the rights, since a mark may lie outside the profile's own.
 	if err != nil {
 		return answerOf(Verdict{Object: object, ID: id, Cause: err}, err)
 	}

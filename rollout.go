@@ -199,7 +199,7 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
-	// It has the Prefix that the call covered, and from ShowRollout the plan's Author and Message.
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves and MaxFailed.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.

@@ -32,13 +32,13 @@ func (d tree) write(name, text string) {
 func TestAPlanIsReviewedAndRunLater(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	state := map[string]string{"s/1": "a\nb\n", "s/2": "a\nb\n", "s/3": "\x00", "s/4": "a\n\x1b[2J\n"}
+	state := map[string]string{"s/1": "a\nb\n", "s/2": "a\nb\n", "s/3": "\x00", "s/4": "caf\xe9\n\x1b[2J\n"}
 	c.commitAll(state)
 	sh, contents := c.admin(), file(t, []byte("a\nc\n"))
 	sh.run(usage, "rollout", contents, "--prefix", "s/", "--id", sh.newID(), "--diff").says("--dry-run")
 	sh.run(usage, "rollouts", "plan", contents, "--prefix", "s/", "--objects", names(t, "s/1")).says("--create")
 	planned := sh.run(ok, "rollouts", "plan", contents, "--prefix", "s/", "--diff", "--message", "Use c", "--create", "--objects", names(t, "s/5")).
-		says("change s/1\n@@ -1,2 +1,2 @@\n a\n-b\n+c\n", "change s/2: as s/1\n", "change s/3\nbinary: 1 bytes", "create s/5\n", "planned: 5 objects", "5 to commit")
+		says("change s/1\n@@ -1,2 +1,2 @@\n a\n-b\n+c\n", "change s/2: as s/1\n", "change s/3\nbinary: 1 bytes", "-caf", "create s/5\n", "planned: 5 objects", "5 to commit")
 	if planned.said("\x1b") {
 		t.Errorf("the diff acts on a terminal: %s", planned)
 	}
@@ -65,6 +65,7 @@ func TestRolloutFromADirectoryIsASafeApply(t *testing.T) {
 	sh, d := c.admin(), newTree(t, map[string]string{"s/1": "same", "s/2": "new", "s/new/config": "first", "README": "no object"})
 	idFile := filepath.Join(t.TempDir(), "id")
 	apply := []string{"rollout", "--from", d.dir, "--prefix", "s/", "--id-file", idFile, "--json"}
+	sh.run(usage, append(apply, "--verdicts", idFile)...).says("would replace")
 	sh.run(failed, apply...).says("nothing was sent", filepath.Join(d.dir, "s/new/config"), "--create")
 	sh.run(ok, append(apply, "--create")...).reports(map[string]any{"objects": 2, "committed": 2, "unchanged": 1}).says("skipping 1 object with no file")
 	sh.isAt("s/1", 1)
@@ -98,10 +99,11 @@ func TestRolloutTakesTheListThatEnrollTakes(t *testing.T) {
 		return sh.with("first").run(code, append([]string{"rollout", "-", "--prefix", "fleet/", "--id", id}, flags...)...)
 	}
 	list := []string{"--list", file(t, []byte("\ufeff# east quay\r\na1\r\na2 \r\n\r\na3\r\n")), "--template", "fleet/{name}/config"}
-	for _, name := range []string{"fleet//config", "fleet/a2 /config", "fleet/ a2/config", "fleet/a2/"} {
+	for _, name := range []string{"fleet//config", "fleet/a2 /config", "fleet/ a2/config", "fleet/a2/", "fleet/../a2", "fleet/a2/config\u200b"} {
 		rollout(failed, sh.newID(), "--create", "--objects", names(t, "fleet/a1/config", name)).says("line 2", "empty part")
 	}
 	rollout(usage, sh.newID(), list[:2]...).says("--template")
+	rollout(usage, sh.newID(), append(list, "--template", "fleet/{name}/{site}")...).says("only {name}")
 	rollout(failed, sh.newID(), list...).says("fleet/a1/config", "--create")
 	c.holds(map[string]string{})
 

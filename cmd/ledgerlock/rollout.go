@@ -119,6 +119,9 @@ func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
 		if err != nil {
 			return err
 		}
+		if err := r.checkVerdictsFile(args); err != nil {
+			return err
+		}
 		if err := r.checkReach(c, &plan); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
@@ -209,6 +212,17 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 
 // rehearses reports whether the command commits to no object.
 func (r *rolloutFlags) rehearses() bool { return r.dryRun || r.planOnly }
+
+// checkVerdictsFile keeps --verdicts from replacing a file that a repeat of the command needs.
+func (r *rolloutFlags) checkVerdictsFile(args []string) error {
+	output, err := os.Stat(r.verdicts)
+	for _, path := range append([]string{r.ids.file, r.objects, r.list.path, r.profile}, args...) {
+		if input, missing := os.Stat(path); err == nil && missing == nil && output.Mode().IsRegular() && os.SameFile(input, output) {
+			return usageErrorf("--verdicts would replace %s, which the command reads", quote(path))
+		}
+	}
+	return nil
+}
 
 func (r *rolloutFlags) openVerdicts() (record func(ledgerlock.Verdict), finish func() error, err error) {
 	if r.verdicts == "" {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/rogpeppe/go-internal/diff"
 )
@@ -45,7 +44,7 @@ func (c *invocation) diffPrinter() func(object string, before, after []byte) {
 
 // hunks returns a unified diff, without the lines that name its files.
 func hunks(before, after []byte) string {
-	isText := func(contents []byte) bool { return utf8.Valid(contents) && !bytes.Contains(contents, []byte{0}) }
+	isText := func(contents []byte) bool { return !bytes.Contains(contents, []byte{0}) }
 	switch {
 	case bytes.Equal(before, after):
 		return ""

@@ -76,6 +76,8 @@ func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
 		return usageErrorf("--template and --column go with --list")
 	case o.list.path != "" && !strings.Contains(o.template, enrolment.NamePlace):
 		return usageErrorf("--list needs a --template with %s in it, such as '%s%[1]s/config'", enrolment.NamePlace, o.prefix)
+	case strings.ContainsAny(strings.ReplaceAll(o.template, enrolment.NamePlace, ""), "{}"):
+		return usageErrorf("--template %s: only %s is filled in", quote(o.template), enrolment.NamePlace)
 	case o.create && !o.namesObjects() && o.from == "":
 		return usageErrorf("--create needs --objects, --list or --from")
 	case !o.create && o.objects != "" && o.list.path != "":

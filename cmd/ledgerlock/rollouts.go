@@ -205,6 +205,9 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		if report.NoPlan && counts[ledgerlock.RolloutPending] > 0 {
 			note(r.cmd, "the rollout has lost its plan, or never had one, so no new run will commit to the pending objects, and some may have changed since it began")
 		}
+		if report.Unstored {
+			note(r.cmd, "the cluster could not store a plan for this revert, so rollouts list lacks it, and a command about it needs --prefix")
+		}
 		if len(report.Others) > 0 {
 			note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", plural(len(report.Others), "object"), report.Others[0])
 		}
@@ -277,6 +280,14 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 	text := fmt.Sprintf("%s: %s under %s: %s", title, plural(objects, "object"), quote(report.Prefix), strings.Join(parts, ", "))
 	if report.Author != "" {
 		summary["author"], summary["message"] = report.Author, report.Message
+		if summary["match"] = report.Match; report.Match != "" {
+			text += "; --match " + quote(report.Match)
+		}
+		if len(report.Waves) > 0 {
+			waves := strings.ReplaceAll(strings.Trim(fmt.Sprint(report.Waves), "[]"), " ", ",")
+			summary["waves"], summary["max_failed"] = waves, report.MaxFailed
+			text += fmt.Sprintf("; --waves %s --max-failed %d", waves, report.MaxFailed)
+		}
 		if text += "; planned by " + quote(report.Author); report.Message != "" {
 			text += fmt.Sprintf(": %q", report.Message)
 		}

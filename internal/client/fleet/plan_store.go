@@ -19,11 +19,8 @@ import (
 //
 // A mark is the ID's closure on an object beside the pages. Setting one needs neither quota nor disk space.
 
-// The marks of a plan.
-const (
-	abortMark = "aborted"
-	wavesMark = "waves"
-)
+// abortMark follows a plan's name in that of the mark of its abort. The other mark is proof.WavesMark.
+const abortMark = "aborted"
 
 const (
 	// planLevel is the feature level at which nodes know a plan's root.

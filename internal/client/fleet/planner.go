@@ -111,12 +111,15 @@ func (p planner) checkCreation(object string) error {
 		return missing{}
 	}
 	for part := range strings.SplitSeq(object, "/") {
-		if part == "" || part != strings.TrimSpace(part) {
-			return errors.New("a rollout creates no name with an empty part, or with a space at the edge of a part")
+		if part == "" || part == "." || part == ".." || part != strings.TrimFunc(part, isBlank) {
+			return errors.New("a rollout creates no name with an empty part, a part of . or .., or a space at the edge of a part")
 		}
 	}
 	return nil
 }
+
+// isBlank reports whether a character is a space, or an invisible one such as U+200B.
+func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
 
 // missing is ErrNoObject for an object that was named.
 type missing struct{}

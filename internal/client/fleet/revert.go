@@ -73,7 +73,9 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.revertAll(ctx, rate, q.collect(&report)); err != nil {
 		return report, err
 	}
-	return report, cmp.Or(r.store(ctx), r.undone.checkWhole()) // There may be room for the plan by now.
+	err = r.store(ctx) // There may be room for the plan by now.
+	report.Unstored = r.plan.name == "" && !r.plan.aborted
+	return report, cmp.Or(err, r.undone.checkWhole())
 }
 
 // adopt takes the result of loading or storing the revert's plan.

@@ -35,8 +35,12 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author and Message are the plan's. Only Show sets them.
-	Author, Message string
+	// Author, Message, Match, Waves and MaxFailed are the plan's. Only Show sets them.
+	Author, Message, Match string
+	Waves                  []Wave
+	MaxFailed              int
+	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
+	Unstored bool
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
 	Others []string
 }
@@ -134,7 +138,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil, Message: p.Message}
+	report := Report{Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil, Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed}
 	if p.old == nil {
 		if report.Author, err = call(ctx, f, func(ctx context.Context) (string, error) { return f.author(ctx, q.ID) }); err != nil {
 			return Report{}, err

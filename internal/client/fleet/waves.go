@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // The plan says only which waves a rollout has. Where a run stands follows from how many objects have committed, and whether it may
@@ -35,6 +36,14 @@ type Wave struct {
 func (w Wave) Size(objects int) int {
 	const roundingError = 1e-9
 	return min(max(w.Objects, int(math.Ceil(w.Percent*float64(objects)/100-roundingError)), 1), objects)
+}
+
+// String writes the wave as ParseWaves reads it.
+func (w Wave) String() string {
+	if w.Objects > 0 {
+		return strconv.Itoa(w.Objects)
+	}
+	return strconv.FormatFloat(w.Percent, 'f', -1, 64) + "%"
 }
 
 // ParseWaves reads a list such as "5,10%,100%".
@@ -94,7 +103,7 @@ func (r *run) checkWavesKept(ctx context.Context) error {
 	if len(r.Waves) > 0 || r.plan.name == "" || r.plan.isNew || r.plan.aborted || r.left == 0 {
 		return nil
 	}
-	marked, err := r.hasMark(ctx, r.plan.name+wavesMark, r.ID)
+	marked, err := r.hasMark(ctx, r.plan.name+proof.WavesMark, r.ID)
 	if marked {
 		return errNeedsWaves
 	}
@@ -123,7 +132,7 @@ func (r *run) commitInWaves(ctx context.Context) error {
 
 func (w *waves) commitAll(ctx context.Context) error {
 	if len(w.plan.Waves) == 0 && !w.plan.aborted {
-		if err := w.setMark(ctx, w.plan.name+wavesMark, w.ID); err != nil {
+		if err := w.setMark(ctx, w.plan.name+proof.WavesMark, w.ID); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	if err := proof.CheckObject(request.Object); err != nil {
 		return pb.Reply_INVALID, err
 	}
-	if !allowed && !mayUseRoot(who, request, act == "write") {
+	if !allowed && !mayUseRoot(who, request, act == "write") && !maySetWaves(who, request) {
 		return pb.Reply_DENIED, fmt.Errorf("%s may not %s %q", who, act, request.Object)
 	}
 	return pb.Reply_OK, nil

@@ -25,6 +25,12 @@ func mayUseRoot(who pki.Identity, request *pb.Request, write bool) bool {
 	return isRoot && who.Role == pki.Client && request.GetWatch() == nil && (!write || len(who.Write) > 0)
 }
 
+// maySetWaves reports whether a writer that may read a plan, and so may run its own part of it, sets the plan's mark of waves.
+func maySetWaves(who pki.Identity, request *pb.Request) bool {
+	_, _, page, ok := proof.CutPlanPage(request.Object)
+	return ok && page == proof.WavesMark && request.GetResolve() != nil && len(who.Write) > 0 && who.CanRead(request.Object)
+}
+
 // admitPlan reports whether a call keeps the rules for the objects that hold plans. If not, it has answered the call.
 func (c *Client) admitPlan(call *frontend.Call) bool {
 	if !proof.IsRolloutRecord(call.Request.Object) {

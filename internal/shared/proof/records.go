@@ -47,6 +47,9 @@ func NewPlanName(prefix string, id ID) string {
 	return prefix + planMark + base64.RawURLEncoding.EncodeToString(name) + "/"
 }
 
+// WavesMark follows a plan's name in that of the object on which a run closes its ID, if it goes in waves that the plan lacks.
+const WavesMark = "waves"
+
 // CutPlanPage takes apart the name of a plan's page. The plan's name is all but the page's.
 func CutPlanPage(object string) (prefix string, id ID, page string, ok bool) {
 	prefix, rest, _ := strings.Cut(object, planMark)

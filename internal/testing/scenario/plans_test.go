@@ -313,3 +313,14 @@ func TestADryRunStoresNoPlan(t *testing.T) {
 	}
 	r.commits(r.eu, r.plan("new", "site/eu/"), 2)
 }
+
+func TestAReaderOfThePlanRunsItsPartInWaves(t *testing.T) {
+	r := newRegions(t)
+	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}}, r.NewDisk("state"))
+	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
+	own := r.plan("new", "site/", "site/eu/1")
+	own.Waves, own.Patience = []ledgerlock.RolloutWave{{Percent: 100}}, time.Second
+	n, err := eu.rollout(own).wait()
+	must.Equal(t, fmt.Sprint(n.Stopped, " ", err), "silent <nil>")
+	r.refuses(r.admin, r.plan("new", "site/"), "went in waves")
+}
