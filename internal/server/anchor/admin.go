@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-var errOtherLife = errors.New("it has restarted since it was inspected")
+var (
+	errOtherLife   = errors.New("it has restarted since it was inspected")
+	errUnannounced = errors.New("too few of the other anchors have answered it since it started: check that they run, and can dial each other")
+)
 
 // answerCall serves an admin's connection, which carries one call. Package anchoradmin has the other side.
 func (s *server) answerCall(conn *transport.Conn) error {
@@ -21,8 +25,18 @@ func (s *server) answerCall(conn *transport.Conn) error {
 		return err
 	}
 	var report *pb.AnchorReport
-	if !s.do(func() { report = s.report(s.carryOut(conn.Peer(), call)) }) {
-		return nil
+	// An anchor that has just started may not have heard from its peers yet.
+	for end := s.Runtime.Elapsed() + s.Timeout/2; ; host.Sleep(s.ctx, s.Runtime, s.Timeout/64) {
+		var refusal error
+		if !s.do(func() {
+			refusal = s.carryOut(conn.Peer(), call)
+			report = s.report(refusal)
+		}) {
+			return nil
+		}
+		if !errors.Is(refusal, errUnannounced) || s.Runtime.Elapsed() > end {
+			break
+		}
 	}
 	conn.Send(report)
 	_ = conn.Receive(call, transport.MaxFrame) // The caller hangs up once it has the report.
@@ -73,6 +87,8 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 		return errors.New("another copy of it has taken its place")
 	case word.Budget > quorum.MaxAnchors || slices.ContainsFunc(word.First, func(n *pb.AnchorState_Node) bool { return n.Claimed > 0 || hasRun(n) }):
 		return errors.New("the word is malformed")
+	case !s.life.Announced(uint8(word.Budget)):
+		return errUnannounced
 	}
 	s.Logger.Warn("an admin has given the word for this anchor's disk", "disk", s.evidence, "budget", word.Budget)
 	s.mergeNodes(word.First)

@@ -80,9 +80,20 @@ func TestTheWordAllowsForAsManyAnchorsAsItsBudget(t *testing.T) {
 
 	r.switchOff(r.anchors[2])
 	r.reboot(r.anchors[:2]...)
-	r.giveWord(1, r.anchors[:2]...)
 	r.giveWord(0, r.anchors[:2]...)
 	r.life(3, 4)
+}
+
+// Otherwise a later life of anchor 0 could fill itself under a lower rank, while a peer still counted this one.
+func TestTheWordWaitsUntilEnoughPeersKnowTheRank(t *testing.T) {
+	r := newWarmRig(t, 3)
+	heal := r.isolate(r.anchors[0], r.anchors[2])
+	r.reboot(r.anchors...)
+	word := &pb.AnchorCall_Attest{Life: r.inspect(r.anchors[0]).Id, Budget: 1}
+	must.Fail(t, r.attest(r.anchors[0], word), "too few of the other anchors have answered")
+	heal()
+	r.RunFor(patience)
+	must.Do(r.attest(r.anchors[0], word))
 }
 
 func TestTheWordHoldsForOneLife(t *testing.T) {

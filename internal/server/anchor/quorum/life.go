@@ -6,7 +6,7 @@ type Life struct {
 	Size, Place int
 	// OwnDisk is set if nothing shows that the life began on another disk than its predecessor's.
 	OwnDisk bool
-	copied  Tally // These are the peers whose state it has merged with its own.
+	copied  Tally // These are the peers that know its rank. It has merged the state of those that vouch.
 }
 
 // Begin starts a cold life. Any rank that no other life has is safe, but one below the known rank of the place is outranked at once.
@@ -30,6 +30,23 @@ func (l *Life) Hear(told *Ranks) {
 	}
 }
 
+// Announced reports whether so many peers have stored the life's rank that no later life can fill itself under a lower one.
+// An admin's word must wait for that. Otherwise a peer could go on counting this life's answer, unaware that the place had a later life.
+// The peers count as they would for a fill, had the word been given for them too.
+func (l *Life) Announced(budget uint8) bool {
+	stored, count := l.copied, 0
+	stored.Add(l.Place, &l.Standing)
+	for place, v := range stored.votes {
+		if v.state == Cold || v.state == Attested {
+			stored.votes[place].state, stored.votes[place].budget = Attested, budget
+		}
+		if v.state != 0 {
+			count++
+		}
+	}
+	return count >= Majority(l.Size) && stored.intact() >= l.needs()
+}
+
 // Attest takes the admin's word.
 func (l *Life) Attest(budget uint8) {
 	if l.Filling() {
@@ -38,7 +55,7 @@ func (l *Life) Attest(budget uint8) {
 	}
 }
 
-// Copied counts a peer's answer, once the keeper has merged the state that came with it.
+// Copied counts a peer's answer, once the keeper has merged any state that came with it.
 // The peer must have known this life's rank by then, so that its later answers tell nodes of it.
 func (l *Life) Copied(place int, answer *Standing) {
 	if l.Hear(&answer.Ranks); l.Filling() && answer.Ranks[l.Place] == l.Rank {

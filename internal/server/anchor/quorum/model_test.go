@@ -34,6 +34,7 @@ const (
 	fewerPeers     flaw = "one peer fewer fills a life"
 	halfForAll     flaw = "half of an even set fills a replacement"
 	lateSync       flaw = "anchors answer before they sync"
+	earlyWord      flaw = "a life is attested before its peers know its rank"
 	falseWord      flaw = "the word is false"
 	shortWord      flaw = "the word covers only what was put back since the last word"
 	freshCopy      flaw = "the word does not count a fresh copy whose original runs"
@@ -232,7 +233,7 @@ func (m *model) counted(t *Tally) (n int) {
 
 // greet has a life that is filling tell a peer its ranks, and copy it. Any other greeting could only end lives and drop answers.
 func (m *model) greet(w, to *world, i, peer int) {
-	if a, b := &w.anchors[i], &w.anchors[peer]; !a.Filling() || !b.Vouches() || a.Place == b.Place {
+	if a, b := &w.anchors[i], &w.anchors[peer]; !a.Filling() || !b.Vouches() && (b.State != Cold || !m.announces(w)) || a.Place == b.Place {
 		return
 	}
 	*to = *w
@@ -257,6 +258,9 @@ func (m *model) greet(w, to *world, i, peer int) {
 	m.changed(to, i)
 	m.emit(to, step{"$filler copies $anchor, and is warm", i, peer, 0})
 }
+
+// announces reports whether a cold peer's answer may still matter.
+func (m *model) announces(w *world) bool { return int(w.words) < m.words && m.flaw != earlyWord }
 
 // disk is what a new life finds.
 type disk struct {
@@ -315,7 +319,7 @@ func (m *model) boot(w, to *world, i int) {
 	}
 }
 
-// giveWord attests every life that is filling, with a budget of 1, if the admin can truthfully say:
+// giveWord attests every life that takes the word, with a budget of 1, if the admin can truthfully say:
 // since they were last warm, at most one anchor was put back, or copied from one that may still run.
 func (m *model) giveWord(w, to *world) {
 	if int(w.words) == m.words {
@@ -333,8 +337,17 @@ func (m *model) giveWord(w, to *world) {
 			doubtful[a.Place] = true
 			count++
 		}
-		news, a.covered = news || a.State == Cold, a.putBack && m.flaw == shortWord
-		if a.Attest(1); a.State == Warm {
+		a.covered = a.putBack && m.flaw == shortWord
+		if m.flaw == earlyWord || a.Announced(1) {
+			news = news || a.State == Cold
+			a.Attest(1)
+		}
+		for place, v := range a.copied.votes {
+			if v.state == Cold && int(w.words)+1 == m.words { // Nothing reads it after the last word.
+				a.copied.votes[place] = vote{}
+			}
+		}
+		if a.State == Warm {
 			a.putBack, a.covered = false, false
 			m.changed(to, i)
 		}

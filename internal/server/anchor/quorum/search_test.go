@@ -26,7 +26,6 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1},
 			{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true},
 			{anchors: 5, processes: 1, reboots: 2},
-			{anchors: 6, processes: 2, reboots: 1},
 		}...)
 	}
 	if *large {
@@ -42,6 +41,7 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 4, processes: 1, reboots: 2, words: 1},
 			{anchors: 5, processes: 2, reboots: 1},
 			{anchors: 5, processes: 1, reboots: 1, twins: 1},
+			{anchors: 6, processes: 2, reboots: 1},
 			{anchors: 6, processes: 1, reboots: 2},
 			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true},
 		}...)
@@ -61,7 +61,7 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 }
 
 func TestTheSearchBreaksEveryUnsafeVariant(t *testing.T) {
-	for _, b := range []bounds{
+	all := []bounds{
 		{anchors: 3, processes: 1, reboots: 1, flaw: noRanks},
 		{anchors: 3, processes: 1, reboots: 1, flaw: ranklessWrites},
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, flaw: ranklessFills},
@@ -70,12 +70,16 @@ func TestTheSearchBreaksEveryUnsafeVariant(t *testing.T) {
 		{anchors: 4, processes: 1, reboots: 2, flaw: fewerPeers},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: lateSync},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: falseWord},
-		{anchors: 3, processes: 1, reboots: 2, words: 2, flaw: shortWord},
+		{anchors: 3, processes: 1, reboots: 3, words: 2, flaw: shortWord},
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1, flaw: freshCopy},
 		{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true, flaw: halfForAll},
 		// This one is outside the fault model: in an even set, a twin that takes its disk for its own. See Life.needs.
 		{anchors: 4, processes: 1, reboots: 1, twins: 1},
-	} {
+	}
+	if *large {
+		all = append(all, bounds{anchors: 3, processes: 1, reboots: 2, twins: 1, words: 1, flaw: earlyWord})
+	}
+	for _, b := range all {
 		t.Run(b.String(), func(t *testing.T) {
 			t.Parallel()
 			found := search(b)

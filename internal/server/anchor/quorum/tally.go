@@ -4,7 +4,7 @@
 // A set has a fixed number of places. A life is a stretch of time through which the anchor in a place has remembered
 // everything, and its rank orders it among the lives of that place.
 //
-//  1. A life begins cold. Only an admin's word makes it attested.
+//  1. A life begins cold. Only an admin's word makes it attested, and only once enough peers have stored its rank.
 //  2. It becomes warm by copying the state of enough warm or attested lives, each of which has first stored its rank.
 //  3. Only a warm life answers nodes, and a node needs a majority of answers.
 //  4. Every answer has the ranks that its sender knows. Whoever counts answers drops one that another has outranked.
