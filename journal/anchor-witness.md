@@ -54,3 +54,7 @@ To notice it, something outside the files' contents would have to change with ev
 Renaming a marker with each write would work, and would put a change of the directory on the path of every commit. We built neither.
 
 The rename has since been built: see [bugs/witness-window-idle-disk.md](bugs/witness-window-idle-disk.md).
+
+## Since feature level 2
+
+The witness is only evidence for `resume`, and the counter is gone. See [anchors-fill-themselves.md](anchors-fill-themselves.md).

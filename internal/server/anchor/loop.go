@@ -137,7 +137,7 @@ func (s *server) turn(chores []*chore) error {
 		return err
 	}
 	for _, r := range s.requests {
-		r.reply.SyncUs = max(s.saves[0].Microseconds(), s.saves[1].Microseconds(), 1)
+		r.reply.SyncUs = max(slices.Max(s.saves[:]).Microseconds(), 1)
 		switch {
 		case r.from.told == s.edition:
 		case s.mode.level2:

@@ -57,7 +57,7 @@ type server struct {
 	memory  *memory
 	witness *witness
 	unsaved bool             // The state may have changed in this turn.
-	saves   [2]time.Duration // This is how long the last two took. A request may have waited for both.
+	saves   [3]time.Duration // This is how long the last three took. The first request on a connection may have waited for all.
 
 	// boot is named by every request of a node. It changes with each process, and with the mode.
 	boot atomic.Uint64
@@ -162,7 +162,7 @@ func (s *server) save() error {
 		wasFull := s.Metrics.DiskFull.Swap(host.NoRoom(err))
 		switch {
 		case err == nil:
-			s.saves, s.unsaved = [2]time.Duration{s.saves[1], took}, false
+			s.saves, s.unsaved = [3]time.Duration{s.saves[1], s.saves[2], took}, false
 			return nil
 		case !host.NoRoom(err):
 			return fmt.Errorf("cannot write to %s: %w", s.Dir, err)
