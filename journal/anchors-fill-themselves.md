@@ -83,8 +83,9 @@ Marking each anchor in turn would leave a mixed set after an interruption, and i
    Every node must have written to it since it started, because answers at level 1 have no ranks.
 2. The map's level rises, on the condition that the map has not changed. Nodes then tell their anchors, and anchors tell each other. One that was prepared is warm at once, and any other is cold.
 
-The node that takes the admin's change does both, so no client can skip the first. An anchor that is later emptied, or put back to a disk of level 1, becomes cold at its first contact with a node or a peer that knows better.
-A node whose map is that old learns the level from any one answer. Only if a node and most of its anchors all go back to before the upgrade does the old rule apply again.
+The node that takes the admin's change does both, so no client can skip the first. Each anchor also [records the level in its folder](bugs/upgraded-cluster-falls-back-to-level-1.md).
+One that has lost that too becomes cold at its first contact with a node or a peer that knows better, and a node whose map is that old learns the level from any one answer.
+Only if a node and most of its anchors' hosts all go back to before the upgrade does the old rule apply again.
 
 Level 1 has lost the counter too. Until the upgrade is finished, a copy that is written over the files in place goes unnoticed if it is from within a second of the anchor's crash, or if the disk was full.
 

@@ -62,6 +62,23 @@ func (s *server) clearCopies() {
 	s.dropNodes()
 }
 
+// keepSet records the end of level 1 where no snapshot of the directory can take it back.
+func (s *server) keepSet() {
+	s.Set = s.state.Set.CloneVT()
+	s.Set.Anchors[s.life.Place].Moves = s.moves // An anchor that has been replaced must not start as its successor.
+	if s.KeepSet == nil {
+		return
+	}
+	if err := s.KeepSet(s.Set); err != nil {
+		s.Logger.Warn("cannot record feature level 2 in the anchor's folder, so a disk from before the upgrade would not show it", "error", err)
+	}
+}
+
+// knowsLevel1 reports whether level 1 is a fact. An emptied disk, or one from before the upgrade, looks like level 1 until a node has written.
+func (s *server) knowsLevel1() bool {
+	return len(s.vouched) > 0 || len(s.state.Nodes) == 0 && s.evidence != pb.DiskEvidence_DISK_EMPTY
+}
+
 // prepare starts to fill an anchor of level 1. Answers at that level have no ranks, so a write that is under way may still count
 // an earlier process. The fill could miss that write, but the anchor has it once every node has written to it.
 func (s *server) prepare(call *pb.AnchorCall_Prepare) error {

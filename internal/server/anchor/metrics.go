@@ -10,7 +10,7 @@ import (
 type Metrics struct {
 	// Syncs times the writes of its records, each with its fsync.
 	Syncs meter.Histogram
-	// Serving is set while the anchor answers nodes. At level 2 it is then warm.
+	// Serving is set while the anchor is warm and answers nodes. At level 1, it is set once a node has written to it.
 	Serving atomic.Bool
 	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE at level 1.
 	Level, Life atomic.Int32
@@ -38,5 +38,5 @@ func (m *Metrics) publish(s *server) {
 	m.Rank.Store(uint64(s.mode.rank))
 	m.Retired.Store(s.mode.retired)
 	m.Remembers.Store(s.memory.works())
-	m.Serving.Store(s.mode.serves())
+	m.Serving.Store(s.mode.serves() && (s.mode.level2 || s.knowsLevel1()))
 }

@@ -41,6 +41,7 @@ type server struct {
 	metrics *anchor.Metrics
 	name    string        // This is the anchor's, while the machine's name is its address.
 	set     *pb.AnchorSet // This is in its folder.
+	kept    *pb.AnchorSet // It has asked for this to be put there.
 	// badReads is how many more times each file can't be read.
 	badReads map[string]int
 }
@@ -86,7 +87,8 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
-			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			KeepSet: func(set *pb.AnchorSet) error { s.kept = set; return nil },
+			Memory:  &anchor.Memory{Dir: p.Dir(s.Memory()), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
 		})
 	})
 	r.RunFor(10 * time.Millisecond)

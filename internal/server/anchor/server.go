@@ -30,7 +30,9 @@ type Config struct {
 	Dir      host.Dir
 	Memory   *Memory // If this is nil, a life ends with its process.
 	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
-	Set        *pb.AnchorSet
+	Set *pb.AnchorSet
+	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called once, when an anchor without one has level 2.
+	KeepSet    func(*pb.AnchorSet) error
 	AutoResume bool // The anchor only reports this.
 	Logger     *slog.Logger
 	Metrics    *Metrics // This may be nil.
@@ -135,6 +137,9 @@ func (s *server) settle() error {
 	var now mode
 	if s.level() >= pb.LivesLevel {
 		now = mode{true, s.state.Retirement != nil, s.life.Rank, s.life.State}
+	}
+	if now.level2 && s.Set == nil && s.state.Set != nil {
+		s.keepSet()
 	}
 	if now != s.mode {
 		s.mode = now

@@ -107,3 +107,28 @@ func TestAtLevel1TheWordConfirmsOneMove(t *testing.T) {
 	r.copyAnchors(r.anchors...)
 	r.waits("resume --moved")
 }
+
+func TestAnUpgradedFolderHasLevel2OnAnyDisk(t *testing.T) {
+	r := newWitnessedRig(t, 3)
+	putBack := r.snapshot(r.anchors...)
+	must.Do(r.prepare())
+	must.Equal(t, r.anchors[0].kept, nil)
+	r.upgrade()
+	r.life(1, 2)
+	putBack()
+	for _, s := range r.anchors {
+		s.set = s.kept
+	}
+	r.reboot(r.anchors...)
+	r.waits("ledgerlock resume")
+}
+
+func TestAnAnchorThatLooksLikeLevel1IsReadyOnlyOnceANodeHasWritten(t *testing.T) {
+	r := newWitnessedRig(t, 3)
+	r.anchors[0].disk = r.NewDisk("empty")
+	r.reboot(r.anchors[:2]...)
+	r.RunFor(patience)
+	must.Equal(t, r.anchors[0].metrics.Serving.Load() || r.anchors[1].metrics.Serving.Load(), false)
+	r.life(1, 2)
+	must.Equal(t, r.anchors[0].metrics.Serving.Load() && r.anchors[1].metrics.Serving.Load(), true)
+}

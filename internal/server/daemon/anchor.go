@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -21,6 +22,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume,
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
+		KeepSet: func(set *pb.AnchorSet) error { return folder.WriteSet(path, set) },
 	}
 	memory, lock, err := folder.OpenMemory(folder.MemoryBase(), f.Credentials)
 	if err != nil {

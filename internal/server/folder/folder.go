@@ -28,7 +28,7 @@ const (
 	ConfigFile      = "machine.toml"
 	CertificateFile = "certificate.pem"
 	keyFile         = "key.pem"
-	// SetFile is in the folder of an anchor that was made for feature level 2.
+	// SetFile is in the folder of an anchor that was made for feature level 2, or has been upgraded to it.
 	SetFile = "anchors.json"
 	// Nodes only:
 	SignerPrefix = "signer-"
@@ -38,6 +38,8 @@ const (
 
 // folderFormat numbers the layout of a folder, outside its data directory.
 const folderFormat = 1
+
+var asJSON = protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
 
 // Folder is all that a machine needs to run, apart from its data.
 type Folder struct {
@@ -69,7 +71,6 @@ func (f *Folder) Write(path string) error {
 	if f.AutoResume {
 		files[ConfigFile] = append(files[ConfigFile], "auto_resume = true\n"...)
 	}
-	asJSON := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
 	if f.Set != nil {
 		if files[SetFile], err = asJSON.Marshal(f.Set); err != nil {
 			return err
@@ -89,6 +90,19 @@ func (f *Folder) Write(path string) error {
 		if err := host.WriteFile(dir, name, data); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// WriteSet adds the SetFile to the folder of an anchor whose upgrade to feature level 2 has been finished.
+func WriteSet(path string, set *pb.AnchorSet) error {
+	data, err := asJSON.Marshal(set)
+	if err != nil {
+		return err
+	}
+	if err := host.WriteFile(host.DirAt(path), SetFile, data); err != nil {
+		line, _ := protojson.Marshal(set) // It has just been encoded.
+		return fmt.Errorf("%w. Add the file %s yourself, with: %s", err, SetFile, line)
 	}
 	return nil
 }

@@ -284,10 +284,11 @@ func (m *model) boot(w, to *world, i int) {
 	} else if int(w.reboots) == m.reboots || m.replacement && i < m.anchors && m.twinOf(w, i) >= 0 {
 		return
 	}
+	replaces := isTwin && m.replacement
 	disks := []disk{oldestDisk} // Unless a life can be attested, a better disk only makes it refuse more.
 	if m.flaw == lateSync {
 		disks = []disk{unsyncedDisk}
-	} else if m.words > 0 && !(isTwin && m.replacement) {
+	} else if m.words > 0 && !replaces {
 		disks = []disk{ownDisk, oldestDisk, oldestRecord}
 	}
 	for _, d := range disks {
@@ -298,7 +299,7 @@ func (m *model) boot(w, to *world, i int) {
 			}
 			*to = *w
 			a := &to.anchors[i]
-			own := (from.OwnDisk || !m.replacement) && !(isTwin && m.replacement) || m.flaw == halfForAll
+			own := (from.OwnDisk || !m.replacement) && !replaces || m.flaw == halfForAll
 			*a = found
 			if a.Life = Begin(m.anchors, place, rank, found.Ranks, own); m.flaw == noRanks {
 				a.Life = Begin(m.anchors, place, 0, Ranks{}, own)
