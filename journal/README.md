@@ -516,6 +516,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
 - [unwritten-register-goes-unsaid](bugs/unwritten-register-goes-unsaid.md): Commands said nothing when they could not write `ca.register/`.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
+- [upgraded-cluster-falls-back-to-level-1](bugs/upgraded-cluster-falls-back-to-level-1.md): Snapshots from before the finish take an upgraded cluster back to level 1.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-call-hides-its-cause](bugs/waiting-call-hides-its-cause.md): A read of damaged contents could end with only "no leader" as its cause.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.

@@ -34,6 +34,8 @@ The search in `quorum`'s tests runs the product's `Life` and `Tally`. A model of
 Let A' fill from B, C and D while A runs on, out of their reach. A write goes to those four. D is then put back, and fills from A, E and F, which have never heard of A'. Those four are a majority that lacks the write.
 A reboot can't do that, since it kills A. So only a life on its predecessor's disk may fill from half, and one on an empty or copied disk needs a majority.
 A block-level copy that runs beside its original can't be told from a reboot. The search keeps that case as one that must break, and the fault model excludes it for sets of six. Odd sets allow any twins.
+Independent testing showed it on real processes, with a copy in each half of a partition. No rule can prevent that and keep what six is for: each half sees exactly what it would after the loss of a site and a reboot.
+Leases don't help, since the three that remain in the honest case have no majority either. Knowing the sites leaves the case in which one site is split. Asking for a majority in every fill would make six no better than five.
 
 **An attested life must not vouch under a rank that nobody knows.** We had assumed that the order of ranks could not matter, since a lower one is refused. That holds for a warm life, whose fill has stored its rank.
 But B was attested with rank 2, and one peer copied it. B then rebooted on an old disk, took rank 1, and filled from two lives that had never heard of rank 2. The first peer still counted its old answer, and became warm without a promise.
