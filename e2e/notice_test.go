@@ -57,6 +57,8 @@ func TestEveryNameIsToldOfARestoreUntilItAcknowledges(t *testing.T) {
 	g.curl("/v1/acknowledge/site/0", "-X", "POST").is(http.StatusOK, "any object", `"version":1`)
 	g.curl("/v1/objects/site/1").is(http.StatusOK, "new")
 
+	admin.run(ok, "bench", "--fleet", "--objects", "8", "--rate", "50", "--duration", "100ms", "--warmup", "0s")
+
 	last := names["last"].at(restored)
 	last.run(failed, "get", "site/0").says(told...)
 	admin.run(ok, "acknowledge", "--all").says("every name")

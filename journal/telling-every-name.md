@@ -18,7 +18,19 @@ The [bug's entry](bugs/client-without-proof-not-told-of-loss.md) had argued that
 | **One row for each name in the control group** | Epochs rise with every loss of any shard, so one number covers all shards. No backup needs the rows, since a restore starts above them. |
 
 An acknowledgement only rises. So a node keeps each that it hears of for as long as it runs, with no invalidation, and asks the control group whenever what it knows is not enough.
-It has one call under way, with all the names that wait. A fleet that acknowledges at once therefore costs the group an entry for each few thousand names.
+It has one call under way, with all the names that wait, up to 48 KiB of them. So the more names acknowledge at once, the more of them share an entry.
+
+These were timed once each, with three nodes, three anchors and the client on four cores of a busy machine, and the data in memory.
+
+| What | Time |
+|---|---|
+| `acknowledge --list`, 100,000 names | 1.8 s |
+| `acknowledge --list`, a million names | 23 s |
+| `acknowledge --all` | 0.04 s |
+| `bench --fleet` sets up 4,000 names, with nothing to acknowledge | 23 s |
+| The same after a restore, where each name is told and acknowledges by itself | 18 s, so the cost is within the noise |
+
+A million clients that each acknowledge by themselves have not been tried.
 
 The price is that a shard's new leader needs the control group once for each name. `acknowledge --all` ends that, with one value in the map.
 A shard that has lost nothing never asks, and pays one comparison for each call.
@@ -45,6 +57,8 @@ The shard's leader does, before a call gets a turn or a place in the log. It kno
 A restored cluster gave the notice under its provisional epoch. The client acknowledged that, the date rose, and it was told again. The notice now waits for the date, as every other answer does.
 
 An epoch may not be acknowledged while an earlier loss has not been released. That loss's old shard may still serve behind a partition, and show the name versions that will be lost. This was found by reasoning, and has a scenario.
+
+`bench --fleet` makes its names offline, so it failed on any restored cluster. Each of its names now acknowledges when it is told.
 
 ## The agent
 

@@ -127,7 +127,14 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		} else if o.client, err = r.clients.appliance(o.name, !r.Blocking); err != nil {
 			return err
 		}
-		if err := o.open(ctx); err != nil {
+		err = o.open(ctx)
+		// A fleet's names are new, so they have seen nothing that was lost. The profile's own name may have.
+		if loss := (*ledgerlock.LossError)(nil); r.Fleet && errors.As(err, &loss) {
+			if err = o.client.AcknowledgeLoss(ctx, loss); err == nil {
+				err = o.open(ctx)
+			}
+		}
+		if err != nil {
 			return err
 		}
 		return o.fill(ctx, job.Contents(r.Size))
