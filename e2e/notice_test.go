@@ -100,3 +100,26 @@ func TestThePreviousReleasesClientGetsAnErrorUntilAnAdminAcknowledgesForIt(t *te
 	eventually(t, "the agent goes on", func() bool { return textOf(path) == "kept" })
 	agent.terminate()
 }
+
+func TestEnrollingANameThatARestoreHasLostDoesNotHideTheLossFromIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	safe, backup := c.adminElsewhere(), t.TempDir()
+	c.admin().put("site/0", "kept")
+	c.admin().run(ok, "backup", "create", backup)
+	early, late, replaced := c.admin().enroll("early", "--write", "site/"), c.admin().enroll("late", "--write", "site/"), c.admin().enroll("replaced", "--write", "site/")
+	late.put("site/0", "lost")
+	c.each(c.Machines(), c.Kill)
+	restored := safe.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+	admin := restored.admin()
+	repeated := admin.enroll("early", "--write", "site/")
+	restored.confirmAccess()
+	admin.enroll("late", "--write", "site/")
+	admin.run(ok, "enroll", "replaced", "--write", "site/", "--out", replaced.profile)
+	for _, holder := range []shell{early, repeated, late, replaced} {
+		holder.at(restored).run(failed, "get", "site/0").says("may have taken versions of any object")
+	}
+	newcomer := admin.enroll("newcomer", "--read", "site/")
+	admin.run(ok, "renew", newcomer.profile)
+	newcomer.holds("site/0", "kept")
+}

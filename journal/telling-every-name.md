@@ -48,7 +48,7 @@ The shard's leader does, before a call gets a turn or a place in the log. It kno
 
 | Who | How |
 |---|---|
-| A name that is enrolled afterwards | `enroll` acknowledges for the names that the register lacks, before it records them. An epoch in the certificate was the other way. It needs a second mechanism on every request, and tells a new name after all once that is enrolled again. |
+| A name that is enrolled afterwards | `enroll` writes the last loss's epoch and the cluster's restore tag into the certificate of a name that the register lacks (`after=EPOCH&in=TAG`). The node that the client speaks to copies the epoch into each request. Without the tag, a certificate from one restore could be exempt from another's lower epoch. |
 | The admin who accepts the loss | The command acknowledges for its own name. The first admin counts as told of a restore, which only it can make. |
 | Everyone, of losses from before level 2 | The change that starts the level sets `acknowledged-by-all`. Otherwise finishing an upgrade would stop a whole fleet for something long past. |
 
@@ -57,6 +57,10 @@ The shard's leader does, before a call gets a turn or a place in the log. It kno
 A restored cluster gave the notice under its provisional epoch. The client acknowledged that, the date rose, and it was told again. The notice now waits for the date, as every other answer does.
 
 An epoch may not be acknowledged while an earlier loss has not been released. That loss's old shard may still serve behind a partition, and show the name versions that will be lost. This was found by reasoning, and has a scenario.
+
+At first `enroll` acknowledged for each name that the register lacked, which saved the field in the certificate. That inferred that a name is new, from a register that a restore can shorten.
+A test enrolled a name after the backup, restored, and repeated the enrolment as `restore` asks. The name's old profile then read the older history in silence.
+Now only the new certificate is exempt. Even that is not, while a restored cluster's access is unconfirmed, or if it replaces a profile.
 
 `bench --fleet` makes its names offline, so it failed on any restored cluster. Each of its names now acknowledges when it is told.
 
@@ -69,3 +73,5 @@ An agent that has lost its record notes the loss, and writes the head.
 ## What remains
 
 Nobody can say which versions a name had seen. Machines that share a name are told once between them. A name that is enrolled offline after the loss is told too, since nothing shows when it was made.
+So is a second certificate of a new name, and one that a repeat of an interrupted `enroll` makes.
+If a restore has lost a name, and an admin enrolls it only after confirming access and into a new file, that one certificate is taken for a newcomer's.

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -28,13 +28,9 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 		if cmd.Flags().Changed("version") && *version == 0 {
 			return usageErrorf("versions count from 1")
 		}
-		text, err := os.ReadFile(*rootKeys)
+		roots, err := profile.ParseSecret(*rootKeys, folder.ParseRootKeys)
 		if err != nil {
 			return err
-		}
-		roots, err := folder.ParseRootKeys(text)
-		if err != nil {
-			return fmt.Errorf("%s: %w", *rootKeys, err)
 		}
 		shown := time.Now()
 		found, err := rescue.Extract(folder.ReadOnly(args[0]), args[1], proof.Version(*version), roots, func() {

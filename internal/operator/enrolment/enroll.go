@@ -31,7 +31,7 @@ const NamePlace = "{name}"
 // Enroll makes the profile of a client that may read and write the objects under these prefixes.
 // The empty prefix covers every object. It touches neither the disk nor the cluster.
 func Enroll(admin *profile.Profile, name string, read, write []string) (*profile.Profile, error) {
-	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name)
+	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name, "")
 }
 
 // Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
@@ -49,6 +49,8 @@ type Enrolment struct {
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
 	Request, KeyFile string
+
+	latestLoss pki.Loss // This is set by lookUp, if some name may be new.
 }
 
 func checkName(name string) error {
@@ -81,7 +83,8 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	return id, checkName(name)
 }
 
-func (e *Enrolment) profile(name string) (*profile.Profile, error) {
+// profile makes the profile that is to be written to a path.
+func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 	issuer, err := e.Admin.Issuer()
 	if err != nil {
 		return nil, err
@@ -90,6 +93,7 @@ func (e *Enrolment) profile(name string) (*profile.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
+	id.NewAfter = e.newAfter(name, path)
 	p := &profile.Profile{Addresses: e.Admin.Addresses}
 	if e.Request == "" {
 		p.Credentials, err = issuer.Issue(id, time.Now())
@@ -114,10 +118,10 @@ func (e *Enrolment) profile(name string) (*profile.Profile, error) {
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
-	if err := e.Registrar.lookUp(ctx, []string{name}); err != nil {
+	if err := e.lookUp(ctx, []string{name}); err != nil {
 		return err
 	}
-	p, err := e.profile(name)
+	p, err := e.profile(name, path)
 	if err != nil {
 		return err
 	}

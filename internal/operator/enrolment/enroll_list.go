@@ -21,16 +21,16 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	if err := cmp.Or(e.checkApart(names), e.checkPrefixes(ctx, names)); err != nil {
 		return err
 	}
-	if err := e.Registrar.lookUp(ctx, names); err != nil {
+	if err := e.lookUp(ctx, names); err != nil {
 		return err
 	}
 	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
-		p, err := e.profile(names[i])
+		path := filepath.Join(dir, names[i]+profileSuffix)
+		p, err := e.profile(names[i], path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
 		}
-		path := filepath.Join(dir, names[i]+profileSuffix)
 		old, err := earlierProfile(path, p)
 		switch {
 		case err != nil:

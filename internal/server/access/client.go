@@ -136,6 +136,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 	if c.Who.Role != pki.Node {
 		c.heard.Store(int64(call.Arrived))
 		call.Request.Caller = c.Who.Name
+		call.Request.CallerNewAfter = c.newAfter()
 	}
 	if err := cmp.Or(call.Refusal, checkLogOnly(call.Request)); err != nil {
 		call.Fail(pb.Reply_INVALID, "%v", err)
@@ -150,6 +151,14 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		return false
 	}
 	return c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call)
+}
+
+// newAfter is the epoch of the last loss that came before the client's name, if this cluster has said so in its certificate.
+func (c *Client) newAfter() uint32 {
+	if loss := c.Who.NewAfter; loss.Epoch != 0 && loss.Restore == c.all.Map().RestoreTag() {
+		return loss.Epoch
+	}
+	return 0
 }
 
 // Replying returns what a call held of its name's quota, and notes which keys the client now knows of.

@@ -68,6 +68,15 @@ func TestWatchersOfOneHeadShareAnInterestAndARead(t *testing.T) {
 	})
 }
 
+// A node whose map is old admits a watch for an epoch that has ended. Its own read is not checked for the watcher's name.
+func TestAWatcherGetsNoNewsOfAnEpochThatItWasNotAdmittedFor(t *testing.T) {
+	read := &pb.Reply{Head: &pb.Head{Version: 1}, Fence: &pb.Writer{Epoch: 2}, Proofs: []*pb.Proof{{}, {}}}
+	for admitted, want := range map[uint32]int{0: 0, 1: 0, 2: 1, 3: 1} {
+		g := &group{key: key{epoch: admitted}}
+		must.Equal(t, len(g.news(read).Proofs), want)
+	}
+}
+
 func TestWatchersAreToldOnceTheLeaderStopsConfirming(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
 		_, l, c, _ := watchThrice(r)

@@ -130,6 +130,7 @@ func (m *Request) CloneVT() *Request {
 	r.AuthorSpan = m.AuthorSpan
 	r.AuthorUnrecorded = m.AuthorUnrecorded
 	r.Caller = m.Caller
+	r.CallerNewAfter = m.CallerNewAfter
 	r.TurnMs = m.TurnMs
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
@@ -1066,6 +1067,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Unhurried != that.Unhurried {
+		return false
+	}
+	if this.CallerNewAfter != that.CallerNewAfter {
 		return false
 	}
 	if this.Relay != that.Relay {
@@ -2676,6 +2680,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.CallerNewAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerNewAfter))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Unhurried {
 		i--
@@ -5065,6 +5076,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Unhurried {
 		n += 3
+	}
+	if m.CallerNewAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallerNewAfter))
 	}
 	if m.Relay {
 		n += 3
@@ -8228,6 +8242,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_Acknowledgements{Acknowledgements: v}
 			}
 			iNdEx = postIndex
+		case 372:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerNewAfter", wireType)
+			}
+			m.CallerNewAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerNewAfter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
@@ -13839,6 +13872,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Acknowledgements{Acknowledgements: v}
 			}
 			iNdEx = postIndex
+		case 372:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerNewAfter", wireType)
+			}
+			m.CallerNewAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerNewAfter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)

@@ -41,6 +41,15 @@ type Identity struct {
 	Named bool
 	// Recorded means that the certificate was checked against the register when it was issued. The first release had none.
 	Recorded bool
+	// NewAfter is the last accepted loss or restore before the name was first enrolled, if there was one. A renewal keeps it.
+	NewAfter Loss
+}
+
+// Loss names an accepted loss or a restore.
+type Loss struct {
+	// Restore is the tag of the restore that made its cluster, or empty. Two clusters' epochs can't be compared.
+	Restore string
+	Epoch   uint32
 }
 
 func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
@@ -75,6 +84,10 @@ func (id Identity) uri() *url.URL {
 	if id.Recorded {
 		query.Set("recorded", "1")
 	}
+	if id.NewAfter.Epoch != 0 {
+		query.Set("after", strconv.FormatUint(uint64(id.NewAfter.Epoch), 10))
+		query.Set("in", id.NewAfter.Restore)
+	}
 	if id.Named {
 		id.Role = namedAdmin
 	}
@@ -89,12 +102,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	uri := cert.URIs[0]
 	query := uri.Query()
 	enrolled, err := strconv.ParseUint(cmp.Or(query.Get("enrolled"), "0"), 10, 64)
+	after, malformed := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 32)
 	id := Identity{
 		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"],
-		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"),
+		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"), NewAfter: Loss{query.Get("in"), uint32(after)},
 	}
 	if id.Role == namedAdmin {
 		id.Role, id.Named = Admin, true
 	}
-	return id, err
+	return id, cmp.Or(err, malformed)
 }

@@ -273,3 +273,22 @@ func TestNoLossIsAcknowledgedBeforeItsOldShardHasEnded(t *testing.T) {
 	must.Do(d.acceptLoss())
 	c.isTold(applianceID)
 }
+
+func TestOnlyTheCertificateThatWasMadeAfterALossIsSparedIt(t *testing.T) {
+	c := newCluster(t, tellingNames)
+	c.restoreWithoutVersion2()
+	_, loss := c.isTold(otherID)
+	tag := c.currentMap().RestoreTag()
+	after := func(restore string, epoch uint32) pki.Identity {
+		id := otherID
+		id.NewAfter = pki.Loss{Restore: restore, Epoch: epoch}
+		return id
+	}
+	for _, address := range []string{"a", "b", "c"} { // Two of them forward the call.
+		k := c.newClientOf([]string{address}, after(tag, loss.Epoch), c.NewDisk("state"))
+		get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) })
+	}
+	c.isTold(otherID)
+	c.isTold(after(tag, loss.Epoch-1))
+	c.isTold(after("another", loss.Epoch))
+}
