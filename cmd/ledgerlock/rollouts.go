@@ -21,7 +21,7 @@ var (
 	}
 	revertStates = []ledgerlock.RolloutState{
 		ledgerlock.RolloutReverted, ledgerlock.RolloutMoved, ledgerlock.RolloutCreated, ledgerlock.RolloutDropped,
-		ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutReused, ledgerlock.RolloutUnknown,
+		ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld, ledgerlock.RolloutReused, ledgerlock.RolloutUnknown,
 	}
 )
 
@@ -32,6 +32,7 @@ var leftByRevert = map[ledgerlock.RolloutState]string{
 	ledgerlock.RolloutDropped: "keeps the rollout's contents, since the retention has dropped the earlier ones",
 	ledgerlock.RolloutDamaged: "keeps the rollout's contents, since the earlier ones are damaged on every replica",
 	ledgerlock.RolloutClosed:  "keeps the rollout's contents, since the revert's ID is closed there",
+	ledgerlock.RolloutTooOld:  "keeps the rollout's contents, since the revert's ID is too old there: revert again under a new ID",
 	ledgerlock.RolloutReused:  "has the revert's ID for other contents",
 }
 
@@ -309,7 +310,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 		return exitReused
 	case unfinished:
 		return exitUnknown
-	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed):
+	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
 		return exitClosed
 	}
 	return nil

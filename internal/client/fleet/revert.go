@@ -200,6 +200,10 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 // revertStatus goes by the step's head too, since a closure has the head as of the run that made it.
 func revertStatus(object string, at step, obstacle State, a Answer, err error) Status {
 	switch cause := cmp.Or(err, a.Cause); {
+	case errors.Is(cause, link.ErrTooOld) && at.head > at.version: // A head keeps its receipt, so that head is not the revert's.
+		return Status{Object: object, State: Moved}
+	case errors.Is(cause, link.ErrTooOld):
+		return Status{Object: object, State: TooOld}
 	case cause != nil:
 		return Status{Object: object, State: Unknown, Cause: cause}
 	case a.State == Committed && a.Version == at.version+1 && at.version > 1:

@@ -324,3 +324,14 @@ func TestAReaderOfThePlanRunsItsPartInWaves(t *testing.T) {
 	must.Equal(t, fmt.Sprint(n.Stopped, " ", err), "silent <nil>")
 	r.refuses(r.admin, r.plan("new", "site/"), "went in waves")
 }
+
+func TestARevertSaysWhereItsOwnIDIsTooOld(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/eu/"), 2)
+	r.admin.putTo("site/eu/2", "hotfix")
+	back, d := r.newID(), r.newDesk()
+	r.switchTo(r.writeFolders(d, d.backUp(false)))
+	r.admin = r.newClientOn(adminID, r.NewDisk("state"))
+	must.Equal(t, states(must.Get(r.admin.revertUnder("", r.id, back).wait())), "too_old moved")
+	must.Equal(t, states(must.Get(r.revert(r.admin, ""))), "reverted moved")
+}
