@@ -100,3 +100,11 @@ With the fix, those two batches passed, and so did 15,000 new seeds on `3c1850e`
 ## What a seed costs
 
 A seed takes about 0.2 s of one core of an AMD EPYC VM, and simulates about 8 s.
+
+## The last copy on a disk that a fault took away
+
+In one seed, the storm put back part or all of each of a shard's three disks within 0.64 s. The two that were struck first could not mend a version from the third, which kept crashing until it was restored too.
+The shard served, and rightly said that those contents were damaged on every replica. The operator returned disks only to a shard that refused, so the audit failed.
+
+Excusing `ErrDamaged` would also have excused a replica that deletes the last copy. So if every replica's disk has been struck, the operator now returns the disks that faults took away, one at a time, and the audit must then pass.
+In that seed (7300578, at `cdb0c9f3`) the first disk that came back mended both peers within a second. No seed of the usual runs is known to get there.

@@ -78,6 +78,7 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 
 func (s *sim) replaceData(p *program, next *data) {
 	p.saved, p.data, p.damaged = append(p.saved, p.data), next, true
+	p.takenAway = append(p.takenAway, p.saved[len(p.saved)-1])
 }
 
 func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }

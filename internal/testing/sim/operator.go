@@ -174,16 +174,19 @@ func (s *sim) settle(c *caller) bool {
 		audited = math.MaxUint64
 	}
 	for _, object := range s.names {
-		c.within(2*progressBound, func(ctx context.Context) {
-			_, failure := c.Get(ctx, object) // no retention drops a head's contents
-			if failure == nil || errors.Is(failure, ledgerlock.ErrNotFound) {
-				failure = c.Audit(ctx, object, audited)
-				s.checkFinalChain(ctx, c, object)
-			}
-			if failure != nil {
-				err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
-			}
+		failure := s.auditReturningDisks(c, object, func() (failure error) {
+			c.within(2*progressBound, func(ctx context.Context) {
+				_, failure = c.Get(ctx, object) // no retention drops a head's contents
+				if failure == nil || errors.Is(failure, ledgerlock.ErrNotFound) {
+					failure = c.Audit(ctx, object, audited)
+					s.checkFinalChain(ctx, c, object)
+				}
+			})
+			return failure
 		})
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
+		}
 	}
 	for inspector := s.compareStores(); inspector.Alive(); {
 		host.Sleep(context.Background(), c.process, s.election/10)

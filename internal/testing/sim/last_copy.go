@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// auditReturningDisks runs an audit of an object. A storm that has struck every replica's disk may have taken the last copy
+// of some contents away, before the others had mended theirs. The operator then returns the disks that it took, one at a time,
+// and the audit must pass with one of them. Damage is never excused.
+func (s *sim) auditReturningDisks(c *caller, object string, audit func() error) error {
+	err := audit()
+	var members []*pb.Member
+	for _, shard := range s.current.Shards {
+		if at := proof.Locate(object); shard.Id != control.Group && shard.First <= at && at <= shard.Last {
+			members = shard.Members
+		}
+	}
+	if !errors.Is(err, ledgerlock.ErrDamaged) || slices.ContainsFunc(members, func(m *pb.Member) bool { return !s.nodes[m.Node-1].damaged }) {
+		return err
+	}
+	for _, m := range members {
+		p := s.nodes[m.Node-1].programs[0]
+		for _, disk := range slices.Backward(p.takenAway) {
+			s.note("disks returned for their contents", "on", p)
+			s.kill(p)
+			p.data = disk.copy()
+			s.start(p)
+			if !s.recover(c) {
+				return err
+			}
+			host.Sleep(context.Background(), c.process, progressBound) // The replicas ask each other again only now and then.
+			if err = audit(); !errors.Is(err, ledgerlock.ErrDamaged) {
+				return err
+			}
+		}
+	}
+	return err
+}
