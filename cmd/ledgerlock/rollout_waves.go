@@ -100,7 +100,8 @@ func (r *rolloutFlags) adviseStopped(c *invocation, n rolloutResult, again strin
 	case n.Stopped == ledgerlock.StoppedFailed:
 		note(c.cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
 	case n.Applied+n.Failed == 0:
-		note(c.cmd, "stopped, since %s", noReports)
+		note(c.cmd, "stopped, since %s. No --max-failed passes that: if these appliances will never report, "+
+			"use a new ID, and put others first with --objects", noReports)
 	default:
 		note(c.cmd, "stopped, since %d failed, %d sent no report for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.timeout, n.MaxFailed)
 	}
