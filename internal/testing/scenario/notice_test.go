@@ -41,8 +41,13 @@ func (c *cluster) restoreWithoutVersion2() *machine.Disk {
 	return k.disk
 }
 
-// isTold checks that a new client of a name gets the notice, and returns that.
-func (c *cluster) isTold(id pki.Identity) (*client, *ledgerlock.LossError) {
+func (c *cluster) isTold(id pki.Identity) {
+	c.t.Helper()
+	_, _ = c.notice(id)
+}
+
+// notice checks that a new client of a name gets the notice, and returns that.
+func (c *cluster) notice(id pki.Identity) (*client, *ledgerlock.LossError) {
 	c.t.Helper()
 	k := c.newClientAs(id)
 	loss := k.loss()
@@ -62,7 +67,7 @@ func TestAClientWithoutItsStateIsToldOfALoss(t *testing.T) {
 	old := c.restoreWithoutVersion2()
 	must.Equal(t, c.newClientOn(applianceID, old).loss().AnyObject, true) // Its proof is of a version that was kept.
 	c.isTold(applianceID)
-	k, loss := c.isTold(applianceID)
+	k, loss := c.notice(applianceID)
 	c.isServed(adminID)
 
 	k.acknowledge(loss)
@@ -76,7 +81,7 @@ func TestAClientWithoutItsStateIsToldOfALoss(t *testing.T) {
 func TestNoCallOfANameIsServedOrDecidedBeforeItHasAcknowledged(t *testing.T) {
 	c := newCluster(t, tellingNames)
 	c.restoreWithoutVersion2()
-	k, _ := c.isTold(applianceID)
+	k, _ := c.notice(applianceID)
 	id := get(k, k.NewID)
 	verdict := func(v ledgerlock.Verdict, err error) error { return errors.Join(err, v.Cause) }
 	for name, call := range map[string]func(context.Context) error{
@@ -143,7 +148,7 @@ func TestOneAcknowledgementCoversEveryShard(t *testing.T) {
 	c.lose()
 	each([]*server{c.b, c.c}, (*server).start)
 	c.RunFor(time.Minute)
-	k, loss := c.isTold(applianceID)
+	k, loss := c.notice(applianceID)
 	c.change(&pb.MapChange{Split: c.change(nil).Shards[1].Id})
 	c.RunFor(time.Minute)
 	m := c.change(nil)
@@ -173,7 +178,7 @@ func TestALossStopsNoNameOnOtherShards(t *testing.T) {
 		elsewhere++
 	}
 	c.lose()
-	k, _ := c.isTold(applianceID)
+	k, _ := c.notice(applianceID)
 	get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(elsewhere)) })
 	watch := c.send(applianceID, c.a, &pb.Request{Object: site(elsewhere), Call: &pb.Request_Watch{Watch: new(pb.Watch)}})
 	c.RunFor(time.Second)
@@ -192,7 +197,7 @@ func TestEachLossIsToldThoughAnEarlierOneHasBeenAcknowledged(t *testing.T) {
 	f := c.writeFolders(d, d.backUp(false))
 	each(f.nodes, func(s *server) { s.data = d.seeded(2, 3) })
 	c.switchTo(f)
-	k, second := c.isTold(applianceID)
+	k, second := c.notice(applianceID)
 	k.acknowledge(first)
 	c.isTold(applianceID)
 	k.acknowledge(second)
@@ -229,7 +234,7 @@ func TestAnAdminAcknowledgesForAListOrForAll(t *testing.T) {
 func TestAWatchOfANameThatHasAcknowledgedIsHeldOnAnyNode(t *testing.T) {
 	c := newCluster(t, tellingNames)
 	c.restoreWithoutVersion2()
-	k, loss := c.isTold(applianceID)
+	k, loss := c.notice(applianceID)
 	k.acknowledge(loss)
 	for i, s := range c.nodes {
 		watcher, head := c.newClientAt(s), must.Get(k.head())
@@ -277,7 +282,7 @@ func TestNoLossIsAcknowledgedBeforeItsOldShardHasEnded(t *testing.T) {
 func TestOnlyTheCertificateThatWasMadeAfterALossIsSparedIt(t *testing.T) {
 	c := newCluster(t, tellingNames)
 	c.restoreWithoutVersion2()
-	_, loss := c.isTold(otherID)
+	_, loss := c.notice(otherID)
 	tag := c.currentMap().RestoreTag()
 	after := func(restore string, epoch uint32) pki.Identity {
 		id := otherID
