@@ -216,9 +216,24 @@ func (c cluster) awaitWarm() {
 	})
 }
 
-func TestSixAnchorsSurviveASiteAndThenAReboot(t *testing.T) {
+func TestSixAnchorsSurviveASiteAndThenARestart(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Production: true, Anchors: 6})
+	c.each([]string{"anchor-5", "anchor-6", "node-3"}, c.PowerOff)
+	c.admin().put("object", "v1")
+	c.each([]string{"anchor-1", "node-1"}, c.Kill)
+	c.each([]string{"anchor-1", "node-1"}, c.restart)
+	c.admin().put("object", "v2")
+
+	c.reboot("anchor-1")
+	c.statusSays("Not warm: anchor-1")
+	c.admin().resume("--without", "anchor-5,anchor-6")
+	c.admin().put("object", "v3")
+}
+
+func TestSixAnchorsWithAutoResumeSurviveASiteAndThenAReboot(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true, AutoResume: true, Anchors: 6})
 	c.each([]string{"anchor-5", "anchor-6", "node-3"}, c.PowerOff)
 	c.admin().put("object", "v1")
 	c.reboot("anchor-1", "node-1")

@@ -11,7 +11,7 @@ Three more open bugs had the same cause, and each had an argument that it could 
 A disk can't show that it is the newest, but memory can't be put back with a disk. A **life** is a stretch of time through which an anchor has remembered everything. `internal/server/anchor/quorum` has the rules.
 
 1. A life begins cold, with a rank above any that it knows for its place.
-2. It tells its peers, which store the rank and return their state. It is warm once `warm + attested - min(attested, budget)` of the answers reach R, the number that meets every majority.
+2. It tells its peers, which store the rank and return their state. It is warm once `warm + attested - min(attested, budget)` of the answers make a majority of the set.
 3. Only a warm life answers nodes. Every answer has the ranks that its sender knows, and whoever counts answers drops one that another has outranked.
 4. An admin's word makes a cold life attested.
 
@@ -30,12 +30,12 @@ The price is that nodes wait for an admin when most of a set's hosts reboot toge
 
 The search in `quorum`'s tests runs the product's `Life` and `Tally`. A model of the design had already held for smaller bounds. Building it showed two more holes.
 
-**Half of an even set is too few for a replacement.** With six anchors, R is 3, which lets a set survive the loss of a site and then a reboot. But two halves need not meet.
+**Half of an even set is too few.** With six anchors, three meet every majority, and that was to let a set survive the loss of a site and then a reboot. But two halves need not meet.
 Let A' fill from B, C and D while A runs on, out of their reach. A write goes to those four. D is then put back, and fills from A, E and F, which have never heard of A'. Those four are a majority that lacks the write.
-A reboot can't do that, since it kills A. So only a life on its predecessor's disk may fill from half, and one on an empty or copied disk needs a majority.
-A block-level copy that runs beside its original can't be told from a reboot. The search keeps that case as one that must break, and the fault model excludes it for sets of six. Odd sets allow any twins.
-Independent testing showed it on real processes, with a copy in each half of a partition. No rule can prevent that and keep what six is for: each half sees exactly what it would after the loss of a site and a reboot.
-Leases don't help, since the three that remain in the honest case have no majority either. Knowing the sites leaves the case in which one site is split. Asking for a majority in every fill would make six no better than five.
+A reboot can't do that, since it kills A. So at first we allowed half only on a disk that showed no sign of a copy, and excluded block-level copies that run beside their originals. Independent testing then [lost a commit](bugs/six-anchors-split-brain.md) with just those.
+
+No rule can tell the two cases apart: each half sees exactly what it would after the loss of a site and a reboot. Leases don't help, since the three that remain in the honest case have no majority either. Knowing the sites leaves the case in which one site is split.
+So a fill needs a majority of the set, and six are little better than five. Half is enough only with `auto_resume`, which is the admin's word that the disk is never snapshotted. Nine survive a site and a reboot with no word.
 
 **An attested life must not vouch under a rank that nobody knows.** We had assumed that the order of ranks could not matter, since a lower one is refused. That holds for a warm life, whose fill has stored its rank.
 But B was attested with rank 2, and one peer copied it. B then rebooted on an old disk, took rank 1, and filled from two lives that had never heard of rank 2. The first peer still counted its old answer, and became warm without a promise.
@@ -62,7 +62,7 @@ One trace was the model's own fault: its admin left an outranked anchor out of t
 | 6 | 1 | A replacement, 1 reboot | 31.4 M |
 | 9 | 1 | 1 reboot | 0.04 M |
 
-All of these hold. A life may pick any rank, and states that differ only in the order of untouched places count once.
+All of these hold. The even sets have `auto_resume`, which allows more runs. A life may pick any rank, and states that differ only in the order of untouched places count once.
 Each process makes one promise. The search has no word for five or more anchors, and no confirmations, memory on tmpfs, retirement or level 1. The simulator has all but retirement.
 
 ## Smaller decisions

@@ -91,7 +91,7 @@ func (s *server) resume(remembered *pb.AnchorState) bool {
 	remembered.Sequence, remembered.Witnessed = s.state.Sequence, s.state.Witnessed
 	remembered.Retirement = cmp.Or(remembered.Retirement, s.state.Retirement)
 	s.state, s.disk.state, s.evidence, s.unsaved = remembered, remembered, remembered.Life.Disk, true
-	s.life = quorum.Life{Standing: standing, Size: len(remembered.Set.Anchors), Place: place, OwnDisk: s.evidence == pb.DiskEvidence_DISK_OWN}
+	s.life = quorum.Life{Standing: standing, Size: len(remembered.Set.Anchors), Place: place, Alone: s.alone()}
 	return true
 }
 
@@ -101,12 +101,14 @@ func (s *server) beginLife() {
 	if s.life.State == 0 {
 		known = standingOf(s.state.Life).Ranks
 	}
-	own := s.evidence == pb.DiskEvidence_DISK_OWN
-	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known, own)
-	if s.state.FirstWord && own {
+	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known, s.alone())
+	if s.state.FirstWord && s.evidence == pb.DiskEvidence_DISK_OWN {
 		s.life.Attest(uint8(s.state.Set.Budget))
 	}
 }
+
+// alone reports whether a new life has its predecessor's very disk. That takes the admin's word that the disk is never snapshotted.
+func (s *server) alone() bool { return s.AutoResume && s.evidence == pb.DiskEvidence_DISK_OWN }
 
 // nextRank has a number in its upper half, and random bits that break ties. Taking the number from the clock
 // makes it likely that a life on an old disk outranks its predecessors at the first try. Nothing else depends on the clock.

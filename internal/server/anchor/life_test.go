@@ -46,14 +46,18 @@ func TestSnapshotsOfEveryAnchorGiveNoAnswer(t *testing.T) {
 
 func TestAFillNeedsEnoughWarmPeers(t *testing.T) {
 	for _, c := range []struct {
-		size, peers  int
-		empty, fills bool
+		size, peers              int
+		autoResume, empty, fills bool
 	}{
-		{3, 1, false, false}, {3, 2, true, true}, {5, 2, false, false}, {5, 3, true, true},
-		{6, 2, false, false}, {6, 3, false, true}, {6, 3, true, false}, {6, 4, true, true}, {9, 4, false, false}, {9, 5, true, true},
+		{size: 3, peers: 1, autoResume: true}, {size: 3, peers: 2, empty: true, fills: true},
+		{size: 5, peers: 2, autoResume: true}, {size: 5, peers: 3, empty: true, fills: true},
+		{size: 6, peers: 3}, {size: 6, peers: 4, empty: true, fills: true},
+		{size: 6, peers: 2, autoResume: true}, {size: 6, peers: 3, autoResume: true, empty: true}, {size: 6, peers: 3, autoResume: true, fills: true},
+		{size: 9, peers: 4}, {size: 9, peers: 5, empty: true, fills: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			r := newWarmRig(t, c.size)
+			r.autoResume = c.autoResume
 			r.switchOff(r.anchors[1+c.peers:]...)
 			if c.empty {
 				r.anchors[0].disk = r.NewDisk("empty")

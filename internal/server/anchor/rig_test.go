@@ -24,11 +24,12 @@ var nodeID = pki.Identity{Role: pki.Node, Name: "node-1"}
 // rig is a set of anchors with one registered node. Tests know its records by the term in their one promise.
 type rig struct {
 	*machine.World
-	t       *testing.T
-	cluster *pb.ClusterMap
-	anchors []*server
-	budget  int
-	level   uint32 // The nodes' map has this in use.
+	t          *testing.T
+	cluster    *pb.ClusterMap
+	anchors    []*server
+	budget     int
+	autoResume bool
+	level      uint32 // The nodes' map has this in use.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
 }
@@ -86,7 +87,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
-			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
+			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
 			KeepSet: func(set *pb.AnchorSet) error { s.kept = set; return nil },
 			Memory:  &anchor.Memory{Dir: p.Dir(s.Memory()), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
 		})

@@ -32,8 +32,9 @@ type Config struct {
 	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
 	Set *pb.AnchorSet
 	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called once, when an anchor without one has level 2.
-	KeepSet    func(*pb.AnchorSet) error
-	AutoResume bool // The anchor only reports this.
+	KeepSet func(*pb.AnchorSet) error
+	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it, and in a set of six, three peers can then fill the anchor.
+	AutoResume bool
 	Logger     *slog.Logger
 	Metrics    *Metrics // This may be nil.
 	Identify   Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.

@@ -67,9 +67,9 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 			waiting = append(waiting, a)
 		}
 	}
-	// A fill needs enough answers to meet every majority. A life that has not its own disk needs a whole majority.
+	// A fill needs a majority. Half of an even set is enough for a life on its own disk, with auto_resume.
 	needed := len(s.Anchors) - s.majority() + 1
-	if len(copies)+len(empty) > 0 {
+	if len(copies)+len(empty) > 0 || slices.ContainsFunc(waiting, func(a *pb.ResumePlan_Anchor) bool { return !a.AutoResume }) {
 		needed = s.majority()
 	}
 	// Nothing can be lost by a set that no node uses, or by a cluster that has never served.

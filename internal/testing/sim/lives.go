@@ -94,10 +94,9 @@ func (s *sim) restoreAnchors(p *program, at scene) (done bool) {
 }
 
 // twin starts a copy of an anchor beside it, at the same address. After a while one of the two goes.
-// In a set of even size, that is outside the fault model.
 func (s *sim) twin(p *program, _ scene) bool {
 	d := pick(s, p.data.copy(), s.anySaved(p.member), s.newData(p.Identity))
-	if len(p.set.anchors)%2 == 0 || p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || !s.atLevel2(p, d) {
+	if p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || !s.atLevel2(p, d) {
 		return false
 	}
 	twin := s.install(p.member, fmt.Sprintf("%s/twin-%d", p.Name, len(s.undo)), d)

@@ -4,14 +4,14 @@ package quorum
 type Life struct {
 	Standing
 	Size, Place int
-	// OwnDisk is set if nothing shows that the life began on another disk than its predecessor's.
-	OwnDisk bool
-	copied  Tally // These are the peers that know its rank. It has merged the state of those that vouch.
+	// Alone is set if an admin has said that no earlier life of the place can still run.
+	Alone  bool
+	copied Tally // These are the peers that know its rank. It has merged the state of those that vouch.
 }
 
 // Begin starts a cold life. Any rank that no other life has is safe, but one below the known rank of the place is outranked at once.
-func Begin(size, place int, rank Rank, known Ranks, ownDisk bool) Life {
-	l := Life{Standing: Standing{Rank: rank, State: Cold}, Size: size, Place: place, OwnDisk: ownDisk}
+func Begin(size, place int, rank Rank, known Ranks, alone bool) Life {
+	l := Life{Standing: Standing{Rank: rank, State: Cold}, Size: size, Place: place, Alone: alone}
 	l.Ranks[place] = rank
 	l.Hear(&known)
 	return l
@@ -66,14 +66,14 @@ func (l *Life) Copied(place int, answer *Standing) {
 
 func (l *Life) judge() {
 	if l.copied.Add(l.Place, &l.Standing); l.copied.intact() >= l.needs() {
-		l.State, l.Budget, l.OwnDisk, l.copied = Warm, 0, true, Tally{}
+		l.State, l.Budget, l.copied = Warm, 0, Tally{}
 	}
 }
 
-// needs is the number of intact lives that share a place with every majority. In a set of even size that is only half, and
-// two halves need not meet. That is safe if the predecessor is dead. It may not be, unless this life has its disk.
+// needs is the number of intact lives that must be copied. In a set of even size, half of them share a place with every majority.
+// But two halves need not meet, so that is enough only if the life's predecessor is dead. No anchor can tell that by itself.
 func (l *Life) needs() int {
-	if !l.OwnDisk {
+	if !l.Alone {
 		return Majority(l.Size)
 	}
 	return l.Size - Majority(l.Size) + 1

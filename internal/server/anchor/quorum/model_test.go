@@ -18,6 +18,8 @@ import (
 type bounds struct {
 	anchors, processes    int
 	reboots, twins, words int
+	// autoResume lets half of an even set fill a life. The admin has then said that no disk is copied, so a twin can only be a replacement.
+	autoResume bool
 	// replacement makes each twin an empty anchor that replaces its original. That runs on, but its peers allow it no new life.
 	replacement bool
 	flaw        flaw
@@ -32,7 +34,7 @@ const (
 	ranklessFills  flaw = "answers to peers have no other ranks"
 	nodesRefill    flaw = "a running node refills cold anchors"
 	fewerPeers     flaw = "one peer fewer fills a life"
-	halfForAll     flaw = "half of an even set fills a replacement"
+	halfForAll     flaw = "half of an even set fills any life"
 	lateSync       flaw = "anchors answer before they sync"
 	earlyWord      flaw = "a life is attested before its peers know its rank"
 	falseWord      flaw = "the word is false"
@@ -106,7 +108,7 @@ func (m *model) start() *world {
 	w := new(world)
 	w.processes[0] = process{writing: true, joined: true}
 	for place := range m.anchors {
-		w.anchors[place].Life = Life{Standing: Standing{State: Warm}, Size: m.anchors, Place: place, OwnDisk: true}
+		w.anchors[place].Life = Life{Standing: Standing{State: Warm}, Size: m.anchors, Place: place}
 	}
 	for place := range m.twins {
 		w.strike(place)
@@ -299,7 +301,7 @@ func (m *model) boot(w, to *world, i int) {
 			}
 			*to = *w
 			a := &to.anchors[i]
-			own := (from.OwnDisk || !m.replacement) && !replaces || m.flaw == halfForAll
+			own := m.autoResume && (i < m.anchors || !m.replacement) || m.flaw == halfForAll
 			*a = found
 			if a.Life = Begin(m.anchors, place, rank, found.Ranks, own); m.flaw == noRanks {
 				a.Life = Begin(m.anchors, place, 0, Ranks{}, own)

@@ -15,16 +15,18 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 		{anchors: 3, processes: 2, reboots: 1},
 		{anchors: 3, processes: 1, reboots: 2, words: 1},
 		{anchors: 3, processes: 1, twins: 2},
-		{anchors: 4, processes: 1, reboots: 2},
+		{anchors: 4, processes: 1, reboots: 2, autoResume: true},
 		{anchors: 5, processes: 1, reboots: 1},
-		{anchors: 6, processes: 1, reboots: 1},
+		{anchors: 6, processes: 1, reboots: 1, autoResume: true},
 		{anchors: 9, processes: 1, reboots: 1},
 	}
 	if !testing.Short() {
 		all = append(all, []bounds{
 			{anchors: 3, processes: 2, reboots: 2},
 			{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1},
-			{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true},
+			{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true, autoResume: true},
+			{anchors: 4, processes: 1, reboots: 1, twins: 1},
+			{anchors: 4, processes: 1, twins: 2},
 			{anchors: 5, processes: 1, reboots: 2},
 		}...)
 	}
@@ -37,13 +39,14 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 3, processes: 2, reboots: 1, twins: 1},
 			{anchors: 3, processes: 1, reboots: 1, twins: 2},
 			{anchors: 3, processes: 1, reboots: 2, twins: 1, words: 1},
-			{anchors: 4, processes: 2, reboots: 2},
-			{anchors: 4, processes: 1, reboots: 2, words: 1},
+			{anchors: 4, processes: 2, reboots: 2, autoResume: true},
+			{anchors: 4, processes: 1, reboots: 2, words: 1, autoResume: true},
 			{anchors: 5, processes: 2, reboots: 1},
 			{anchors: 5, processes: 1, reboots: 1, twins: 1},
-			{anchors: 6, processes: 2, reboots: 1},
-			{anchors: 6, processes: 1, reboots: 2},
-			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true},
+			{anchors: 6, processes: 1, twins: 2},
+			{anchors: 6, processes: 2, reboots: 1, autoResume: true},
+			{anchors: 6, processes: 1, reboots: 2, autoResume: true},
+			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true, autoResume: true},
 		}...)
 	}
 	for _, b := range all {
@@ -67,14 +70,12 @@ func TestTheSearchBreaksEveryUnsafeVariant(t *testing.T) {
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, flaw: ranklessFills},
 		{anchors: 3, processes: 2, reboots: 1, flaw: nodesRefill},
 		{anchors: 3, processes: 1, reboots: 1, flaw: fewerPeers},
-		{anchors: 4, processes: 1, reboots: 2, flaw: fewerPeers},
+		{anchors: 4, processes: 1, reboots: 2, flaw: fewerPeers, autoResume: true},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: lateSync},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: falseWord},
 		{anchors: 3, processes: 1, reboots: 3, words: 2, flaw: shortWord},
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1, flaw: freshCopy},
-		{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true, flaw: halfForAll},
-		// This one is outside the fault model: in an even set, a twin that takes its disk for its own. See Life.needs.
-		{anchors: 4, processes: 1, reboots: 1, twins: 1},
+		{anchors: 4, processes: 1, reboots: 1, twins: 1, flaw: halfForAll},
 	}
 	if *large {
 		all = append(all, bounds{anchors: 3, processes: 1, reboots: 2, twins: 1, words: 1, flaw: earlyWord})
@@ -95,7 +96,11 @@ func (b bounds) String() string {
 	if b.replacement {
 		twins = "replacements"
 	}
-	return strings.TrimSpace(fmt.Sprintf("%d anchors, %d processes, %d reboots, %d %s, %d words %s", b.anchors, b.processes, b.reboots, b.twins, twins, b.words, b.flaw))
+	anchors := "anchors"
+	if b.autoResume {
+		anchors += " with auto_resume"
+	}
+	return strings.TrimSpace(fmt.Sprintf("%d %s, %d processes, %d reboots, %d %s, %d words %s", b.anchors, anchors, b.processes, b.reboots, b.twins, twins, b.words, b.flaw))
 }
 
 type result struct {
@@ -183,7 +188,7 @@ func (m *model) hash(w *world) uint64 {
 func (m *model) place(k key, w *world, place int) key {
 	for i := place; i < m.anchors+m.twins; i += m.anchors {
 		a := &w.anchors[i]
-		k = append(k, byte(a.State), byte(a.Rank), a.claimed).flags(a.OwnDisk, a.putBack, a.covered).record(a.record).ranks(w, &a.Ranks).ranks(w, &a.copied.known)
+		k = append(k, byte(a.State), byte(a.Rank), a.claimed).flags(a.Alone, a.putBack, a.covered).record(a.record).ranks(w, &a.Ranks).ranks(w, &a.copied.known)
 	}
 	for i := range m.processes {
 		k = k.vote(w.processes[i].tally.votes[place])
